@@ -8,8 +8,8 @@ rebuilt.
 **Cause.** The commands assumed that down servers in over two racks can hide a file. They also missed a server that was up and
 whose listing failed.
 
-**Fix.** The servers that did not list their shares must span three racks and be enough for the smallest write quorum: five, or
-fewer if a listed file tolerates fewer than two liars.
+**Fix.** The servers that did not list their shares must span three racks and be enough for a read quorum: five, or
+fewer if they [have reported a smaller one](new-remove-misses-files-with-a-low-f.md).
 
 **What failed.** The first fix required that they hold a whole file of the current default encoding, or of a listed one. A model
 tester then removed twelve stopped servers with files of an earlier default, and nine that had all the shares of a degraded file.

@@ -1,20 +1,21 @@
-# Open: `admin remove` misses a file with `-f 0` or `-f 1` on stopped servers
+# `admin remove` missed a file with `-f 0` or `-f 1` on stopped servers
 
 **Found by.** A model developer.
 
-**Symptom.** If all remaining shares of such a file are on three or four stopped servers, `remove` and `mark-lost` revoke those
-servers without `--force`, and the file is lost. A listed file with an equally low f prevents that. Commit 3e0ac0a refused, so
-this is a regression from the fix of [bug 15](15-remove-with-three-dead-servers.md).
+**Symptom.** If all remaining shares of such a file were on three or four stopped servers, `remove` and `mark-lost` revoked those
+servers without `--force`, and the file was lost. It was a regression from the fix of [bug 15](15-remove-with-three-dead-servers.md).
 
-**Cause.** `can_hold_file` in the manager's `scan.rs` takes f + 3 as the smallest write quorum, with the lowest f of the default
-encoding and the listed files. A file that only stopped servers hold is not listed, so its f is unknown.
+**Cause.** The smallest quorum was taken from the default encoding and the listed files. A file that only stopped servers hold is not listed.
 
-**Fix.** None yet. The grid needs a record of the lowest f in use that does not depend on a file's own servers.
+**Fix.** A server takes a share with a read quorum below five only after five servers, or half of the grid, have saved its report of that quorum.
+If all of those stop, their number alone blocks the commands. Sweeps report the shares of earlier releases, and the report is repeated each minute
+for wiped and new witnesses. A scan with three or four unlisted servers asks all others for their reports.
 
-**What failed.** Nothing was tried yet. Assuming f = 0 would restore bug 15.
+**What failed.** One value for the whole grid would restore bug 15 on every server after one such file. Reporting after the creation leaves a
+window in which the holders can stop.
 
-**Cost.** None.
+**Cost.** A server's first such share after each start waits for a round trip to its witnesses, and is refused while too few answer. A report is never
+raised, so three dead servers that once held such files need `--force`. So do three that stopped before the upgrade.
 
-**Test.** The expected failures `administration::unlisted_file_with_f_0_blocks_the_removal_of_its_servers` and
-`administration::unlisted_degraded_file_with_f_1_blocks_the_removal_of_its_servers` in the scenarios of `truckee-manager`. They
-check the scan result from which the commands decide.
+**Test.** `unlisted_file_with_f_0_blocks_the_removal_of_its_servers` and its sibling in `administration.rs`, which were expected failures, and
+`unlisted_files.rs`, in the manager's scenarios.

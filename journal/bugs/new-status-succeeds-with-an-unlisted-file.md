@@ -1,19 +1,15 @@
-# Open: `status` exits with 0 while a file is only on stopped servers
+# `status` exited with 0 while a file was only on stopped servers
 
 **Found by.** A model developer.
 
-**Symptom.** With 10 of 21 servers stopped, a file that only they hold is unreadable. `status` answers yes and exits with 0 if
-the listed files are healthy. Its answer says that those servers may hold other files, but the exit code does not.
+**Symptom.** With 10 of 21 servers stopped, a file that only they held was unreadable. `status` answered yes, because the listed files were healthy.
 
-**Cause.** `may_have_unlisted_files`, which five unlisted servers in three racks set, makes the answer no only if no live file is
-listed. Otherwise half of the servers must be unlisted.
+**Cause.** `may_have_unlisted_files` made the answer no only if no live file was listed.
 
-**Fix.** None yet. Answering no whenever the flag is set would also fail a fully repaired grid with five dead servers in three
-racks, until they are marked lost.
+**Fix.** It always does.
 
-**What failed.** Nothing was tried yet.
+**What failed.** Nothing. A scan cannot tell this grid from one on which that file was never created.
 
-**Cost.** None.
+**Cost.** A fully repaired grid with five dead servers in three racks answers no until they are marked lost.
 
-**Test.** The expected failure `administration::status_answers_no_while_a_file_is_only_on_stopped_servers` in the scenarios of
-`truckee-manager`.
+**Test.** `administration::status_answers_no_while_a_file_is_only_on_stopped_servers` in the manager's scenarios, which was an expected failure.

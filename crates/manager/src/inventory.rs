@@ -4,7 +4,7 @@
 //! for each server, whatever the number of files. Only a placement is signed. Any other claim counts
 //! when more members make it than the file tolerates liars.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,8 +12,8 @@ use futures::stream::{self, StreamExt};
 use tokio::time::Instant;
 use truckee_format::{FileId, ShareIndex, Version};
 use truckee_protocol::{
-    CredentialError, Epoch, MAX_LISTED_SHARES, MembershipState, PlacementError, RackLayout, Reply,
-    Request, ServerId, ShareSet, ShareSummary, SignedPlacement, VerifiedRoster,
+    CredentialError, Epoch, MAX_LISTED_SHARES, MembershipState, PlacementError, Reply, Request,
+    ServerId, ShareSet, ShareSummary, SignedPlacement, VerifiedRoster,
 };
 use truckee_transport::Lane;
 
@@ -132,17 +132,10 @@ impl<'a> Inventory<'a> {
         Self { manager, cursors, window: BTreeMap::new(), entry_count: 0 }
     }
 
-    /// Returns the number of servers whose listing was read to its end.
-    pub(crate) fn count_finished_servers(&self) -> usize {
-        self.cursors.values().filter(|cursor| cursor.is_finished).count()
-    }
-
-    /// Returns the racks of the live servers whose listing was not read to its end.
-    pub(crate) fn describe_unlisted(&self, roster: &VerifiedRoster) -> RackLayout {
-        let live = roster.servers.iter().filter_map(|entry| roster.get_live_server(&entry.id));
-        let unlisted = live
-            .filter(|entry| self.cursors.get(&entry.id).is_none_or(|cursor| !cursor.is_finished));
-        RackLayout::from_racks(unlisted.map(|entry| entry.rack.as_str()))
+    /// Returns the servers whose listing was read to its end.
+    pub(crate) fn list_finished_servers(&self) -> BTreeSet<ServerId> {
+        let finished = self.cursors.iter().filter(|(_, cursor)| cursor.is_finished);
+        finished.map(|(server, _)| *server).collect()
     }
 
     /// Returns the next files in the order of their identifiers, or `None` after the last.

@@ -34,6 +34,7 @@ mod status;
 mod survey;
 mod targets;
 mod tombstones;
+mod unlisted;
 
 pub use batch::BatchReport;
 pub use error::{MoveError, NotManagerError};

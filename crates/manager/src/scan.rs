@@ -7,8 +7,8 @@ use std::time::Duration;
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
-use truckee_format::{Encoding, Entropy};
-use truckee_protocol::{Epoch, RackLayout, ServerId, VerifiedRoster};
+use truckee_format::Entropy;
+use truckee_protocol::{Epoch, ServerId, VerifiedRoster};
 
 use crate::file::{FileKind, FileState, ShareCondition};
 use crate::inventory::Inventory;
@@ -192,6 +192,8 @@ impl Manager {
                 visit_file(file);
             }
         }
+        let listed_servers = inventory.list_finished_servers();
+        let may_have_unlisted_files = self.may_have_unlisted_files(&listed_servers).await;
         let (roster, mut state) = (self.pool.get_roster(), self.state.lock());
         for entry in &roster.servers {
             let record = state.servers.get_record_mut(entry.id);
@@ -205,9 +207,9 @@ impl Manager {
         let duration = start_time.elapsed();
         tracing::debug!(counts.total, counts.degraded, ?duration, "scanned the inventory");
         state.last_scan = Some(ScanSummary {
-            may_have_unlisted_files: can_hold_file(&inventory.describe_unlisted(&roster), &counts),
+            may_have_unlisted_files,
             files: counts,
-            listed_server_count: inventory.count_finished_servers(),
+            listed_server_count: listed_servers.len(),
             entry_count: inventory.entry_count,
             duration,
             end_time: Instant::now(),
@@ -266,17 +268,6 @@ impl Manager {
         }
         file
     }
-}
-
-/// Returns whether `servers` could hold a file that no other server lists.
-///
-/// Its encoding may be an earlier default or an explicit one, and it may lack shares. So only the
-/// smallest write quorum is a bound, which is lower for a file in `counts` that tolerates fewer liars.
-fn can_hold_file(servers: &RackLayout, counts: &FileCounts) -> bool {
-    let liar_counts = counts.by_durability.iter().map(|class| class.example.tolerated_liars());
-    let liar_count = liar_counts.fold(Encoding::default().tolerated_liars(), usize::min);
-    // W exceeds the shares of two racks, which are at least two, by over f.
-    servers.count_racks() > 2 && servers.count_servers() > 2 + liar_count
 }
 
 enum Assessment {

@@ -25,8 +25,8 @@ pub struct GridStatus {
     pub is_inventory_complete: bool,
     /// The servers that are not marked lost and did not list their shares.
     pub unlisted_server_count: usize,
-    /// Whether those servers could hold a write quorum of a file, which would then be unreadable and
-    /// uncounted. Both answers then cover only the listed files, and are no if there are none.
+    /// Whether those servers could hold a read quorum of a file, which would then be unreadable and
+    /// uncounted. Both answers are then no.
     pub may_have_unlisted_files: bool,
     /// The roster's serial.
     pub roster_serial: u64,
@@ -190,6 +190,11 @@ impl GridStatus {
             format!("No: {} servers did not list their shares.", self.unlisted_server_count)
         } else if lost_after_two_racks > 0 {
             format!("No: {lost_after_two_racks} of {total} files could lose data.")
+        } else if self.may_have_unlisted_files {
+            format!(
+                "No: {} servers did not list their shares, and may hold files that no other server has.",
+                self.unlisted_server_count
+            )
         } else if !self.data_survives_two_racks {
             format!(
                 "No: {} deleted files could lose their last version, which a rename may need.",
@@ -207,11 +212,6 @@ impl GridStatus {
             format!(
                 "No: all data would survive, but {} deleted files could no longer be repaired.",
                 self.files.deleted_unrepairable_after_two_racks
-            )
-        } else if self.may_have_unlisted_files {
-            format!(
-                "Yes: every file that is listed would stay readable and writable, but {} servers did not list their shares and may hold others.",
-                self.unlisted_server_count
             )
         } else if unconfirmed > 0 {
             format!(
@@ -274,7 +274,7 @@ impl Manager {
         let is_inventory_complete = 2 * listed_count > live_count;
         let may_have_unlisted_files = scan.is_some_and(|scan| scan.may_have_unlisted_files);
         let data_survives_two_racks = is_inventory_complete
-            && (files.total > 0 || !may_have_unlisted_files)
+            && !may_have_unlisted_files
             && files.lost_after_two_racks + files.deleted_lost_after_two_racks == 0;
         let forked_files = state.servers.list_forked_files(&roster);
         let up_records = (roster.servers.iter().filter(|entry| entry.state != ServerState::Lost))

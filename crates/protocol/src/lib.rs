@@ -34,6 +34,7 @@ mod takeover;
 mod tombstone;
 mod verification;
 mod votes;
+mod witnessed_quorum;
 
 pub use acceptor::{Acceptor, AcceptorReport, get_root_version};
 pub use announcement::{
@@ -82,3 +83,4 @@ pub use votes::{
     Confirmation, FastVotes, Rank, RecoveryBallot, RootCertificate, ServerVote, VoteCertificate,
     VotePhase, VoteSubject,
 };
+pub use witnessed_quorum::{MIN_UNREPORTED_READ_QUORUM, WitnessedQuorum};

@@ -77,6 +77,11 @@ pub enum Request {
     GetQuarantines,
     /// Asks for [`Reply::RebuiltBytes`].
     GetRebuiltBytes,
+    /// Durably stores the lowest read quorum of the caller's shares. Only a server may.
+    KeepReadQuorum(u8),
+    /// Asks for [`Reply::ReadQuorums`] of fewer than [`crate::MIN_UNREPORTED_READ_QUORUM`] servers.
+    /// Only a manager may.
+    GetReadQuorums(Vec<ServerId>),
 }
 
 impl Request {
@@ -359,6 +364,8 @@ pub enum Reply {
     VersionVotes(Box<VersionVotes>),
     /// The record bytes that the server's repairs have copied from peers since its start.
     RebuiltBytes(u64),
+    /// What the server has learned as a witness of each requested server.
+    ReadQuorums(Vec<crate::WitnessedQuorum>),
 }
 
 /// The hashes that turn a parent's tree root into that of its child.

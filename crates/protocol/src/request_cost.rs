@@ -38,6 +38,8 @@ impl Request {
             Self::GetStatus
             | Self::GetQuarantines
             | Self::GetRebuiltBytes
+            | Self::KeepReadQuorum(_)
+            | Self::GetReadQuorums(_)
             | Self::ExchangeAnnouncements(_)
             | Self::KeepPosition { .. }
             | Self::GetSyncStatus(_)

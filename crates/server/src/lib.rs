@@ -16,6 +16,7 @@ mod metrics;
 mod options;
 mod prefetch;
 mod process;
+mod read_quorums;
 mod recovery;
 mod repair;
 mod requests;

@@ -19,6 +19,7 @@ use crate::forks::{SuspectedForks, run_fork_checks};
 use crate::health::CatchUpFailures;
 use crate::hosted_share::HostedShare;
 use crate::metrics::{RepairMetrics, RequestMetrics};
+use crate::read_quorums::ReadQuorums;
 use crate::recovery::{AuditSchedule, WatchList, run_audits, run_recoveries};
 use crate::repair::{self, RepairLimits};
 use crate::requests::{Announcements, DelayBudget, Leases, RequestHandler, RequestQueues, Uploads};
@@ -42,6 +43,7 @@ pub struct Server {
     pub(crate) watch_list: WatchList,
     pub(crate) rollback_detector: RollbackDetector,
     pub(crate) witness_table: WitnessTable,
+    pub(crate) read_quorums: ReadQuorums,
     pub(crate) blocked_files: BlockedFiles,
     pub(crate) audit_schedule: AuditSchedule,
     pub(crate) suspected_forks: SuspectedForks,
@@ -102,6 +104,7 @@ impl Server {
         let id = ServerId(key.get_public_key());
         let directory_check = DirectoryCheck::examine_directory(&*disk, id)?;
         let store = Store::open(disk.clone(), options.store.clone())?;
+        let witness_table = WitnessTable::open(disk.clone())?;
         Ok(Arc::new(Self {
             id,
             scheduler: Scheduler::new(store.clone(), key.get_public_key()),
@@ -109,7 +112,8 @@ impl Server {
             watch_list: WatchList::default(),
             disk_watchdog: DiskWatchdog::new(disk.clone()),
             announcements: Announcements::open(disk.clone())?,
-            witness_table: WitnessTable::open(disk.clone())?,
+            read_quorums: ReadQuorums::open(disk.clone(), &witness_table)?,
+            witness_table,
             rollback_detector: RollbackDetector::open(
                 key,
                 disk,
@@ -149,7 +153,7 @@ impl Server {
     pub async fn run(&self) -> ServerError {
         let receiver = self.repair_receiver.lock().take().expect("run is called once");
         let background = async {
-            tokio::join!(biased; repair::run_repairs(self, receiver), repair::run_sweeps(self), repair::run_scrubber(self), run_rollback_detection(self), run_recoveries(self), run_fork_checks(self), run_audits(self), self.disk_watchdog.watch_store(&self.store), self.announcements.run_saves());
+            tokio::join!(biased; repair::run_repairs(self, receiver), repair::run_sweeps(self), repair::run_scrubber(self), run_rollback_detection(self), run_recoveries(self), run_fork_checks(self), run_audits(self), self.disk_watchdog.watch_store(&self.store), self.announcements.run_saves(), self.run_quorum_reports());
             std::future::pending().await
         };
         let requests = self.request_queues.run_tasks().then(|()| std::future::pending());

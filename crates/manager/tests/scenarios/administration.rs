@@ -355,23 +355,17 @@ async fn assert_file_on_four_stopped_servers_blocks_removal(share_count: u8, lia
     );
 }
 
-/// Expected failure: `journal/bugs/new-remove-misses-files-with-a-low-f.md`.
 #[test]
-#[should_panic(expected = "nothing blocks the removal of 4 stopped servers")]
 fn unlisted_file_with_f_0_blocks_the_removal_of_its_servers() {
     run_simulation(assert_file_on_four_stopped_servers_blocks_removal(4, 0));
 }
 
-/// Expected failure: `journal/bugs/new-remove-misses-files-with-a-low-f.md`.
 #[test]
-#[should_panic(expected = "nothing blocks the removal of 4 stopped servers")]
 fn unlisted_degraded_file_with_f_1_blocks_the_removal_of_its_servers() {
     run_simulation(assert_file_on_four_stopped_servers_blocks_removal(5, 1));
 }
 
-/// Expected failure: `journal/bugs/new-status-succeeds-with-an-unlisted-file.md`.
 #[test]
-#[should_panic(expected = "can_lose_two_racks is true while a file is only on stopped servers")]
 fn status_answers_no_while_a_file_is_only_on_stopped_servers() {
     run_simulation(async {
         let grid = start_grid(10, 10, 0);

@@ -18,3 +18,4 @@ mod slow_copies;
 mod status;
 mod support;
 mod unfinished_writes;
+mod unlisted_files;

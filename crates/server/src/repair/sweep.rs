@@ -70,6 +70,7 @@ pub(crate) async fn run_sweeps(server: &Server) {
                 |has_unfinished, is_finished| async move { has_unfinished || !is_finished },
             )
             .await;
+        server.read_quorums.record_sweep();
         idle_times = sweep.idle_times.into_inner();
         is_retry = has_unfinished && retry_interval < server.options.sweep_interval;
         let pause = if is_retry { retry_interval } else { server.options.sweep_interval };
@@ -99,6 +100,7 @@ impl Sweep<'_> {
         };
         let is_claimed = {
             let mut share = hosted.lock(server);
+            server.read_quorums.record_share(share.get_control().placement.quorums.read);
             share.state.needs_resync |= !self.is_retry;
             !std::mem::replace(&mut share.state.is_repairing, true)
         };

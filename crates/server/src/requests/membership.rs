@@ -58,6 +58,7 @@ impl Server {
         if !uses_reserve && !self.has_space() {
             return Err(Refusal::DiskFull);
         }
+        self.read_quorums.check_reported(control.placement.quorums.read)?;
         self.replace_share(replaced, index, control).map_err(convert_store_error)
     }
 

@@ -31,7 +31,7 @@ pub(crate) use root_demand::RootDemand;
 use tokio::time::Instant;
 use truckee_format::{FileId, SignedRoot};
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{FileRequest, MembershipState, Refusal, Reply, Request, Role};
+use truckee_protocol::{FileRequest, MembershipState, Refusal, Reply, Request, Role, ServerId};
 use truckee_transport::{Admission, Caller, Handler, NoticeSender, Outcome};
 pub(crate) use uploads::Uploads;
 
@@ -102,7 +102,18 @@ impl Handler for RequestHandler {
             Request::GetHealth if caller.role == Role::Manager => {
                 Ok(Reply::Health(server.get_health()).into())
             }
-            Request::ListShares { .. } | Request::GetHealth => Err(Refusal::Forbidden),
+            Request::GetReadQuorums(servers) if caller.role == Role::Manager => {
+                server.list_read_quorums(&servers).map(Answer::from)
+            }
+            Request::KeepReadQuorum(quorum) if caller.role == Role::Server => {
+                let (witness, id) = (server.clone(), ServerId(caller.key));
+                let response = async move { witness.keep_read_quorum(id, quorum).await };
+                return Outcome::Pending(response.boxed());
+            }
+            Request::ListShares { .. }
+            | Request::GetHealth
+            | Request::GetReadQuorums(_)
+            | Request::KeepReadQuorum(_) => Err(Refusal::Forbidden),
             Request::KeepPosition { position, checked } => {
                 server.keep_position(caller, position, checked)
             }

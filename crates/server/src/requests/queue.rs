@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::timeout;
 use truckee_format::{FileId, Payload, SignedProposal};
-use truckee_protocol::{FileRequest, Refusal};
+use truckee_protocol::{FileRequest, Refusal, SignedPlacement};
 use truckee_store::StoreError;
 use truckee_transport::{Caller, Outcome};
 
@@ -35,6 +35,8 @@ type Preparation = BoxFuture<'static, Option<Arc<HostedShare>>>;
 struct Prerequisites {
     prefetch: Prefetch,
     proposal: Option<(Arc<SignedProposal>, Payload)>,
+    /// The placement of the share that the request creates.
+    placement: Option<Arc<SignedPlacement>>,
 }
 
 impl Prerequisites {
@@ -45,7 +47,14 @@ impl Prerequisites {
             }
             _ => None,
         };
-        Self { prefetch: Prefetch::from_request(request), proposal }
+        let placement = match request {
+            FileRequest::Create(placement)
+            | FileRequest::CreateInReserve(placement)
+            | FileRequest::CreateUnsynced(placement)
+            | FileRequest::PrepareTarget { placement, .. } => Some(placement.clone()),
+            _ => None,
+        };
+        Self { prefetch: Prefetch::from_request(request), proposal, placement }
     }
 }
 
@@ -156,7 +165,10 @@ impl Server {
             return queues.push_request(file_id, *caller, request);
         }
         let prerequisites = Prerequisites::from_request(&request);
-        if prerequisites.prefetch.is_empty() && self.is_share_loaded(file_id) {
+        if prerequisites.prefetch.is_empty()
+            && prerequisites.placement.is_none()
+            && self.is_share_loaded(file_id)
+        {
             return self.dispatch_file_request(caller, file_id, request);
         }
         let mut preparation = self.clone().prepare_share(file_id, prerequisites).boxed();
@@ -173,8 +185,11 @@ impl Server {
     async fn prepare_share(
         self: Arc<Self>,
         file_id: FileId,
-        Prerequisites { prefetch, proposal }: Prerequisites,
+        Prerequisites { prefetch, proposal, placement }: Prerequisites,
     ) -> Option<Arc<HostedShare>> {
+        if let Some(placement) = placement {
+            Box::pin(self.report_read_quorum(&placement)).await;
+        }
         let hosted = self.load_share(file_id).await.ok()??;
         prefetch.fill_caches(&hosted).await;
         if let Some((proposal, payload)) = proposal {

@@ -34,6 +34,11 @@ impl WitnessTable {
         self.positions.lock().get(server).cloned()
     }
 
+    /// Returns the servers whose positions the table holds.
+    pub(crate) fn list_servers(&self) -> Vec<ServerId> {
+        self.positions.lock().keys().copied().collect()
+    }
+
     /// Stores `position`, unless that would discard a position other than `checked`. So the proof of
     /// a rollback stays until `server` has seen it, however often that restarts.
     pub(crate) fn replace_position(

@@ -144,6 +144,8 @@ fn each_request_needs_its_role_and_key() {
             (Request::GetHealth, MANAGERS),
             (Request::GetSyncStatus(None), MANAGERS),
             (Request::TrustDisk, MANAGERS),
+            (Request::GetReadQuorums(Vec::new()), MANAGERS),
+            (Request::KeepReadQuorum(u8::MAX), "sS"),
             (Request::ExchangeAnnouncements(None), MANAGERS),
             (Request::KeepPosition { position: None, checked: None }, "sS"),
         ];

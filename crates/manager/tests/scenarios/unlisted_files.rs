@@ -1,0 +1,83 @@
+//! Files with a small read quorum, which a few stopped servers can hide from a scan.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use truckee_client::{Encoding, Error};
+use truckee_protocol::{Refusal, Request};
+use truckee_testkit::{Disk, SimulatedGrid, run_simulation};
+use truckee_transport::{Caller, Handler, Outcome};
+
+use crate::support::*;
+
+fn build_small_encoding() -> Encoding {
+    Encoding::new(1, 4, 0, 4 * KIB).unwrap()
+}
+
+fn refuse_reports(grid: &SimulatedGrid) {
+    let intercept = |handler: &dyn Handler, caller: &Caller, request| match request {
+        Request::KeepReadQuorum(_) => Outcome::Ready(Err(Refusal::Syncing)),
+        _ => handler.handle_request(caller, request),
+    };
+    for server in grid.list_servers() {
+        grid.set_interceptor(server, Some(Arc::new(intercept)));
+    }
+}
+
+#[test]
+fn only_the_holders_of_a_new_file_hide_it() {
+    run_simulation(async {
+        let grid = start_grid(12, 12, 0);
+        ModeledFile::create(&grid, 4 * KIB).await;
+        sleep(Duration::from_secs(5)).await;
+        let file = grid.create_client().create_file(build_small_encoding(), 0).await.unwrap();
+        let holders = grid.list_holders(&file);
+        grid.list_servers().into_iter().for_each(|server| grid.kill_server(server));
+        let mut others = grid.list_servers();
+        others.retain(|server| !holders.contains(server));
+        others.iter().for_each(|server| grid.start_server(*server));
+        let status = survey_grid(&grid).await;
+        assert!(status.may_have_unlisted_files && !status.can_lose_two_racks);
+
+        grid.start_stopped_servers();
+        others[..4].iter().for_each(|server| grid.kill_server(*server));
+        assert!(!survey_grid(&grid).await.may_have_unlisted_files);
+    });
+}
+
+#[test]
+fn share_is_refused_until_its_read_quorum_is_reported() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        refuse_reports(&grid);
+        let result = grid.create_client().create_file(build_small_encoding(), 0).await;
+        assert!(matches!(result, Err(Error::Unavailable(_))));
+        grid.create_client().create_file(Encoding::default(), 0).await.unwrap();
+    });
+}
+
+/// An earlier release has saved positions and no reports.
+#[test]
+fn shares_of_an_earlier_release_are_reported_after_the_upgrade() {
+    run_simulation(async {
+        let grid = start_grid(12, 12, 0);
+        let file = grid.create_client().create_file(build_small_encoding(), 0).await.unwrap();
+        let (holders, mut others) = (grid.list_holders(&file), grid.list_servers());
+        others.retain(|server| !holders.contains(server));
+        sleep(Duration::from_secs(20)).await;
+        for server in grid.list_servers() {
+            grid.kill_server(server);
+            grid.get_disk(server).remove_file("peer-quorums").unwrap();
+        }
+        others.iter().for_each(|server| grid.start_server(*server));
+        assert!(survey_grid(&grid).await.may_have_unlisted_files);
+
+        for (stopped, is_hidden) in [(&holders[..], true), (&others[..4], false)] {
+            grid.start_stopped_servers();
+            sleep(Duration::from_secs(10)).await;
+            stopped.iter().for_each(|server| grid.kill_server(*server));
+            assert_eq!(survey_grid(&grid).await.may_have_unlisted_files, is_hidden);
+        }
+    });
+}
