@@ -56,7 +56,7 @@ impl Volume {
 }
 
 /// Returns whether `suffix` is a number or a date after a separator, as in `log.1` and `log-20270108`.
-fn is_rotation_suffix(suffix: &[u8]) -> bool {
+pub(crate) fn is_rotation_suffix(suffix: &[u8]) -> bool {
     let is_separator = |byte: &u8| b".-_".contains(byte);
     // A temporary backup may be named by a process ID, which has up to 7 digits.
     !(3..=7).contains(&suffix.iter().filter(|byte| byte.is_ascii_digit()).count())

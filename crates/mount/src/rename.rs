@@ -11,6 +11,7 @@ use crate::base_versions::{Contents, SaveBase, SaveKind};
 use crate::directory_link::is_directory_link;
 use crate::errno::Result;
 use crate::kernel::{ProcessId, ThreadId};
+use crate::name_check::is_rotation_suffix;
 use crate::nodes::{Location, Node};
 use crate::volume::Volume;
 
@@ -66,6 +67,7 @@ impl Volume {
 
     /// Returns the precondition of an `unlink` by `thread_id`, whose process must have lost no lock.
     /// If that process has tried to move the entry to a backup name, it repeats the checks of that rename.
+    /// If the entry is its backup, it must have seen all appends to it.
     pub(crate) async fn check_unlink(
         &self,
         parent: &Node,
@@ -76,7 +78,13 @@ impl Volume {
         self.write_back.check_lost_locks(caller, &[(&location.path, None)]).await?;
         let key = (caller, location.entry.clone());
         if !self.backup_renames.lock().contains(&key) {
-            return Ok(Precondition::Any);
+            if !self.write_back.bases.lock().has_backup(caller, &location.entry) {
+                return Ok(Precondition::Any);
+            }
+            let entry = parent.get_directory()?.get_entry(name).await?;
+            let _pause = self.pause_commits(Some(entry.file_id)).await?;
+            let contents = self.check_backup_removal((parent, &entry), caller, false).await?;
+            return Ok(contents.map_or(Precondition::Any, require_contents));
         }
         let entry = parent.get_directory()?.get_entry(name).await?;
         parent.get_directory()?.check_exclusive_lease(&entry).await?;
@@ -84,6 +92,30 @@ impl Volume {
         let contents = self.check_base(parent, &entry, caller).await?;
         self.backup_renames.lock().pop(&key);
         Ok(contents.map_or(Precondition::Any, require_contents))
+    }
+
+    /// Returns the contents of `entry` of `parent`, if it is a backup whose removal by `caller` is
+    /// conditional on them. It fails with `ESTALE` if another client has appended to it.
+    async fn check_backup_removal(
+        &self,
+        (parent, entry): (&Node, &Entry),
+        caller: ProcessId,
+        is_replacement: bool,
+    ) -> Result<Option<Contents>> {
+        let bases = &self.write_back.bases;
+        let expected = bases.lock().find_backup_contents(caller, entry.file_id, is_replacement);
+        let Some(expected) = expected else { return Ok(None) };
+        let status = parent.get_directory()?.open_file(entry).await?.get_status().await?;
+        if Contents::new(entry.file_id, &status) == expected {
+            return Ok(Some(expected));
+        }
+        bases.lock().record_refused_removal(entry.file_id);
+        tracing::error!(
+            "conflict: another client has written {} since process {} made it a backup; the file keeps its name",
+            parent.locate_child(&entry.name).path,
+            caller.pid
+        );
+        Err(Errno::ESTALE.into())
     }
 
     /// Commits nothing to `file_id` until the result is dropped. Meanwhile, each change that is in the
@@ -186,8 +218,16 @@ impl Rename<'_> {
             false => None,
         };
         let save_base = volume.find_save_base(&new_location, self.caller);
+        let backup_contents = match target.as_ref().filter(|_| self.may_replace) {
+            Some(target) => {
+                Box::pin(volume.check_backup_removal((new_parent, target), self.caller, true))
+                    .await?
+            }
+            None => None,
+        };
         let precondition = match &save_base {
             _ if !self.may_replace => Precondition::Absent,
+            _ if let Some(contents) = backup_contents => require_contents(contents),
             // To Linux, a link to a directory is a symbolic link, which any file can replace.
             None => (target.as_ref().filter(|target| is_directory_link(target)))
                 .map_or(Precondition::Any, |link| Precondition::File(link.file_id)),
@@ -203,6 +243,12 @@ impl Rename<'_> {
             result => result?,
         }
         target.inspect(|target| volume.record_removal(new_parent, target));
+        if let Some(contents) = source_contents
+            && is_rotation_suffix(&new_name[name.len()..])
+        {
+            let path = volume.build_base_path(&new_location);
+            volume.write_back.bases.lock().record_backup(self.caller, &path, contents);
+        }
         if source.kind == FileKind::Directory {
             volume.write_back.bases.lock().record_placement(source.file_id);
         }

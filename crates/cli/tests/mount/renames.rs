@@ -149,8 +149,11 @@ fn buffered_writes_go_to_recovery_after_a_lost_lease_and_a_backup_save() {
 fn open_descriptors_follow_a_log_rotation_but_not_a_backup_save() {
     let (grid, root) = start_grid();
     let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
-    for (is_save, is_append) in [(false, false), (false, true), (true, false), (true, true)] {
-        let name = format!("log-{is_save}-{is_append}");
+    let cases = [(false, false), (false, true), (true, false), (true, true)];
+    for ((is_save, is_append), extension) in
+        cases.into_iter().flat_map(|case| [(case, "1"), (case, "bak")])
+    {
+        let name = format!("log-{is_save}-{is_append}-{extension}");
         let [first_path, second_path] = mounts.each_ref().map(|mount| mount.get_path(&name));
         let open_file =
             |path: &Path| File::options().write(true).append(is_append).open(path).unwrap();
@@ -160,12 +163,14 @@ fn open_descriptors_follow_a_log_rotation_but_not_a_backup_save() {
         if is_save {
             assert_eq!(fs::read(&second_path).unwrap(), b"base");
         }
-        // Appends follow a numbered name even after a read.
-        let extension = if is_save && is_append { "bak" } else { "1" };
         let backup_path = second_path.with_extension(extension);
         fs::rename(&second_path, &backup_path).unwrap();
         fs::write(&second_path, "new").unwrap();
-        if is_save {
+        if is_save && is_append && extension == "1" {
+            // The append follows what may be a rotation, so the saver cannot discard that backup.
+            write_suffix(file).unwrap();
+            assert_errno(fs::remove_file(&backup_path), Errno::STALE);
+        } else if is_save {
             assert_errno(write_suffix(file), Errno::STALE);
             assert_eq!(fs::read(&backup_path).unwrap(), b"base");
             write_suffix(open_file(&first_path.with_extension(extension))).unwrap();

@@ -3,6 +3,7 @@
 //! A save is a truncation, a descriptor's first overwrite, or a rename over a file. Its base is what
 //! the saving process last read or saved at that path. A process without a base has no conflict.
 
+mod backups;
 mod path;
 mod record;
 mod table;

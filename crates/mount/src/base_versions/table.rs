@@ -8,6 +8,7 @@ use fuser::Errno;
 use lru::LruCache;
 use truckee_client::{ContentId, FileId, Version};
 
+use super::backups::BackupTable;
 use super::path::BasePath;
 use super::record::{Base, BaseState, Contents, Origin, Record, SaveBase};
 use crate::errno::Failure;
@@ -46,6 +47,7 @@ pub(crate) struct BaseTable {
     removals: LruCache<EntryKey, Removal>,
     /// The base of each failed backup rename, by its process and destination.
     failed_backups: LruCache<(ProcessId, EntryKey), SaveBase>,
+    pub(super) backups: BackupTable,
     /// The process outside the mount's PID namespace that has last written each file.
     pub(crate) unmapped_writers: LruCache<FileId, ProcessId>,
     /// How often this mount has created or renamed a directory, or removed a name.
@@ -63,6 +65,7 @@ impl BaseTable {
             by_file: BTreeMap::new(),
             removals: LruCache::sparse(MAX_REMOVAL_COUNT),
             failed_backups: LruCache::sparse(MAX_PENDING_SAVE_COUNT),
+            backups: BackupTable::new(),
             unmapped_writers: LruCache::sparse(MAX_PENDING_SAVE_COUNT),
             placement_count: 0,
             placements: LruCache::sparse(MAX_PLACEMENT_COUNT),

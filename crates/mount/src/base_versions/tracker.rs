@@ -73,6 +73,9 @@ impl BaseTracker {
                 self.record_contents(reader, contents, is_whole || size == 0);
             }
         }
+        if length > 0 && offset.saturating_add(length as u64) >= size {
+            self.write_back.bases.lock().record_end_read(self.process, &self.path, contents);
+        }
     }
 
     /// Records that the process may have seen a part of `contents` in the page cache. It may not have,

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::pin::pin;
 
 use fuser::Errno;
+use futures::FutureExt;
 use libc::{O_APPEND, O_CREAT, O_EXCL, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::process::{Process, Result, run_on_two_mounts};
 use crate::support::ROUND_TRIP;
@@ -318,7 +319,7 @@ fn appends_fail_once_the_rotated_file_is_removed() {
         remote.read_file("f").await;
         remote.rename_file("f", "f.1").await.unwrap();
         log.write_bytes(0, "first").await.unwrap();
-        remote.remove_file("f.1").await.unwrap();
+        Process::new(remote.volume, 3).remove_file("f.1").await.unwrap();
         assert_eq!(log.write_bytes(0, "second").await, STALE);
     });
 }
@@ -392,17 +393,63 @@ fn creator_with_a_write_lock_edits_its_first_record() {
     });
 }
 
-/// A known bug: the backup's name is that of a rotated log.
 #[test]
-#[should_panic(expected = "the append has followed the backup")]
 fn append_does_not_follow_a_numbered_backup_into_the_trash() {
     run_on_two_mounts(async |local, remote| {
-        let log = local.open_file("f", O_WRONLY | O_CREAT | O_APPEND).await.unwrap();
-        remote.read_file("f").await;
-        remote.rename_file("f", "f.1").await.unwrap();
-        remote.write_file("f", "saved").await.unwrap();
-        let result = log.write_bytes(0, "record").await;
-        remote.remove_file("f.1").await.unwrap();
-        assert_eq!(result, STALE, "the append has followed the backup");
+        for (name, backup_name) in [("f", "f.1"), ("g", "g-2027-01-08")] {
+            let log = local.open_file(name, O_WRONLY | O_CREAT | O_APPEND).await.unwrap();
+            remote.read_file(name).await;
+            remote.rename_file(name, backup_name).await.unwrap();
+            remote.write_file(name, "saved").await.unwrap();
+            log.write_bytes(0, "record").await.unwrap();
+            for _ in 0..2 {
+                assert_eq!(remote.remove_file(backup_name).await, STALE);
+                assert_eq!(remote.rename_file(name, backup_name).await, STALE);
+            }
+            assert_eq!(remote.read_file(backup_name).await, "record");
+            remote.remove_file(backup_name).await.unwrap();
+            assert_eq!(log.write_bytes(0, "late").await, STALE);
+        }
+    });
+}
+
+#[test]
+fn append_that_races_the_removal_of_a_numbered_backup_is_kept_or_refused() {
+    run_on_two_mounts(async |local, remote| {
+        let mut outcomes = BTreeSet::new();
+        for index in 0..24 {
+            let (name, backup_name) = (&format!("{index:02}"), &format!("{index:02}.1"));
+            let log = local.open_file(name, O_WRONLY | O_CREAT | O_APPEND).await.unwrap();
+            remote.read_file(name).await;
+            remote.rename_file(name, backup_name).await.unwrap();
+            let (append, removal) = tokio::join!(
+                sleep(ROUND_TRIP * 6).then(|()| log.write_bytes(0, "record")),
+                sleep(ROUND_TRIP / 2 * index).then(|()| remote.remove_file(backup_name)),
+            );
+            assert_ne!(append.is_ok(), removal.is_ok(), "index {index}: {append:?}, {removal:?}");
+            outcomes.insert(append.is_ok());
+        }
+        assert_eq!(outcomes.len(), 2);
+    });
+}
+
+#[test]
+fn rotator_discards_a_log_whose_end_it_has_read_or_by_its_next_rotation() {
+    run_on_two_mounts(async |local, remote| {
+        for is_removed in [false, false, true] {
+            let log = local.open_file("f", O_WRONLY | O_CREAT | O_APPEND | O_EXCL).await;
+            let (log, reader) = (log.unwrap(), remote.open_file("f", O_RDONLY).await.unwrap());
+            reader.read_bytes(0, 100).await.unwrap();
+            remote.rename_file("f", "f.1").await.unwrap();
+            log.write_bytes(0, "record").await.unwrap();
+            if is_removed {
+                assert_eq!(reader.read_bytes(0, 3).await.unwrap(), "rec");
+                assert_eq!(remote.remove_file("f.1").await, STALE);
+                assert_eq!(reader.read_bytes(3, 100).await.unwrap(), "ord");
+                let neighbor = Process::new(remote.volume, 3);
+                neighbor.write_at("f.1", O_WRONLY | O_APPEND, 0, "local").await.unwrap();
+                assert_eq!(remote.remove_file("f.1").await, Ok(()));
+            }
+        }
     });
 }
