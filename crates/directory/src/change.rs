@@ -1,7 +1,6 @@
 //! Inserts and removes entries.
 
 use crate::backoff::Backoff;
-use crate::creation::build_creation_key;
 use crate::displacement::{Displacement, Purpose};
 use crate::page::DirectoryState;
 use crate::{Directory, Entry, Error, NewEntry, Precondition, Result};
@@ -43,11 +42,7 @@ impl Directory {
                 }
                 plan.replace_entry(tree, &entry)?;
                 if has_creation_record {
-                    let key = build_creation_key(entry.file_id);
-                    if !tree.has_unclaimed_creation(&key, &sealer)? {
-                        return Err(Error::EntryChanged(plan.name.clone()).into());
-                    }
-                    tree.remove_value(&key)?;
+                    tree.remove_unclaimed_creation(&plan.name, entry.file_id, &sealer)?;
                 }
                 Ok(())
             });

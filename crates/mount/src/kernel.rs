@@ -35,12 +35,16 @@ pub struct ProcessId {
 /// Why a thread closes a descriptor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CloseCause {
-    /// A system call, whose result the program gets. It also stands for an unknown cause.
+    /// A system call, whose result the program gets.
     Call,
     /// Its process is exiting.
     Exit,
     /// A signal has killed its process.
     Signal,
+    /// Its process is exiting, and a signal may have killed it.
+    PossibleSignal,
+    /// The mount cannot see the thread.
+    Unknown,
 }
 
 /// The kernel's caches and process table. A simulation supplies its own.

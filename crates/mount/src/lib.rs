@@ -35,6 +35,7 @@ mod recovery;
 mod rename;
 mod session;
 mod size_probe;
+mod trash_copy;
 mod unreported_drops;
 mod unsaved;
 mod volume;

@@ -7,11 +7,15 @@ use std::sync::{Arc, OnceLock};
 use fuser::{INodeNo, Notifier};
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use procfs::process::StatFlags;
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use tokio::task::spawn_blocking;
 
 use crate::kernel::{CloseCause, Kernel, ProcessId, ThreadId};
 use crate::size_probe::SizeProbe;
+
+/// The index of the thread's flags among the fields of `/proc/TID/stat` that follow its name.
+const FLAGS_FIELD_INDEX: usize = 6;
 
 pub(crate) struct LinuxKernel {
     /// It is set before the first request is read.
@@ -28,11 +32,25 @@ fn read_status_field(thread_id: u32, key: &str) -> Option<String> {
     Some(status.lines().find_map(|line| line.strip_prefix(key))?.trim().into())
 }
 
+/// Returns the signal set `key` in the `/proc` status of `thread_id`, or an empty one.
+fn read_signal_mask(thread_id: u32, key: &str) -> u64 {
+    let mask = read_status_field(thread_id, key);
+    mask.and_then(|mask| u64::from_str_radix(&mask, 16).ok()).unwrap_or(0)
+}
+
+/// Returns whether a `kill` has ended the process of `thread_id`. Linux never dequeues that signal,
+/// and shows it to every user.
+fn has_terminating_signal(thread_id: u32) -> bool {
+    let [pending, blocked, ignored, caught] =
+        ["ShdPnd:", "SigBlk:", "SigIgn:", "SigCgt:"].map(|key| read_signal_mask(thread_id, key));
+    [libc::SIGHUP, libc::SIGINT, libc::SIGKILL, libc::SIGTERM]
+        .iter()
+        .any(|signal| pending & !(blocked | ignored | caught) & (1 << (signal - 1)) != 0)
+}
+
 /// Linux turns a signal that ends a process into a pending `SIGKILL` of each of its threads.
 pub(crate) fn has_fatal_signal(ThreadId(thread_id): ThreadId) -> bool {
-    let mask =
-        read_status_field(thread_id, "SigPnd:").and_then(|it| u64::from_str_radix(&it, 16).ok());
-    mask.is_some_and(|mask| mask & (1 << (libc::SIGKILL - 1)) != 0)
+    read_signal_mask(thread_id, "SigPnd:") & (1 << (libc::SIGKILL - 1)) != 0
 }
 
 impl Kernel for LinuxKernel {
@@ -91,13 +109,25 @@ impl Kernel for LinuxKernel {
         if read_status_field(thread_id, "VmSize:").is_some() {
             return CloseCause::Call;
         }
-        // The last field is the status that `wait` will report.
-        let stat = std::fs::read(format!("/proc/{thread_id}/stat")).unwrap_or_default();
-        let status = String::from_utf8_lossy(&stat).split_whitespace().next_back().map(str::parse);
-        match status {
-            Some(Ok(status)) if libc::WIFSIGNALED(status) => CloseCause::Signal,
-            Some(Ok(_)) => CloseCause::Exit,
-            _ => CloseCause::Call,
+        let Ok(stat) = std::fs::read(format!("/proc/{thread_id}/stat")) else {
+            return CloseCause::Unknown;
+        };
+        // The thread's name precedes these fields. The last is the status that `wait` will report.
+        let stat = String::from_utf8_lossy(&stat);
+        let fields: Vec<_> = stat.rsplit(')').next().unwrap_or("").split_whitespace().collect();
+        let flags = fields.get(FLAGS_FIELD_INDEX).and_then(|field| field.parse::<u32>().ok());
+        match flags.zip(fields.last().and_then(|field| field.parse().ok())) {
+            None => CloseCause::Unknown,
+            Some((_, status)) if libc::WIFSIGNALED(status) => CloseCause::Signal,
+            // A mount that may not trace the process reads a status of 0. The flag is also set if
+            // another thread has called `exit`.
+            Some((flags, 0)) if flags & StatFlags::PF_SIGNALED.bits() != 0 => {
+                match has_terminating_signal(thread_id) {
+                    true => CloseCause::Signal,
+                    false => CloseCause::PossibleSignal,
+                }
+            }
+            Some(_) => CloseCause::Exit,
         }
     }
 }

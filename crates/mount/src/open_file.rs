@@ -23,7 +23,9 @@ use crate::nodes::Node;
 use crate::read_pass::PassTracker;
 use crate::read_run::RunTracker;
 use crate::session::{Change, Descriptor, FlushScope, Session};
+use crate::trash_copy::CopyState;
 use crate::volume::Volume;
+use crate::write_back::WriteBack;
 
 /// How long a pinning `open` waits for the release of a writer that was just closed.
 const MAX_RELEASE_WAIT: Duration = Duration::from_millis(100);
@@ -31,6 +33,7 @@ const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub(crate) struct OpenFile {
     pub(crate) handle: FileHandle,
+    pub(crate) write_back: Arc<WriteBack>,
     pub(crate) node: Arc<Node>,
     pub(crate) session: Arc<Session>,
     pub(crate) reader: Prefetcher,
@@ -40,6 +43,7 @@ pub(crate) struct OpenFile {
     pub(crate) runs: RunTracker,
     pub(crate) passes: PassTracker,
     pub(crate) base: BaseTracker,
+    pub(crate) copy_state: Mutex<CopyState>,
     pub(crate) can_write: bool,
     /// The lock owners of the unmapped processes that have written it since their last `close`.
     unmapped_writers: Mutex<BTreeSet<LockOwner>>,
@@ -57,8 +61,12 @@ impl OpenFile {
     /// Fails with `ESTALE` unless the opening process may begin a save of `kind` in place.
     pub(crate) async fn check_save(&self, kind: SaveKind) -> Result<()> {
         self.node.check_name(&self.session.get_base(), false).await?;
-        if self.base.check_save(kind, &self.session.get_base())? {
+        let verdict = self.base.check_save(kind, &self.session.get_base())?;
+        if verdict.is_blind {
             self.session.mark_blind_writer(self.handle);
+        }
+        if verdict.may_lose_changes {
+            Box::pin(self.copy_overwritten_version()).await;
         }
         Ok(())
     }
@@ -101,6 +109,7 @@ impl OpenFile {
             self.apply_change(caller, Change::Claim(None)).await?;
             Change::Rewrite
         };
+        self.copy_state.lock().has_truncating_open = true;
         self.check_save(SaveKind::Replacement).await?;
         self.apply_change(caller, change).await
     }
@@ -162,6 +171,8 @@ impl Volume {
             runs: RunTracker::default(),
             passes: PassTracker::default(),
             base,
+            write_back: self.write_back.clone(),
+            copy_state: Mutex::default(),
             can_write,
             unmapped_writers: Mutex::default(),
         });
@@ -321,13 +332,23 @@ impl Volume {
             ThreadId::UNMAPPED => open_file.check_unmapped_caller(Some(owner)).await,
             _ => Ok(()),
         };
-        result.and(open_file.session.close_descriptor((handle, caller), process, owner).await)
+        let copy = match process {
+            Some(process) => Box::pin(open_file.prepare_close(caller, process.pid)).await,
+            None => None,
+        };
+        let close_result =
+            open_file.session.close_descriptor((handle, caller), process, owner).await;
+        if let Some(copy) = copy {
+            copy.run_unless_released();
+        }
+        result.and(close_result)
     }
 
     /// Ends `handle`. Writes from a mapping may follow the last `flush_handle`. They are committed in
     /// the background.
     pub async fn release_file(&self, handle: FileHandle) {
         if let Some(open_file) = self.open_files.remove_handle(handle) {
+            open_file.cancel_unneeded_copies();
             open_file.session.release_descriptor(handle).await;
         }
     }

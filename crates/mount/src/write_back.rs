@@ -23,6 +23,7 @@ use crate::lock_waits::LockWaits;
 use crate::locked_files::{ChangeScope, LockedFiles, verify_locks};
 use crate::recovery::create_directories;
 use crate::session::{FlushScope, Session};
+use crate::trash_copy::TrashCopies;
 use crate::unreported_drops::UnreportedDrops;
 
 /// The uncommitted data of all files that is in memory, past which writes wait.
@@ -45,6 +46,7 @@ pub(crate) struct WriteBack {
     pub(crate) locked_files: LockedFiles,
     pub(crate) mapping_write_backs: Semaphore,
     pub(crate) recovery_directory: PathBuf,
+    pub(crate) trash_copies: TrashCopies,
     pub(crate) unreported_drops: UnreportedDrops,
     pub(crate) prefetch_budget: PrefetchBudget,
     /// Once it is cancelled, no rewrite is completed, and mapped pages may exceed the budget.
@@ -70,6 +72,7 @@ impl WriteBack {
             locked_files: LockedFiles::default(),
             mapping_write_backs: Semaphore::new(MAX_MAPPING_WRITE_BACK_COUNT),
             recovery_directory,
+            trash_copies: TrashCopies::new(),
             unreported_drops: UnreportedDrops::new(),
             prefetch_budget: PrefetchBudget::default(),
             unmounting: CancellationToken::new(),
@@ -200,6 +203,7 @@ impl WriteBack {
         // Each lock is kept until the files that it may protect are committed.
         _ = self.flush_sessions().await;
         join_all(self.list_sessions().iter().map(Session::shut_down)).await;
+        self.trash_copies.wait_for_copies().await;
         self.unreported_drops.count_files()
     }
 }

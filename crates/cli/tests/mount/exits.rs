@@ -53,9 +53,8 @@ fn killed_child_leaves_the_rewrite_to_its_parent() {
     grid.assert_contents(&format!("{root}/log"), b"child\nparent");
 }
 
-/// Bug 64: `/proc/TID/stat` shows an exit status of 0 to a mount that may not trace the process.
+/// `/proc/TID/stat` shows an exit status of 0 to a mount that may not trace the process.
 #[test]
-#[should_panic(expected = "the prefix of a killed save was published")]
 fn killed_save_of_another_user_keeps_the_old_contents() {
     let (grid, root) = start_grid();
     let (mount, mut command) = if rustix::process::geteuid().is_root() {

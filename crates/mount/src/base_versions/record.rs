@@ -78,6 +78,9 @@ pub(super) struct Record {
     /// Whether no read replaces the record before the next check, because the process is copying the
     /// file to a backup.
     pub(super) is_frozen: bool,
+    /// Whether a read has replaced a whole base with another client's version, and no refusal has
+    /// preceded it. The process may have read it only to copy it.
+    pub(super) is_reloaded: bool,
     /// The table's count when the process opened the file.
     pub(super) placement_count: u64,
 }
@@ -108,6 +111,12 @@ impl SaveBase {
 
     pub(crate) fn is_read(&self) -> bool {
         self.record.origin == Origin::Read
+    }
+
+    /// Returns whether the saver's document may lack another client's changes in `current`, although
+    /// its save is not stale.
+    pub(super) fn may_lack_changes(&self, current: Contents) -> bool {
+        self.record.is_reloaded || self.get_contents() != current
     }
 
     /// Returns the version of the directory of `entry` from which on a backup is newer than the base.

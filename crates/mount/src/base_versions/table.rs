@@ -158,12 +158,15 @@ impl BaseTable {
             }
             old => {
                 let is_whole = is_whole || old.is_some();
+                let is_reloaded =
+                    old.is_some_and(|old| old.is_reloaded || old.base.get_contents() != contents);
                 Record {
                     base,
                     origin,
                     is_whole,
                     partial_base: None,
                     is_frozen: false,
+                    is_reloaded,
                     placement_count,
                 }
             }
@@ -193,15 +196,22 @@ impl BaseTable {
             self.remove_record(saver, path, None);
         } else {
             let (base, placement_count) = (self.share_base(path, contents), self.placement_count);
-            let (is_whole, partial_base, is_frozen) = (true, None, false);
-            let record =
-                Record { base, origin, is_whole, partial_base, is_frozen, placement_count };
+            let (is_whole, partial_base, is_frozen, is_reloaded) = (true, None, false, false);
+            let record = Record {
+                base,
+                origin,
+                is_whole,
+                partial_base,
+                is_frozen,
+                is_reloaded,
+                placement_count,
+            };
             self.insert_record(saver, path, record);
         }
     }
 
     /// Returns whether a save by `saver` at `path` over `replaced` derives from no other client's
-    /// contents. Another process on this mount may have read them for it.
+    /// contents. Unless `saver` has a base, another process on this mount may have read them for it.
     pub(crate) fn is_blind_save(
         &self,
         saver: ProcessId,
@@ -210,8 +220,10 @@ impl BaseTable {
     ) -> bool {
         let current = replaced.into_iter().flat_map(|replaced| self.list_bases(replaced.to_ids()));
         let removed = self.removals.peek(&path.entry).into_iter().flat_map(|it| it.bases.clone());
-        !self.find_base(saver, path).is_some_and(|base| base.is_read())
-            && !current.chain(removed).any(|base| base.has_foreign_reader())
+        match self.find_base(saver, path) {
+            Some(base) => !base.is_read(),
+            None => !current.chain(removed).any(|base| base.has_foreign_reader()),
+        }
     }
 
     /// Returns whether `process` knows the file at `path` because this mount has saved it.

@@ -43,6 +43,15 @@ struct TrackerState {
     has_created: bool,
 }
 
+/// What is known of a save that has passed its check.
+#[derive(Default)]
+pub(crate) struct SaveVerdict {
+    /// Whether it replaces contents that its process has not read.
+    pub(crate) is_blind: bool,
+    /// Whether it overwrites another client's version that its process may not have merged.
+    pub(crate) may_lose_changes: bool,
+}
+
 pub(crate) struct BaseTracker {
     write_back: Arc<WriteBack>,
     pub(crate) process: ProcessId,
@@ -131,33 +140,35 @@ impl BaseTracker {
     }
 
     /// Fails with `ESTALE` unless the process may begin a save of `kind` over the version `status`.
-    /// Returns whether it replaces contents that this mount has not read.
-    pub(crate) fn check_save(&self, kind: SaveKind, status: &FileStatus) -> Result<bool> {
+    pub(crate) fn check_save(&self, kind: SaveKind, status: &FileStatus) -> Result<SaveVerdict> {
         let (state, table) = (&mut *self.state.lock(), &mut self.write_back.bases.lock());
         // The base of the name says nothing about a file that this mount has moved away from it.
         if table.is_reassigned(&self.path.entry, self.file_id, self.placement_count) {
             state.is_saving = true;
-            return Ok(false);
+            return Ok(SaveVerdict::default());
         }
-        let path = &self.display_path;
-        if let Some(base) = table.find_base(self.process, &self.path)
-            && self.write_back.is_save_stale((&base, path), kind, (self.file_id, status))
-        {
-            return Err(table.refuse_save(&base, path, "nothing was written"));
+        let (path, contents) = (&self.display_path, Contents::new(self.file_id, status));
+        let mut verdict = SaveVerdict::default();
+        if let Some(base) = table.find_base(self.process, &self.path) {
+            if self.write_back.is_save_stale((&base, path), kind, (self.file_id, status)) {
+                return Err(table.refuse_save(&base, path, "nothing was written"));
+            }
+            verdict.may_lose_changes = !matches!(kind, SaveKind::Edit(_))
+                && base.may_lack_changes(contents)
+                && !self.write_back.is_ordered_by_lock(self.process, path, SaveKind::Edit(0));
         }
         if kind == EXTENSION {
             state.has_extended = true;
-            return Ok(false);
+            return Ok(verdict);
         }
         state.needs_caller_check |= !state.is_saving && !matches!(kind, SaveKind::Edit(_));
         state.is_saving = true;
         if kind != SaveKind::Replacement {
-            return Ok(false);
+            return Ok(verdict);
         }
-        let contents = Contents::new(self.file_id, status);
-        let is_blind = table.is_blind_save(self.process, &self.path, Some(contents));
+        verdict.is_blind = table.is_blind_save(self.process, &self.path, Some(contents));
         table.record_save(self.process, &self.path, contents, !state.is_scripted);
-        Ok(is_blind)
+        Ok(verdict)
     }
 
     /// Records that the descriptor has created its file.

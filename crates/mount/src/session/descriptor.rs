@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use fuser::{Errno, INodeNo, OpenAccMode};
+use fuser::{Errno, FileHandle, INodeNo, OpenAccMode};
 use futures::stream::{self, StreamExt};
 use rangemap::RangeSet;
 use tokio::time::Instant;
 use truckee_client::{ContentId, FileStatus, PinnedReader, Version, VersionView};
 
+use super::state::State;
 use crate::errno::{Failure, Result};
 use crate::kernel::{Kernel, ProcessId, ThreadId};
 use crate::nodes::Node;
@@ -193,6 +194,18 @@ impl Descriptor {
         let past_end = target.start.max(self.base.size)..target.end;
         let ranges = self.used_ranges.iter().cloned().chain([past_end]).collect();
         Comparison { old_view: self.base_view.clone(), old_size: self.base.size, ranges }
+    }
+}
+
+impl State {
+    /// Returns whether process `pid` has opened or written `handle`.
+    pub(crate) fn is_descriptor_used_by(&self, handle: FileHandle, pid: u32) -> bool {
+        self.get_descriptor(handle).is_ok_and(|descriptor| descriptor.is_used_by(pid))
+    }
+
+    /// Returns whether `handle` takes part in an unfinished rewrite.
+    pub(crate) fn is_rewritten_through(&self, handle: FileHandle) -> bool {
+        self.queue.find_rewrite().is_some_and(|batch| batch.writers.contains_key(&handle))
     }
 }
 

@@ -151,7 +151,7 @@ impl Session {
         let failure =
             self.inspect_state(|state| state.get_descriptor(handle).map(|it| it.failure))?;
         // No program gets the result of a `close` at its exit.
-        if failure.is_some() && *cause == CloseCause::Call {
+        if failure.is_some() && matches!(*cause, CloseCause::Call | CloseCause::Unknown) {
             self.write_back.unreported_drops.remove_file(self.file_id);
         }
         let health = self.inspect_state(|state| state.get_descriptor(handle)?.check_health());

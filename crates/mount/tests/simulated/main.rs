@@ -21,6 +21,7 @@ mod split_calls;
 mod stale_descriptors;
 mod stale_saves;
 mod support;
+mod trash;
 mod unchecked_saves;
 mod unfinished_rewrites;
 mod uploads;

@@ -125,8 +125,16 @@ impl File<'_> {
 
     /// Takes an exclusive `flock`.
     pub async fn lock_file(&self) {
+        self.set_lock(LockType::Write).await;
+    }
+
+    pub async fn unlock_file(&self) {
+        self.set_lock(LockType::Unlock).await;
+    }
+
+    async fn set_lock(&self, lock_type: LockType) {
         let (Process { volume, caller }, owner) = (self.process, LockOwner(self.handle.0));
-        let lock = LockRequest::for_whole_file(LockKind::Flock, owner, LockType::Write, caller.0);
+        let lock = LockRequest::for_whole_file(LockKind::Flock, owner, lock_type, caller.0);
         Box::pin(volume.set_lock(self.handle, lock, true, Default::default())).await.unwrap();
     }
 

@@ -1,50 +1,58 @@
-//! Expected failures for the open cases of bug 61: undetected stale saves, and a false `ESTALE`.
+//! Saves whose requests are those of a legitimate save, so that the mount cannot refuse them. The
+//! other client's version goes to the trash.
 
-use fuser::Errno;
+use libc::{O_CREAT, O_RDWR};
 
+use crate::page_cache::run_with_page_cache;
 use crate::process::{Process, run_on_two_mounts};
+use crate::trash::{count_trash_entries, read_trash};
 
-/// A known bug: the read for the copy counts as a reload, and renews the process's base version.
 #[test]
-#[should_panic(expected = "the save after a backup copy has overwritten the remote version")]
-fn stale_save_after_a_backup_copy_is_refused() {
-    run_on_two_mounts(async |local, remote| {
-        remote.write_file("f", "base").await.unwrap();
-        assert_eq!(local.read_file("f").await, "base");
-        assert_eq!(remote.read_file("f").await, "base");
-        remote.write_file("f", "remote").await.unwrap();
-
-        let contents = local.read_file("f").await;
-        local.write_file("f.bak", str::from_utf8(&contents).unwrap()).await.unwrap();
-        let result = local.write_file("f", "stale").await;
-        assert!(
-            remote.read_file("f").await != "stale",
-            "the save after a backup copy has overwritten the remote version, with {result:?}"
-        );
-        assert_eq!(result, Err(Errno::ESTALE));
+fn save_after_a_second_read_keeps_the_remote_version_in_the_trash() {
+    run_with_page_cache(async |mounts| {
+        let (local, remote) = (Process::new(&mounts.local, 2), Process::new(&mounts.remote, 3));
+        assert_eq!(local.read_file("file").await, "old");
+        remote.read_file("file").await;
+        remote.write_file("file", "remote").await.unwrap();
+        // A reload, or the read for a backup copy.
+        local.read_file("file").await;
+        for contents in ["first", "second"] {
+            local.write_file("file", contents).await.unwrap();
+            assert_eq!(read_trash(mounts, "file").await, ["remote"]);
+        }
     });
 }
 
-/// A known bug: contents from a blind write refuse no process that has not read the file either.
 #[test]
-#[should_panic(expected = "the creator's save has overwritten the remote version")]
-fn stale_save_by_the_creator_after_a_blind_write_is_refused() {
-    run_on_two_mounts(async |local, remote| {
+fn save_by_the_creator_keeps_a_blind_write_in_the_trash() {
+    run_with_page_cache(async |mounts| {
+        let (local, remote) = (Process::new(&mounts.local, 2), Process::new(&mounts.remote, 3));
         local.write_file("f", "base").await.unwrap();
         remote.write_file("f", "remote").await.unwrap();
-
-        let result = local.write_file("f", "stale").await;
-        assert!(
-            remote.read_file("f").await != "stale",
-            "the creator's save has overwritten the remote version, with {result:?}"
-        );
-        assert_eq!(result, Err(Errno::ESTALE));
+        for contents in ["first", "second"] {
+            local.write_file("f", contents).await.unwrap();
+            assert_eq!(read_trash(mounts, "f").await, ["remote"]);
+        }
     });
 }
 
-/// A known bug: a read by any process makes the next save of its mount count as an edit.
 #[test]
-#[should_panic(expected = "an unrelated read has caused ESTALE for an exporter")]
+fn updates_under_a_lock_leave_no_trash() {
+    run_with_page_cache(async |mounts| {
+        let (local, remote) = (Process::new(&mounts.local, 2), Process::new(&mounts.remote, 3));
+        for (updater, contents) in [(local, "1"), (remote, "2"), (local, "3"), (remote, "4")] {
+            let lock = updater.open_file("lock", O_RDWR | O_CREAT).await.unwrap();
+            lock.lock_file().await;
+            updater.read_file("file").await;
+            updater.write_file("file", contents).await.unwrap();
+            lock.unlock_file().await;
+            lock.close_file().await.unwrap();
+        }
+        assert_eq!(count_trash_entries(mounts).await, 0);
+    });
+}
+
+#[test]
 fn export_succeeds_after_an_unrelated_read() {
     run_on_two_mounts(async |local, remote| {
         for exporter in [local, remote, local, remote] {
@@ -52,13 +60,6 @@ fn export_succeeds_after_an_unrelated_read() {
         }
         Process::new(local.volume, 3).read_file("status").await;
         local.write_file("status", "local").await.unwrap();
-
-        let result = remote.write_file("status", "remote").await;
-        assert_ne!(
-            result,
-            Err(Errno::ESTALE),
-            "an unrelated read has caused ESTALE for an exporter"
-        );
-        result.unwrap();
+        assert_eq!(remote.write_file("status", "remote").await, Ok(()));
     });
 }
