@@ -18,8 +18,7 @@ before an unconditional creation. A copy counted as a reload. Unmapped callers s
 **What failed:** Taken literally, "an own save is a base" refuses programs that worked: exporters on two machines that take turns, shell loops, PID
 files, and the creator of a file of records. A refusal that a retry clears would let any retry loop overwrite. So a mount marks contents that it wrote
 without reading the old ones, in a spare bit of the stored mode, and those refuse no process that has not read either. Redirections and locked
-descriptors leave no base. The price is that a "Save As" over a creator's file is not protected from that creator's next save.
-A program that copies the file to a backup without trying a rename cannot be told from one that reloads it.
+descriptors leave no base.
 
 **Cost:** A save by rename from a process that has read the target takes one more commit, which clears the mark. A creation after a backup rename
 reads the status of every extension of the name, in one round. A program that has read a file and then patches it through a new descriptor, without a
@@ -31,10 +30,19 @@ namespace.
 A tester found four regressions in the first version of this fix, which `stale_saves` now covers. An extension that passed as an edit hid the overwrite after it. A shrinking
 truncation was refused after its descriptor's writes had been applied. One `cat` made all later exports of that mount count as edits. A creator could not update its first record under a lock.
 
-**Still open:** `unchecked_saves` in `crates/mount/tests/simulated` has an expected failure for each of these cases.
-- A save overwrites a colleague's version if its program has just read the file again to copy it to a backup:
-  `stale_save_after_a_backup_copy_is_refused`.
-- So does a save by the file's creator, if the colleague overwrote the file without reading it:
-  `stale_save_by_the_creator_after_a_blind_write_is_refused`.
-- An exporter that never reads its output gets a false `ESTALE` after an unrelated process on another mount has read the file and that mount has saved it:
-  `export_succeeds_after_an_unrelated_read`.
+## Saves that no rule can refuse
+
+In each row both programs send the same requests in the same order, and the mount cannot see what the saved bytes derive from.
+
+| Must succeed | Should fail | What the mount does |
+|---|---|---|
+| An editor reloads the colleague's version, and saves an edit of it | It reads that version to copy or compare it, and saves its older document | Copies the colleague's version to the trash first |
+| Exporters on two machines overwrite one file in turn | An editor creates a file, a colleague saves over it without loading it, and the editor saves again | The same |
+| `cp new f` replaces a version that the user means to replace | It replaces one that has arrived since the user last looked | Overwrites. The process has never accessed the file, so there is no earlier version to compare with |
+
+The copy is that of [unfinished rewrites](64-unfinished-rewrites.md). It costs a download and an upload of the old version, once after each such
+change of hands, and not under a write lock. `unchecked_saves` in `crates/mount/tests/simulated` tests it.
+
+An exporter's save used to count as an edit after any process on its mount had read the file, which refused the other machine's exporter. A process that has
+saved the file before and never read it now stays blind (`export_succeeds_after_an_unrelated_read`). Its first save still counts as an edit, because `cat f` and then
+an unrelated export are the requests of `sed s/a/b/ f > t; mv t f`.

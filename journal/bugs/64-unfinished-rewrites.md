@@ -1,4 +1,4 @@
-# An unfinished rewrite replaced the saved version (partly fixed)
+# An unfinished rewrite destroyed the saved version
 
 **Found by.** The model testers `known` and `studio`.
 
@@ -8,22 +8,25 @@ its descriptor, or started a child outside the mount's PID namespace.
 **Cause.** Linux sends the same `FLUSH` for all of these as for the last `close`, and each `FLUSH` by a process that takes part
 ended the rewrite.
 
-**Fix.** For a killed program only. If `/proc/TID/status` shows that the closing thread has no memory left, the mount reads its
-exit status from `/proc/TID/stat`. After a signal the rewrite goes to the recovery directory, unless the file was empty. A `close`
-at any exit no longer counts as having reported a drop, so a following `mv` fails.
+**Fix.** The saved version stays in place where the mount can see a kill, and otherwise goes to the trash.
+- If `/proc/TID/status` shows that the closing thread has no memory left, the mount reads its exit status from `/proc/TID/stat`. After a signal the
+  rewrite goes to the recovery directory, unless the file was empty. A `close` at an exit does not count as having reported a drop, so a following `mv` fails.
+- Without `CAP_SYS_PTRACE` that status is 0 for other users. But the thread's `PF_SIGNALED` flag is visible, and a signal from `kill` stays in `ShdPnd`.
+- A `close` that may not be the end copies the stored version to the trash before it commits: one before the first write, one from outside the PID
+  namespace, and one of a hidden crash. Any other `close` pins that version, and copies it unless `RELEASE` follows within 0.1 s.
 
-**What failed.** The other two cases stay open, and nothing was built for them. The requests of "write, close a duplicate, crash"
-and "write, close the last descriptor, crash" are identical up to the crash, since `RELEASE` follows only after `close` has
-returned. The first needs the old contents and the second the new ones, so no rule on requests serves both. An earlier release
-looked for duplicates in the caller's descriptors (see `mount-atomic-writes.md`). Even with that, a successful `close` would
-acknowledge nothing, and `server > log` would hide its log until the server ends. Outside the PID namespace an `open` names no
-caller, so before the first write a child's `close` equals that of `: > file`. Keeping the replaced version in the trash needs a
-copy of every overwritten file, because files cannot share segments.
-A first version dropped the rewrite when any writer was killed, which failed a living parent's log. The opener now decides. A mount without
-`CAP_SYS_PTRACE` reads an exit status of 0 for other users' programs, so their kills still publish the prefix.
+**What failed.** Keeping the version in place in the other cases is impossible while a `close` acknowledges. "Write, close a duplicate, crash of the mount"
+and "write, close the last descriptor, crash of the mount" send the same requests, since `RELEASE` follows only after `close` has returned. The first needs the old
+contents and the second the new ones. Outside the PID namespace an `open` names no caller, so a child's `close` before the first write likewise equals that of `: > file`.
+An earlier release looked for duplicates among the caller's descriptors (see `mount-atomic-writes.md`), which made a successful `close` acknowledge nothing.
 
-**Cost.** A log that a program has opened with `O_TRUNC` and never synced goes to the recovery directory when a signal ends the
-program.
+A first version dropped the rewrite when any writer was killed, which failed a living parent's log. The opener now decides.
 
-**Test.** `exits::only_a_normal_exit_completes_a_rewrite` (processes). The two tests of `unfinished_rewrites.rs` are expected
-failures. So is `exits::killed_save_of_another_user_keeps_the_old_contents`, for a mount without `CAP_SYS_PTRACE`.
+The old version is still lost if the mount crashes during a copy that the `close` did not wait for, or if the servers have no room for it. Waiting before every
+`close` would triple the transfers of all overwrites, and refusing the `close` on full servers would keep `> file` from freeing space.
+
+**Cost.** A shell's `> file` over a file with data, and every overwrite from outside the PID namespace, first downloads and uploads the old version, for up to
+`--busy-timeout`. Up to three copies of a file stay in the trash for each mount. Every other overwrite sends a pin and its release, and waits for neither.
+A log that a program has opened with `O_TRUNC` and never synced goes to the recovery directory when a signal ends the program.
+
+**Test.** `exits` in `crates/cli/tests/mount`, and `unfinished_rewrites` in `crates/mount/tests/simulated`.

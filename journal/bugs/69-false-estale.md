@@ -28,4 +28,4 @@ and that check, which trades this error for a lost save, so that was not built.
 **Test:** `stale_saves` in `crates/mount/tests/simulated`.
 `saves::read_in_a_renamed_directory_is_no_base_for_its_old_path` in `crates/cli/tests/mount` is expected to fail.
 
-A tester found that appends followed a temporary backup named by a process ID. Suffixes of 3 to 7 digits no longer count as a rotation. Appends also kept succeeding after the backup's removal, because the mount remembered the rotation. It now checks each time (`stale_saves::appends_fail_once_the_rotated_file_is_removed`). Appends between a save's rename to `f.1` and its removal of that backup still go to the trash, which 3e0ac0a refused: the expected failure is `append_does_not_follow_a_numbered_backup_into_the_trash`.
+A tester found that appends followed a temporary backup named by a process ID. Suffixes of 3 to 7 digits no longer count as a rotation. Appends also kept succeeding after the backup's removal, because the mount remembered the rotation. It now checks each time (`stale_saves::appends_fail_once_the_rotated_file_is_removed`). [Another fix](new-backup-removal-discards-appends.md) keeps the appends before that removal.

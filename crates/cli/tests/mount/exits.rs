@@ -8,8 +8,9 @@ use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 
-use crate::common::{send_signal, wait_until};
+use crate::common::{Grid, send_signal, wait_until};
 use crate::harness::{Mount, start_grid};
+use crate::shell::build_script;
 
 #[test]
 fn only_a_normal_exit_completes_a_rewrite() {
@@ -82,4 +83,30 @@ fn killed_save_of_another_user_keeps_the_old_contents() {
     let contents = read_stored_contents();
     assert_ne!(contents, b"partial", "the prefix of a killed save was published");
     assert_eq!(contents, b"saved");
+}
+
+/// Runs `script`, which overwrites `file` and is killed, and checks that the trash has the old contents.
+#[track_caller]
+fn assert_killed_save_is_restorable(grid: &Grid, root: &str, mount: &Mount, script: &str) {
+    let (target, restored) = (format!("{root}/file"), format!("{root}/restored"));
+    fs::write(mount.get_path("file"), script).unwrap();
+    fs::set_permissions(mount.get_path("file"), fs::Permissions::from_mode(0o640)).unwrap();
+    assert!(!build_script("bash", &mount.get_path(""), script).status().unwrap().success());
+    grid.run(&["trash", "restore", &target, "--as", "restored"]).expect_text();
+    grid.assert_contents(&restored, script.as_bytes());
+    assert_eq!(fs::metadata(mount.get_path("restored")).unwrap().permissions().mode(), 0o100640);
+    fs::remove_file(mount.get_path("restored")).unwrap();
+}
+
+#[test]
+fn killed_save_that_a_close_has_published_leaves_the_old_contents_in_the_trash() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start_in_shared_namespace(&grid, &root);
+    assert_killed_save_is_restorable(&grid, &root, &mount, "exec > file; echo partial; kill -9 $$");
+    let mount = Mount::start_in_own_namespace(&grid, &root);
+    assert_killed_save_is_restorable(&grid, &root, &mount, "exec > file; /bin/true; kill -9 $$");
+    // `tee` closes no duplicate, so only its exit ends the rewrite.
+    let script = "coproc { exec tee file; }; echo partial >&${COPROC[1]}; read -u ${COPROC[0]}; \
+        kill -9 $COPROC_PID; wait; false";
+    assert_killed_save_is_restorable(&grid, &root, &mount, script);
 }

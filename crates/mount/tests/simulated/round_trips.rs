@@ -5,6 +5,7 @@ use std::time::Duration;
 use fuser::LockType;
 use libc::{O_APPEND, O_RDWR, O_TRUNC, O_WRONLY};
 use tokio::time::{Instant, sleep};
+use truckee_mount::ThreadId;
 use truckee_testkit::run_simulation;
 
 use crate::support::{Descriptor, Fixture, ROUND_TRIP};
@@ -31,12 +32,14 @@ fn lease_adds_no_round_trip_to_an_edit() {
         // The first lookup locates the file.
         Descriptor::open_file(&volumes[1], "file", O_RDWR).await.release_file().await;
 
-        for flags in [O_RDWR, O_WRONLY | O_TRUNC, O_WRONLY | O_APPEND] {
+        // A process that saves again over another client's version first copies that to the trash.
+        for (pid, flags) in (2..).zip([O_RDWR, O_WRONLY | O_TRUNC, O_WRONLY | O_APPEND]) {
             // These are the lookup, the promise and the proposal. After another writer,
             // a first promise is refused, which reveals that writer's ballot.
             for (volume, max_count) in [(&volumes[1], 4), (&volumes[1], 3), (&volumes[0], 4)] {
                 let (count, file) = count_round_trips(async {
-                    let file = Descriptor::open_file(volume, "file", flags).await;
+                    let file =
+                        Descriptor::open_in_process(volume, "file", flags, ThreadId(pid)).await;
                     edit_durably(&file).await;
                     file.close_file().await;
                     file

@@ -121,13 +121,22 @@ impl<'a> Descriptor<'a> {
     }
 
     pub async fn open_file(volume: &'a Volume, name: &str, flags: i32) -> Self {
-        let file_attr = volume.look_up_entry(INodeNo::ROOT, name.as_bytes(), CALLER).await.unwrap();
+        Self::open_in_process(volume, name, flags, CALLER).await
+    }
+
+    pub async fn open_in_process(
+        volume: &'a Volume,
+        name: &str,
+        flags: i32,
+        caller: ThreadId,
+    ) -> Self {
+        let file_attr = volume.look_up_entry(INodeNo::ROOT, name.as_bytes(), caller).await.unwrap();
         let flags = OpenFlags(flags);
         Self {
             volume,
-            handle: volume.open_file(file_attr.ino, flags, CALLER).await.unwrap(),
+            handle: volume.open_file(file_attr.ino, flags, caller).await.unwrap(),
             flags,
-            caller: CALLER,
+            caller,
         }
     }
 
