@@ -9,7 +9,7 @@ use truckee_quorum::TreeWalk;
 use truckee_transport::Lane;
 
 use crate::read::clip_range;
-use crate::{FileStatus, PinnedReader, ReadSource, Result};
+use crate::{FileStatus, PinnedReader, ReadSource, Result, VersionView};
 
 /// What one walk has found.
 struct DataMap {
@@ -135,12 +135,21 @@ impl ExtentFinder {
     ) -> Result<(Vec<Range<u64>>, u64)> {
         let query =
             |map: &DataMap| Some((map.list_ranges(offset, length, max_count)?, map.status.size));
-        self.run_query(offset, length, query).await
+        Ok(self.run_query(offset, length, query).await?.1)
     }
 
     /// Returns the first offset from `offset` on that is data if `is_data`, and otherwise in a hole or at
     /// the end of the file. There is none if `offset` is not within the file.
     pub async fn find_offset(&self, offset: u64, is_data: bool) -> Result<Option<u64>> {
+        Ok(self.find_offset_and_view(offset, is_data).await?.1)
+    }
+
+    /// Like [`Self::find_offset`], and also returns the version that has answered.
+    pub async fn find_offset_and_view(
+        &self,
+        offset: u64,
+        is_data: bool,
+    ) -> Result<(VersionView, Option<u64>)> {
         self.run_query(offset, u64::MAX, |map| map.find_offset(offset, is_data)).await
     }
 
@@ -149,13 +158,14 @@ impl ExtentFinder {
         offset: u64,
         length: u64,
         query: impl Fn(&DataMap) -> Option<T>,
-    ) -> Result<T> {
+    ) -> Result<(VersionView, T)> {
         let last_map = self.last_map.lock().clone();
         if let Some(map) = &last_map
             && let Some(answer) = query(map)
-            && self.source.fetch_view().await?.get_status().content_id == map.status.content_id
+            && let view = self.source.fetch_view().await?
+            && view.get_status().content_id == map.status.content_id
         {
-            return Ok(answer);
+            return Ok((view, answer));
         }
         let reader = match &self.source {
             ReadSource::Latest(file) => Arc::new(file.pin_latest().await?),
@@ -169,6 +179,6 @@ impl ExtentFinder {
         let length = if continues_scan { u64::MAX } else { length };
         let (map, answer) = reader.walk_leaves(offset, length, query).await?;
         *self.last_map.lock() = Some(Arc::new(map));
-        Ok(answer)
+        Ok((reader.to_view(), answer))
     }
 }

@@ -199,7 +199,7 @@ impl Volume {
                     session.apply_change((handle, caller), Change::Attributes(change)).await?;
                     Some(session)
                 }
-                None => session.commit_attributes(change).await.map(|()| None)?,
+                None => session.commit_attributes(&node.file, change).await.map(|()| None)?,
             },
             (None, _, None) => change.commit_alone(&node.file).await.map(|_| None)?,
         };

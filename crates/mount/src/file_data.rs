@@ -183,7 +183,8 @@ impl Volume {
         offset: u64,
         whence: Whence,
     ) -> Result<u64> {
-        let OpenFile { session, reader, extents, .. } = &*self.open_files.get_handle(handle)?;
+        let open_file = self.open_files.get_handle(handle)?;
+        let OpenFile { session, reader, extents, .. } = &*open_file;
         let is_data = whence == Whence::Data;
         if !reader.is_pinned() {
             session.write_back_mappings().await;
@@ -194,6 +195,7 @@ impl Volume {
                 return Ok(if is_data { offset } else { size });
             }
             session.flush_changes(FlushScope::Ready).await?;
+            return Ok(open_file.seek_in_pass(offset, is_data).await?.ok_or(Errno::ENXIO)?);
         }
         Ok(extents.find_offset(offset, is_data).await?.ok_or(Errno::ENXIO)?)
     }

@@ -67,7 +67,7 @@ impl Volume {
     fn has_old_pages(&self, node: &Node, snapshot: Snapshot) -> bool {
         let session = self.write_back.find_session(node.get_file_id());
         node.get_pin().is_some_and(|pin| Some(pin.get_status().version) != snapshot.version)
-            || session.is_some_and(|session| session.detach_stale_inode(node.number, snapshot.size))
+            || session.is_some_and(|session| session.detach_stale_inode(node.number, snapshot))
     }
 
     /// Reads the entry `name` and the status of its file, in at most one round trip if the entry is

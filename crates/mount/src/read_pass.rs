@@ -1,17 +1,18 @@
 //! Keeps a sequential read from offset 0 to the end of the file, a *pass*, out of a later rewrite.
 //!
 //! Each request of a pass gets the latest version, unless another client has replaced all contents. The
-//! pass then finishes in the last version that it has read.
+//! pass then finishes in the last version that it has read. It may skip holes with `SEEK_DATA`, as `cp` does.
 
+use std::collections::VecDeque;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
 use bytes::Bytes;
 use fuser::Errno;
 use parking_lot::Mutex;
-use truckee_client::{Prefetcher, ReadSource, VersionView};
+use truckee_client::{ExtentFinder, PinnedReader, Prefetcher, ReadSource, Version, VersionView};
 use truckee_directory::Attributes;
 
 use crate::errno::Result;
@@ -24,12 +25,56 @@ const MAX_HASHED_BYTES: u64 = 256 << 10;
 /// A buffered reader consumes the first empty read with its last bytes, and reads once more.
 const MAX_EMPTY_READ_COUNT: usize = 2;
 
+/// The versions of one file that passes keep pinned. The servers' limit is shared with other clients,
+/// and a program that has only read a header may never finish its pass.
+const MAX_PIN_COUNT: usize = 64;
+
+/// The pin that all passes in one version share, until it is evicted.
+struct SharedPin {
+    version: Version,
+    reader: Mutex<Option<Arc<PinnedReader>>>,
+}
+
+/// The pins of one file's passes, the oldest first.
+#[derive(Default)]
+pub(crate) struct PassPins(Mutex<VecDeque<Weak<SharedPin>>>);
+
+impl PassPins {
+    /// Returns the pin of `version`, for which it may call `request_pin`.
+    fn share_pin(
+        &self,
+        version: Version,
+        request_pin: impl FnOnce() -> Arc<PinnedReader>,
+    ) -> Arc<SharedPin> {
+        let pins = &mut *self.0.lock();
+        pins.retain(|pin| pin.strong_count() > 0);
+        if let Some(pin) = pins.iter().filter_map(Weak::upgrade).find(|it| it.version == version) {
+            return pin;
+        }
+        if pins.len() == MAX_PIN_COUNT
+            && let Some(oldest) = pins.pop_front().and_then(|pin| pin.upgrade())
+        {
+            oldest.reader.lock().take();
+        }
+        let pin = Arc::new(SharedPin { version, reader: Mutex::new(Some(request_pin())) });
+        pins.push_back(Arc::downgrade(&pin));
+        pin
+    }
+}
+
+/// Serves a pass whose version was rewritten.
+struct OwnVersion {
+    reader: Prefetcher,
+    extents: ExtentFinder,
+}
+
 #[derive(Clone)]
 struct Pass {
     view: VersionView,
-    /// It reads `view`, unless the pass has reached its end or the mount had a lease.
-    pinned_reader: Option<Arc<Prefetcher>>,
-    /// The number of bytes returned.
+    /// It keeps `view` readable, unless the pass has reached its end or the mount had a lease.
+    pin: Option<Arc<SharedPin>>,
+    own_version: Option<Arc<OwnVersion>>,
+    /// The number of bytes returned or skipped.
     end: u64,
     /// It has all of those bytes, if they are at most [`MAX_HASHED_BYTES`].
     hasher: Box<blake3::Hasher>,
@@ -62,16 +107,86 @@ impl Pass {
                 || blake3::hash(&newer.read(0, self.end).await?) != self.hasher.finalize()))
     }
 
-    async fn read_own_version(&self, bytes: Range<u64>) -> Result<Bytes> {
-        match &self.pinned_reader {
-            _ if bytes.start >= self.view.get_status().size => Ok(Bytes::new()),
-            Some(reader) => Ok(reader.read_range(bytes).await?.1),
+    /// Returns what serves a superseded pass, or `None` if that has reached its end.
+    fn get_own_version(&self) -> Result<Option<&OwnVersion>> {
+        match &self.own_version {
+            _ if self.end >= self.view.get_status().size => Ok(None),
+            Some(own_version) => Ok(Some(own_version)),
             None => Err(Errno::ESTALE.into()),
         }
+    }
+
+    fn add_bytes(&mut self, data: &[u8]) {
+        self.end += data.len() as u64;
+        self.empty_read_count = if data.is_empty() { self.empty_read_count + 1 } else { 0 };
+        if self.end <= MAX_HASHED_BYTES {
+            self.hasher.update(data);
+        }
+    }
+
+    fn skip_hole(&mut self, end: u64) {
+        if end <= MAX_HASHED_BYTES {
+            self.hasher.update(&vec![0; (end - self.end) as usize]);
+        }
+        self.end = end;
     }
 }
 
 impl OpenFile {
+    /// Returns the pass that a request at `offset` continues, and ends any other.
+    fn find_pass(&self, offset: u64) -> Option<Pass> {
+        let slot = &mut *self.passes.0.lock();
+        let write_count = self.session.write_count.load(Ordering::Relaxed);
+        slot.take_if(|pass| (pass.end, pass.write_count) != (offset, write_count));
+        slot.clone()
+    }
+
+    fn begin_pass(&self, view: &VersionView) -> Pass {
+        Pass {
+            view: view.clone(),
+            pin: None,
+            own_version: None,
+            end: 0,
+            hasher: Box::default(),
+            is_superseded: false,
+            empty_read_count: 0,
+            write_count: self.session.write_count.load(Ordering::Relaxed),
+        }
+    }
+
+    /// Moves `pass` to `latest`, unless that is another client's rewrite.
+    async fn follow_version(&self, pass: &mut Pass, latest: &VersionView) -> Result<()> {
+        pass.is_superseded = !self.session.is_current(pass.view.get_status())
+            && Box::pin(pass.is_superseded_by(latest)).await?;
+        if pass.is_superseded {
+            let pin = pass.pin.as_ref().and_then(|pin| pin.reader.lock().clone());
+            pass.own_version = pin.map(ReadSource::Pinned).map(|source| {
+                let reader = Prefetcher::new(source.clone(), self.session.get_prefetch_budget());
+                Arc::new(OwnVersion { reader, extents: ExtentFinder::new(source) })
+            });
+        } else {
+            pass.pin
+                .take_if(|_| pass.view.get_status().content_id != latest.get_status().content_id);
+            pass.view = latest.clone();
+        }
+        Ok(())
+    }
+
+    /// Keeps `pass` for the next request, and pins its version.
+    fn store_pass(&self, mut pass: Pass) {
+        let (view, session) = (&pass.view, &self.session);
+        if pass.pin.is_none()
+            && !pass.is_superseded
+            && pass.end < view.get_status().size
+            && !session.inspect_state(|state| state.has_lease())
+        {
+            let request_pin =
+                || self.runs.find_pin(view).unwrap_or_else(|| Arc::new(view.request_pin()));
+            pass.pin = Some(session.pass_pins.share_pin(view.get_status().version, request_pin));
+        }
+        *self.passes.0.lock() = Some(pass).filter(|it| it.empty_read_count < MAX_EMPTY_READ_COUNT);
+    }
+
     /// Serves the request of `thread` for `bytes`.
     pub(crate) async fn read_in_pass(
         &self,
@@ -79,66 +194,60 @@ impl OpenFile {
         bytes: Range<u64>,
     ) -> Result<(VersionView, Bytes)> {
         let Self { session, reader, runs, .. } = self;
-        let mut pass = {
-            let slot = &mut *self.passes.0.lock();
-            let write_count = session.write_count.load(Ordering::Relaxed);
-            slot.take_if(|pass| (pass.end, pass.write_count) != (bytes.start, write_count));
-            slot.clone()
-        };
-        let mut latest = None;
-        if !pass.as_ref().is_some_and(|pass| pass.is_superseded) {
-            latest = Some(runs.read_range(session, reader, thread, bytes.clone()).await?);
-        }
-        if let (Some(pass), Some((view, _))) = (&mut pass, &latest)
-            && !session.is_current(pass.view.get_status())
-        {
-            pass.is_superseded = Box::pin(pass.is_superseded_by(view)).await?;
-        }
-        let (view, data) = match (&pass, latest) {
-            (Some(pass), _) if pass.is_superseded => {
-                (pass.view.clone(), Box::pin(pass.read_own_version(bytes.clone())).await?)
+        let (mut pass, mut data) = match self.find_pass(bytes.start) {
+            Some(pass) if pass.is_superseded => (pass, Bytes::new()),
+            pass => {
+                let (view, data) = runs.read_range(session, reader, thread, bytes.clone()).await?;
+                match pass {
+                    Some(mut pass) => {
+                        self.follow_version(&mut pass, &view).await.map(|()| (pass, data))?
+                    }
+                    None if bytes.start == 0 && !data.is_empty() => (self.begin_pass(&view), data),
+                    None => return Ok((view, data)),
+                }
             }
-            (_, latest) => latest.expect("only a superseded pass skips the read"),
         };
-        let continues = pass.is_some() || (bytes.start == 0 && !data.is_empty());
-        let pass = continues.then(|| self.advance_pass(pass, &view, &data));
-        *self.passes.0.lock() = pass.filter(|pass| pass.empty_read_count < MAX_EMPTY_READ_COUNT);
+        if pass.is_superseded {
+            data = match pass.get_own_version()? {
+                Some(own_version) => Box::pin(own_version.reader.read_range(bytes)).await?.1,
+                None => Bytes::new(),
+            };
+        }
+        pass.add_bytes(&data);
+        let view = pass.view.clone();
+        self.store_pass(pass);
         Ok((view, data))
     }
 
-    /// Returns a reader of `view` that shares its pin with the file's other passes, because servers
-    /// limit the pins of one file.
-    fn share_pin(&self, view: &VersionView) -> Arc<Prefetcher> {
-        let slot = &mut *self.session.pass_pin.lock();
-        let pin =
-            slot.upgrade().filter(|pin| pin.get_status().version == view.get_status().version);
-        let pin = pin.unwrap_or_else(|| Arc::new(view.request_pin()));
-        *slot = Arc::downgrade(&pin);
-        Arc::new(Prefetcher::new(ReadSource::Pinned(pin), self.session.get_prefetch_budget()))
-    }
-
-    /// Returns `previous`, or a new pass, after it has returned `data` from `view`.
-    fn advance_pass(&self, previous: Option<Pass>, view: &VersionView, data: &[u8]) -> Pass {
-        let mut pass = previous.unwrap_or_else(|| Pass {
-            view: view.clone(),
-            pinned_reader: None,
-            end: 0,
-            hasher: Box::default(),
-            is_superseded: false,
-            empty_read_count: 0,
-            write_count: self.session.write_count.load(Ordering::Relaxed),
-        });
-        pass.end += data.len() as u64;
-        pass.empty_read_count = if data.is_empty() { pass.empty_read_count + 1 } else { 0 };
-        if pass.end <= MAX_HASHED_BYTES {
-            pass.hasher.update(data);
+    /// Returns the first offset from `offset` on that is data if `is_data`, and otherwise in a hole.
+    pub(crate) async fn seek_in_pass(&self, offset: u64, is_data: bool) -> Result<Option<u64>> {
+        let (mut pass, mut result) = match self.find_pass(offset) {
+            Some(pass) if pass.is_superseded => (pass, None),
+            pass => {
+                let (view, result) = self.extents.find_offset_and_view(offset, is_data).await?;
+                self.session.observe_status(view.get_status()).await?;
+                match pass {
+                    Some(mut pass) => {
+                        self.follow_version(&mut pass, &view).await.map(|()| (pass, result))?
+                    }
+                    None if offset == 0 => (self.begin_pass(&view), result),
+                    None => return Ok(result),
+                }
+            }
+        };
+        if pass.is_superseded {
+            result = match pass.get_own_version()? {
+                Some(own_version) => own_version.extents.find_offset(offset, is_data).await?,
+                None => None,
+            };
         }
-        let is_same = pass.view.get_status().content_id == view.get_status().content_id;
-        let needs_pin = pass.end < view.get_status().size
-            && !self.session.inspect_state(|state| state.has_lease());
-        let pin_view = || self.runs.find_pin(view).unwrap_or_else(|| self.share_pin(view));
-        let pinned_reader =
-            pass.pinned_reader.filter(|_| is_same).or_else(|| needs_pin.then(pin_view));
-        Pass { view: view.clone(), pinned_reader, ..pass }
+        match result {
+            Some(end) => {
+                pass.skip_hole(if is_data { end } else { offset });
+                self.store_pass(pass);
+            }
+            None => self.passes.end_pass(),
+        }
+        Ok(result)
     }
 }

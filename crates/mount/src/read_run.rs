@@ -12,7 +12,7 @@ use bytes::Bytes;
 use fuser::Errno;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use truckee_client::{Prefetcher, VersionView};
+use truckee_client::{PinnedReader, Prefetcher, ReadSource, VersionView};
 
 use crate::errno::Result;
 use crate::kernel::{ThreadId, is_maximal_request};
@@ -75,15 +75,12 @@ impl RunTracker {
         self.0.lock().clear();
     }
 
-    /// Returns the reader of a run that has pinned `view`.
-    pub(crate) fn find_pin(&self, view: &VersionView) -> Option<Arc<Prefetcher>> {
-        self.0.lock().iter().rev().find_map(|run| match &run.evidence {
-            Evidence::Pinned(reader)
-                if run.view.get_status().version == view.get_status().version =>
-            {
-                Some(reader.clone())
-            }
-            _ => None,
+    /// Returns a run's pin of `view`.
+    pub(crate) fn find_pin(&self, view: &VersionView) -> Option<Arc<PinnedReader>> {
+        self.0.lock().iter().rev().find_map(|run| {
+            let Evidence::Pinned(reader) = &run.evidence else { return None };
+            let ReadSource::Pinned(pin) = reader.get_source() else { return None };
+            (run.view.get_status().version == view.get_status().version).then(|| pin.clone())
         })
     }
 

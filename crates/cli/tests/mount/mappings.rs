@@ -273,6 +273,25 @@ fn mapping_keeps_its_version_at_its_own_fstat() {
 }
 
 #[test]
+fn mapping_follows_local_writes_during_lookups_by_another_thread() {
+    let (_grid, _, mount, file) = open_first_version();
+    let (mapping, path) = (map_file(&file), &mount.get_path("f"));
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for value in 2..=100 {
+                File::options().append(true).open(path).unwrap().write_all(b"x").unwrap();
+                assert_eq!(mapping[0], value - 1);
+                let writer = File::options().write(true).open(path).unwrap();
+                writer.write_all_at(&[value], 0).and_then(|()| close_file(writer)).unwrap();
+            }
+        });
+        while !writer.is_finished() {
+            path.metadata().unwrap();
+        }
+    });
+}
+
+#[test]
 fn writable_mappings_share_their_pages_across_a_rewrite() {
     let (grid, root, mount, _) = open_first_version();
     let first_file = open_read_write(&mount.get_path("f"));

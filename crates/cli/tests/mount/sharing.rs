@@ -164,3 +164,15 @@ fn vectored_appends_stay_whole() {
     let is_whole = |record: &&[u8]| record.iter().all(|byte| *byte == record[0]);
     assert_eq!(log.chunks(100 * buffer_count).filter(is_whole).count(), 20);
 }
+
+#[test]
+fn reader_of_a_read_only_link_does_not_block_a_change_of_mode() {
+    use std::os::unix::fs::PermissionsExt;
+    let (grid, root) = start_grid();
+    let mount = Mount::start(&grid, &root, &[]);
+    grid.run_with_input(&["put", "-", &format!("{root}/file")], b"data").expect_text();
+    let capability = grid.run(&["cap", &format!("{root}/file"), "--read"]).expect_text();
+    grid.run(&["ln", &capability, &format!("{root}/link")]).expect_text();
+    let _reader = File::open(mount.get_path("link")).unwrap();
+    fs::set_permissions(mount.get_path("file"), fs::Permissions::from_mode(0o600)).unwrap();
+}

@@ -28,13 +28,13 @@ mod upload;
 mod writer_inode;
 mod writing;
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, Weak};
 
 use fuser::FileHandle;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use truckee_client::{File, FileId, FileStatus, PinnedReader, PrefetchBudget};
+use truckee_client::{File, FileId, FileStatus, PrefetchBudget};
 
 pub(crate) use self::descriptor::Descriptor;
 pub(crate) use self::event::{Change, FlushScope, WriteRequest};
@@ -42,6 +42,7 @@ use self::event::{Event, Reply};
 pub(crate) use self::locking::RELEASE_DELAY;
 pub(crate) use self::pages::SizeRequest;
 use self::state::State;
+use crate::read_pass::PassPins;
 use crate::write_back::WriteBack;
 
 pub(crate) struct Session {
@@ -56,8 +57,7 @@ pub(crate) struct Session {
     short_reads: Arc<()>,
     /// Counts the writes and truncations through all descriptors.
     pub(crate) write_count: AtomicU64,
-    /// The last pin that a sequential read has requested.
-    pub(crate) pass_pin: Mutex<Weak<PinnedReader>>,
+    pub(crate) pass_pins: PassPins,
 }
 
 impl Session {
@@ -77,7 +77,7 @@ impl Session {
             unlock_mutex: Default::default(),
             short_reads: Arc::default(),
             write_count: AtomicU64::new(0),
-            pass_pin: Mutex::default(),
+            pass_pins: PassPins::default(),
         });
         session.send_event(Event::Open(handle, descriptor.into(), status));
         session

@@ -17,6 +17,7 @@ use truckee_client::{Prefetcher, VersionView};
 use super::Session;
 use super::event::Event;
 use super::pages::{PageVerdict, SizeRequest};
+use crate::attributes::Snapshot;
 use crate::base_versions::Contents;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
@@ -107,9 +108,9 @@ impl Session {
         }
     }
 
-    /// Serves a lookup that has found `inode` with `size`. Returns whether it must get a new inode.
-    pub(crate) fn detach_stale_inode(self: &Arc<Self>, inode: INodeNo, size: u64) -> bool {
-        self.update_pages(|state| state.detach_stale_inode(inode, size))
+    /// Serves a lookup that has found `inode` with `snapshot`. Returns whether it must get a new inode.
+    pub(crate) fn detach_stale_inode(self: &Arc<Self>, inode: INodeNo, snapshot: Snapshot) -> bool {
+        self.update_pages(|state| state.detach_stale_inode(inode, snapshot))
     }
 
     /// Prepares the reply to `request`. If other threads still read pages of another version, the

@@ -20,6 +20,7 @@ use super::descriptor::{Descriptor, Revision};
 use super::job::Job;
 use super::locking::RELEASE_DELAY;
 use super::state::State;
+use crate::attributes::Snapshot;
 use crate::base_versions::Contents;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
@@ -284,8 +285,11 @@ impl State {
         }
     }
 
-    pub(super) fn detach_stale_inode(&mut self, inode: INodeNo, size: u64) -> bool {
-        let keeps_pages = self.keeps_other_version(inode, size);
+    pub(super) fn detach_stale_inode(&mut self, inode: INodeNo, snapshot: Snapshot) -> bool {
+        // If only this mount's changes have overtaken the lookup, the kernel ignores its size.
+        let is_overtaken = snapshot.version.is_some_and(|it| it < self.last_foreign_change.version);
+        let keeps_pages = (is_overtaken || self.has_stale_pages(inode))
+            && self.keeps_other_version(inode, snapshot.size);
         if keeps_pages {
             self.pages.entry(inode).and_modify(|pages| pages.is_detached = true);
         } else if self.has_stale_pages(inode) {

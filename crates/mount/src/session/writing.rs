@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fuser::{Errno, FileHandle, LockType};
 use tokio::time::{Instant, sleep, sleep_until};
-use truckee_client::{Error, FileStatus, Lease, LeaseMode};
+use truckee_client::{Error, File, FileStatus, Lease, LeaseMode};
 
 use super::Session;
 use super::admission::WaitingChange;
@@ -36,7 +36,7 @@ impl Session {
     }
 
     /// Takes note of `status`, which a quorum has reported.
-    pub(super) async fn observe_status(self: &Arc<Self>, status: &FileStatus) -> Result<(), Error> {
+    pub(crate) async fn observe_status(self: &Arc<Self>, status: &FileStatus) -> Result<(), Error> {
         if self.inspect_state(|state| status.version <= state.base.version) {
             return Ok(());
         }
@@ -265,10 +265,15 @@ impl Session {
         })
     }
 
-    /// Commits `change` ahead of the buffered changes, which then no longer override it.
-    pub(crate) async fn commit_attributes(self: &Arc<Self>, change: AttributeChange) -> Result<()> {
+    /// Commits `change` ahead of the buffered changes, which then no longer override it. The session's
+    /// own file may lack the write capability that `file` has.
+    pub(crate) async fn commit_attributes(
+        self: &Arc<Self>,
+        file: &File,
+        change: AttributeChange,
+    ) -> Result<()> {
         let _pause = self.pause_commits().await?;
-        change.commit_alone(&self.get_file()).await?;
+        change.commit_alone(file).await?;
         self.send_event(Event::AttributesCommitted(change));
         Ok(())
     }

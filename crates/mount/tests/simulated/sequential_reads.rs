@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use libc::{O_RDONLY, O_WRONLY};
+use fuser::{Errno, Whence};
+use libc::{O_RDONLY, O_TRUNC, O_WRONLY};
 use tokio::time::sleep;
 
-use crate::process::run_on_two_mounts;
+use crate::process::{Process, run_on_two_mounts};
+
+const MIB: u64 = 1 << 20;
 
 #[test]
 fn pass_keeps_its_version_after_a_rewrite() {
@@ -71,5 +74,54 @@ fn lock_or_write_through_another_descriptor_ends_a_pass() {
             }
             assert_eq!(file.read_bytes(1, 1).await.unwrap(), expected);
         }
+    });
+}
+
+/// Rewrites `f` with `data` at each of the MiB with `indexes`, and holes between them.
+async fn write_sparse_file(writer: Process<'_>, indexes: [u64; 2], data: &'static str) {
+    let file = writer.open_file("f", O_WRONLY | O_TRUNC).await.unwrap();
+    for index in indexes {
+        file.write_bytes(index * MIB, data).await.unwrap();
+    }
+    file.close_file().await.unwrap();
+}
+
+#[test]
+fn pass_that_skips_holes_keeps_its_version_after_a_rewrite() {
+    for first_index in [0, 1] {
+        run_on_two_mounts(async |local, remote| {
+            remote.write_file("f", "old").await.unwrap();
+            write_sparse_file(remote, [first_index, 3], "a").await;
+            let file = local.open_file("f", O_RDONLY).await.unwrap();
+            let seek_extent = async |offset, whence| {
+                let result = local.volume.seek_extent(file.handle, offset, whence).await;
+                result.map_err(|failure| failure.0)
+            };
+            let mut end = 0;
+            for index in [first_index, 3] {
+                let start = seek_extent(end, Whence::Data).await.unwrap();
+                assert_eq!(start, index * MIB);
+                end = seek_extent(start, Whence::Hole).await.unwrap();
+                assert_eq!(file.read_bytes(start, (end - start) as u32).await.unwrap()[0], b'a');
+                write_sparse_file(remote, [2, 4], "b").await;
+            }
+            assert_eq!(seek_extent(end, Whence::Data).await, Err(Errno::ENXIO));
+            assert_eq!(seek_extent(0, Whence::Data).await, Ok(2 * MIB));
+        });
+    }
+}
+
+#[test]
+fn passes_pin_only_the_newest_64_versions_of_a_file() {
+    run_on_two_mounts(async |local, remote| {
+        let mut files = Vec::new();
+        for index in 0..66 {
+            remote.write_file("f", ["aa", "bb", "cc"][index % 3]).await.unwrap();
+            files.push(local.open_file("f", O_RDONLY).await.unwrap());
+            files[index].read_bytes(0, 1).await.unwrap();
+        }
+        remote.write_file("f", "dd").await.unwrap();
+        assert_eq!(files[1].read_bytes(1, 1).await, Err(Errno::ESTALE));
+        assert_eq!(files[2].read_bytes(1, 1).await.unwrap(), "c");
     });
 }
