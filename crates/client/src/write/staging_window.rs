@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::time::Instant;
 use truckee_format::ShareIndex;
 use truckee_protocol::{FileRequest, Refusal, Reply, ShareSet};
@@ -51,6 +52,8 @@ pub(super) struct StagingWindow {
     pub(super) slow_drop_counts: Vec<u32>,
     /// When a quorum last completed a step, or the upload last resumed waiting for one.
     pub(super) progress_time: Instant,
+    /// Whether a share was dropped at the timeout, with no reply since. A step that ends so is no progress.
+    has_timed_out: bool,
     /// How long the steps in flight had stalled when the newest one was admitted.
     stall_duration: Duration,
     answered_shares: ShareSet,
@@ -73,6 +76,7 @@ impl StagingWindow {
             failures: BTreeMap::new(),
             has_resent_step: false,
             progress_time: Instant::now(),
+            has_timed_out: false,
             stall_duration: Duration::ZERO,
             answered_shares: ShareSet::default(),
             connection_errors: BTreeMap::new(),
@@ -167,7 +171,7 @@ impl StagingWindow {
     }
 
     fn record_progress(&mut self) {
-        if self.is_quorum(self.get_live_shares()) {
+        if !self.has_timed_out && self.is_quorum(self.get_live_shares()) {
             self.progress_time = Instant::now() - self.stall_duration.min(self.timeout / 3);
         }
     }
@@ -230,8 +234,9 @@ impl StagingWindow {
             let (drop_time, index) = drop_times.min().expect("a share is late");
             // A server may become busy or stop being so during the wait.
             let deadline = drop_time.min(now + PAUSE_CHECK_INTERVAL);
-            let has_response = self.receive_response(deadline).await;
+            let has_response = self.receive_response(deadline).await || self.drain_responses();
             if !has_response && (drop_time <= now || self.staged.remote.get_fork().is_some()) {
+                self.has_timed_out |= !stragglers.contains(index);
                 let error = self.connection_errors.remove(&index);
                 self.failures.insert(index, error.map_or(Failure::Silent, Failure::Call));
                 self.slow_drop_counts[index.as_usize()] +=
@@ -243,23 +248,51 @@ impl StagingWindow {
 
     /// Handles one response to the oldest or the newest step. Returns `false` if none comes in time.
     async fn receive_response(&mut self, deadline: Instant) -> bool {
+        let last_index = self.steps.len() - 1;
         let mut steps = self.steps.iter_mut();
-        let ends = [steps.next(), steps.next_back()].map(|step| async move {
+        let [oldest, newest] = [steps.next(), steps.next_back()].map(|step| async move {
             let Some(step) = step else { return std::future::pending().await };
             step.round.set_deadline(deadline);
-            (step.round.receive_event(Some(deadline)).await, step)
+            step.round.receive_event(Some(deadline)).await
         });
-        let [oldest, newest] = ends;
-        let (event, step) = tokio::select! {
+        let (event, step_index) = tokio::select! {
             biased;
-            result = oldest => result,
-            result = newest => result,
+            event = oldest => (event, 0),
+            event = newest => (event, last_index),
         };
+        self.handle_event(step_index, event)
+    }
+
+    /// Handles the responses that have arrived for any step, so that none is later taken for a new one.
+    /// Returns whether any was a reply.
+    fn drain_responses(&mut self) -> bool {
+        let (mut has_response, deadline) = (false, Instant::now() + PAUSE_CHECK_INTERVAL);
+        for step_index in 0..self.steps.len() {
+            self.steps[step_index].round.set_deadline(deadline);
+            while let Some(event) = self.steps[step_index].round.receive_event(None).now_or_never()
+                && let is_reply = matches!(event, Event::Reply(..))
+                && self.handle_event(step_index, event)
+            {
+                has_response |= is_reply;
+            }
+        }
+        has_response
+    }
+
+    /// Returns whether `event` is a response.
+    fn handle_event(&mut self, step_index: usize, event: Event) -> bool {
+        let step = &mut self.steps[step_index];
         match event {
             Event::Reply(index, reply) if reply == step.expected_reply => {
+                let previous_shares = step.done_shares;
                 step.done_shares.insert(index);
+                let done_shares = step.done_shares;
                 self.answered_shares.insert(index);
                 self.connection_errors.remove(&index);
+                self.has_timed_out = false;
+                if self.is_quorum(done_shares) && !self.is_quorum(previous_shares) {
+                    self.record_progress();
+                }
             }
             Event::Reply(index, _) | Event::Failed(index, _)
                 if self.failures.contains_key(&index) => {}

@@ -1,12 +1,13 @@
-//! When a write reports an outage that liars hide until its last step.
+//! When a write reports an outage that begins during its upload.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use truckee_client::{Edit, Error, StreamPosition};
-use truckee_protocol::{FileRequest, Request};
+use truckee_protocol::{FileRequest, Request, StagingStep};
 use truckee_testkit::run_simulation;
 use truckee_transport::{Caller, Handler, Outcome};
 
@@ -67,5 +68,32 @@ fn outage_is_reported_within_ten_seconds_of_the_start() {
     run_simulation(async {
         let (duration, _) = measure_outage_report().await;
         assert!(duration < REPORT_LIMIT, "the outage was reported after {duration:?}");
+    });
+}
+
+#[test]
+fn shares_that_lag_at_an_outage_add_no_timeout() {
+    run_simulation(async {
+        let grid = start_grid(10, 1);
+        let file = reopen_file(&grid, &create_filled_file(&grid, 1).await.0).await;
+        for (rank, server) in grid.list_holders(&file).into_iter().enumerate() {
+            // Three servers stop one, two and three appends before the others.
+            let (max_count, append_count) = (4 + rank.min(3), AtomicUsize::new(0));
+            let stop_serving = move |handler: &dyn Handler, caller: &Caller, request: Request| {
+                let is_append = matches!(
+                    request,
+                    Request::File(_, FileRequest::Stage { step: StagingStep::Append(_), .. })
+                );
+                match append_count.fetch_add(is_append.into(), Ordering::Relaxed) < max_count {
+                    true => handler.handle_request(caller, request),
+                    false => drop_request(),
+                }
+            };
+            grid.set_interceptor(server, Some(Arc::new(stop_serving)));
+        }
+        let (start_time, data) = (Instant::now(), vec![1; 64 * MIB as usize]);
+        let result = file.write_stream(StreamPosition::Replace, &data[..], Edit::new()).await;
+        assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+        assert!(start_time.elapsed() < REPORT_LIMIT, "{:?}", start_time.elapsed());
     });
 }
