@@ -202,7 +202,7 @@ impl Quorums {
         encoding.needed_shares() + encoding.tolerated_liars()
     }
 
-    /// Returns F, the number of acceptances that decide a fast proposal.
+    /// Returns F, the number of acceptances that decide a proposal without confirmations.
     ///
     /// Any W reports then include k honest holders. So W honest reports either exclude a proposal or
     /// supply its blocks.
@@ -224,15 +224,9 @@ impl Quorums {
             <= encoding.total_shares()
     }
 
-    /// Returns the number of non-holders that include an honest member of every quorum of acceptances:
-    /// N - F + f + 1 for a fast proposal, and R for a classic one.
-    pub fn get_exclusion_threshold(&self, encoding: &Encoding, is_fast: bool) -> usize {
-        if is_fast {
-            encoding.total_shares() + encoding.tolerated_liars() + 1
-                - self.get_fast_quorum(encoding)
-        } else {
-            usize::from(self.read)
-        }
+    /// Returns X = N - F + f + 1, the number of non-holders that include an honest one of any F acceptors.
+    pub fn get_exclusion_threshold(&self, encoding: &Encoding) -> usize {
+        usize::from(self.read + self.write).saturating_sub(self.get_fast_quorum(encoding))
     }
 
     /// Returns whether `shares` has at least R members.

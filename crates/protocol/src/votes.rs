@@ -138,7 +138,7 @@ impl Confirmation {
     }
 }
 
-/// A share's votes on fast proposals, in addition to its promised ballot and accepted proposal.
+/// A share's confirmation and recovery votes, in addition to its promised ballot and accepted proposal.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct FastVotes {
     /// The epoch and ballot in which the share accepted its proposal. `None` after an adoption.

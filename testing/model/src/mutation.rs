@@ -123,6 +123,8 @@ pub enum Mutation {
     OwnReadsIgnoreRepeatedBody,
     /// A takeover decides a fast body at W acceptances, as if its ballot chose the rules.
     BallotChoosesRules,
+    /// W acceptances decide a classic body without confirmations.
+    ClassicBodySkipsConfirmation,
     /// A root that is not synced counts toward its write-back.
     UnsyncedRootCounts,
     /// A sync does not adopt confirmations.

@@ -88,12 +88,9 @@ impl Run<'_> {
     /// Returns whether the reports of `voters` decide a takeover in the placement `id`.
     fn can_decide_takeover(&self, id: PlacementId, voters: ShareSet) -> bool {
         let quorums = self.model.placements[id].quorums;
-        let shares = self.state.nodes.iter().filter_map(|node| node.share.as_ref());
         voters == self.model.select_members(id, |server| !self.state.nodes[server].is_lost)
             || quorums.is_decisive_quorum(&self.model.encoding, voters)
-            || shares
-                .filter_map(|share| share.accepted.as_ref())
-                .all(|held| held.body.is_fast() && quorums.is_write_quorum(voters))
+            || quorums.is_write_quorum(voters)
     }
 
     fn can_hand_over(&self, id: PlacementId) -> bool {

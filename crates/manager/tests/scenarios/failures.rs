@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use truckee_client::Encoding;
 use truckee_manager::{ManagerOptions, MoveError, MoveReason};
-use truckee_protocol::{FileRequest, Request, Role, ServerState};
+use truckee_protocol::{FileRequest, Reply, Request, Role, ServerState};
 use truckee_testkit::{SimulatedGrid, run_simulation};
 use truckee_transport::{Caller, Handler, Outcome};
 
@@ -234,22 +234,26 @@ fn file_with_an_undecided_write_stays_readable_until_its_absent_holders_are_lost
         let modeled = ModeledFile::create(&grid, 64 * KIB).await;
         sleep(REPAIR_DELAY).await;
         let holders = grid.list_holders(&modeled.file);
-        holders[..3].iter().for_each(|server| wipe_server(&grid, *server));
         modeled.file.force_classic_proposals(true);
         modeled.file.check().await.unwrap();
-        // Two of the other seven accept a classic proposal: too few to rebuild it, too many to exclude it.
-        let drop_proposals = |handler: &dyn Handler, caller: &Caller, request| match request {
-            Request::File(_, FileRequest::Propose { .. }) => {
-                Outcome::Pending(std::future::pending().boxed())
-            }
-            request => handler.handle_request(caller, request),
-        };
-        for server in &holders[5..] {
-            grid.set_interceptor(*server, Some(Arc::new(drop_proposals)));
+        // Two liars help five members to confirm a classic proposal, and three of those are wiped. The other
+        // two are too few to rebuild it, and their confirmations prevent its exclusion.
+        for (index, server) in holders.iter().enumerate().skip(5) {
+            let skip_votes = move |handler: &dyn Handler, caller: &Caller, request| match request {
+                Request::File(_, FileRequest::Propose { .. }) if index < 7 => {
+                    Outcome::Ready(Ok(Reply::Accepted { proof: None, has_space: true }))
+                }
+                Request::File(_, FileRequest::Propose { .. } | FileRequest::Confirm(_)) => {
+                    Outcome::Pending(std::future::pending().boxed())
+                }
+                request => handler.handle_request(caller, request),
+            };
+            grid.set_interceptor(*server, Some(Arc::new(skip_votes)));
         }
         modeled.file.write(0, vec![1; 4096]).await.unwrap_err();
         holders[5..].iter().for_each(|server| grid.set_interceptor(*server, None));
         modeled.file.force_classic_proposals(false);
+        holders[..3].iter().for_each(|server| wipe_server(&grid, *server));
 
         let manager = SimulatedManager::start(&grid);
         wait_until("the repair fails", async || manager.get_progress().failed_repairs > 0).await;

@@ -60,10 +60,8 @@ fn fast_thresholds_are_safe_and_decisive_for_every_encoding_and_layout() {
             };
             let [total, needed, liars, write] =
                 [total, needed, liars, quorums.write].map(usize::from);
-            let (fast, threshold) = (
-                quorums.get_fast_quorum(&encoding),
-                quorums.get_exclusion_threshold(&encoding, true),
-            );
+            let (fast, threshold) =
+                (quorums.get_fast_quorum(&encoding), quorums.get_exclusion_threshold(&encoding));
             assert!((write..=total).contains(&fast));
             assert!(
                 fast + threshold > total + liars,

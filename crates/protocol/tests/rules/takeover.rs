@@ -32,8 +32,8 @@ fn decision_follows_the_counts_of_holders_and_non_holders() {
             add_reports(&mut takeover, 0..holder_count, Some(&proposal));
             add_reports(&mut takeover, holder_count..report_count, None);
             let expected = match (report_count, holder_count) {
-                (..7, _) | (7, 2) => TakeoverStep::Wait,
-                _ if report_count - holder_count >= 6 => TakeoverStep::Proceed,
+                (..7, _) => TakeoverStep::Wait,
+                _ if report_count - holder_count >= 5 => TakeoverStep::Proceed,
                 _ => build_recovery(&proposal, 0..holder_count),
             };
             assert_eq!(
@@ -50,16 +50,16 @@ fn complete_proposal_survives_any_replies_with_two_liars() {
     let complete = sign_proposal(2, build_body(None, 1));
     let older = sign_proposal(1, build_body(None, 2));
     let (empty, mut recovery_count) = (start_takeover(0..10), 0);
-    // Shares 0..7 accepted `complete`. The liars 5 and 6 deny it, and 7..10 never received it.
+    // Shares 0..8 accepted `complete`. The liars 6 and 7 deny it, and 8..10 never received it.
     for denial in [None, Some(&older)] {
         for reply_mask in 0..1024 {
             let mut takeover = empty.clone();
             for index in (0..10).filter(|index| reply_mask >> index & 1 == 1) {
-                let accepted = if index < 5 { Some(&complete) } else { denial };
+                let accepted = if index < 6 { Some(&complete) } else { denial };
                 add_reports(&mut takeover, index..index + 1, accepted);
             }
             match takeover.decide_step() {
-                TakeoverStep::Wait => assert!(takeover.get_reporters().count_shares() < 8),
+                TakeoverStep::Wait => assert!(takeover.get_reporters().count_shares() < 7),
                 TakeoverStep::Proceed => panic!("replies {reply_mask:#b} discard the proposal"),
                 TakeoverStep::Recover { candidate, .. } => {
                     assert_eq!(candidate, complete);
@@ -84,10 +84,10 @@ fn holders_count_under_any_ballot() {
 #[test]
 fn rejected_holders_count_as_non_holders() {
     let (mut takeover, proposal) = (start_takeover(0..10), sign_proposal(1, build_body(None, 1)));
-    add_reports(&mut takeover, 0..3, Some(&proposal));
-    add_reports(&mut takeover, 3..7, None);
+    add_reports(&mut takeover, 0..4, Some(&proposal));
+    add_reports(&mut takeover, 4..7, None);
     takeover.reject_holders(&proposal, collect_shares([0]));
-    assert_eq!(takeover.decide_step(), TakeoverStep::Wait);
+    assert_eq!(takeover.decide_step(), build_recovery(&proposal, 1..4));
     takeover.reject_holders(&proposal, collect_shares([1]));
     assert_eq!(takeover.decide_step(), TakeoverStep::Proceed);
 }
@@ -134,7 +134,7 @@ fn abstainers_count_toward_the_write_quorum_only() {
 fn abstainer_is_a_non_holder_only_if_it_never_voted() {
     let (mut takeover, proposal) = (start_takeover(0..10), sign_proposal(1, build_body(None, 1)));
     add_reports(&mut takeover, 0..2, Some(&proposal));
-    add_reports(&mut takeover, 2..7, None);
+    add_reports(&mut takeover, 2..6, None);
     takeover.set_abstainers(collect_shares(7..10), collect_shares(0..0));
     assert_eq!(takeover.decide_step(), TakeoverStep::Wait);
     takeover.set_abstainers(collect_shares(7..10), collect_shares(7..8));

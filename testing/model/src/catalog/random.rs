@@ -188,7 +188,7 @@ fn build_dead_writer_scenario(seed: u64) -> Scenario {
     Scenario {
         liars: Vec::new(),
         writers: vec![(3, 2); generator.random_range(1..=2)],
-        bodies: Bodies::Fast,
+        bodies: [Bodies::Fast, Bodies::Mixed][seed as usize % 2],
         has_creator: true,
         recovery_count: generator.random_range(0..=1),
         moves: Vec::from_iter(generator.random_bool(0.5).then(|| build_move(1, moved_indexes))),

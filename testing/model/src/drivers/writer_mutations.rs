@@ -63,6 +63,9 @@ impl EventMutator {
             Mutation::BallotChoosesRules => {
                 is_foreign && self.acceptors.count_shares() == quorums.write.into()
             }
+            Mutation::ClassicBodySkipsConfirmation => {
+                self.acceptors.count_shares() == quorums.write.into()
+            }
             Mutation::TakeoverDiscardsMissingBlocks
                 if actions.is_empty() && self.promisers.count_shares() == quorums.write.into() =>
             {

@@ -125,9 +125,8 @@ impl Ledger {
         let (encoding, write) = (placement.encoding, usize::from(placement.quorums.write));
         let fast =
             encoding.total_shares() - write + encoding.tolerated_liars() + encoding.needed_shares();
-        let needed_count = if tally.is_fast { fast.max(write) } else { write };
-        self.count_votes(placement, &tally.acceptors) >= needed_count
-            || (tally.is_fast && self.count_votes(placement, &tally.confirmers) >= write)
+        self.count_votes(placement, &tally.acceptors) >= fast.max(write)
+            || self.count_votes(placement, &tally.confirmers) >= write
     }
 
     /// Checks that `version` is decided, for the body with `digest` if there is one.
@@ -335,14 +334,6 @@ impl Ledger {
                     .contains(&root.proposal_digest)
                 && self.roots.get(&root.parent).map(get_contents) == Some(get_contents(root))
         })
-    }
-
-    /// Returns whether a server has accepted a classic proposal for a version above the highest root.
-    pub(super) fn has_open_classic_proposal(&self, file_id: FileId) -> bool {
-        let open_records =
-            self.list_records(file_id).rev().take_while(|(_, record)| record.root.is_none());
-        let mut tallies = open_records.flat_map(|(_, record)| record.tallies.values());
-        tallies.any(|tally| !tally.is_fast && !tally.acceptors.is_empty())
     }
 
     /// Returns whether hash votes have decided a file's latest version, and fewer than k servers outside

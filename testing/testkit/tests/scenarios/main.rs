@@ -9,6 +9,7 @@ mod cache_leases;
 mod capabilities;
 mod catch_up;
 mod certificates;
+mod classic_proposals;
 mod cold_data;
 mod creation;
 mod data_retention;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use truckee_client::{Encoding, File};
+use truckee_client::File;
 use truckee_protocol::FileRequest;
 use truckee_testkit::{SimulatedGrid, run_simulation};
 
@@ -13,7 +13,7 @@ use crate::support::{
 };
 
 /// Runs a writer that dies after the requests that `predicate` selects have missed `unreached`.
-async fn run_dying_writer(
+pub async fn run_dying_writer(
     grid: &SimulatedGrid,
     file: &File,
     unreached: &[usize],
@@ -27,24 +27,6 @@ async fn run_dying_writer(
     sleep(Duration::from_millis(100)).await;
     writer.process.kill_process();
     drop_requests(grid, unreached, |_| false);
-}
-
-#[test]
-#[should_panic(expected = "settling an earlier write")]
-fn classic_proposal_does_not_block_a_write_quorum() {
-    run_simulation(async {
-        let grid = start_grid(10, 0);
-        let encoding = Encoding::new(5, 10, 2, 4096).unwrap();
-        let file = grid.create_client().allocate_file(encoding).await.unwrap();
-        file.write(0, vec![1; 4096]).await.unwrap();
-        let servers = grid.list_holders(&file);
-        run_dying_writer(&grid, &file, &servers[4..], |it| {
-            matches!(it, FileRequest::Propose { .. })
-        })
-        .await;
-        kill_servers(&grid, &servers[8..]);
-        reopen_file(&grid, &file).await.write(0, "next").await.unwrap();
-    });
 }
 
 #[test]

@@ -38,7 +38,7 @@ impl SyncAdoption {
             round.reject_candidate(proposal.clone(), *denying_shares);
         }
         // An old disk may hold the proposal and have lost its confirmation.
-        if let Some(held) = host.get_pending_proposal().cloned() {
+        if let Some(held) = host.get_open_proposal().cloned() {
             let votes = round.collect_votes(&held);
             host.get_machine().adopt_proposal(&held, &votes, None)?;
         }

@@ -114,11 +114,15 @@ pub trait ShareHost: Sized {
         self.get_control().get_hash_only_proposal(self.get_acceptor().latest_root)
     }
 
+    /// Returns the held proposal if it has no root.
+    fn get_open_proposal(&self) -> Option<&Arc<SignedProposal>> {
+        let Acceptor { accepted, latest_root, .. } = self.get_acceptor();
+        accepted.filter(|held| held.body.version > get_root_version(latest_root))
+    }
+
     /// Returns the held proposal if it is fast and has no root. It may be acknowledged.
     fn get_pending_proposal(&self) -> Option<&Arc<SignedProposal>> {
-        let Acceptor { accepted, latest_root, .. } = self.get_acceptor();
-        accepted
-            .filter(|held| held.body.is_fast() && held.body.version > get_root_version(latest_root))
+        self.get_open_proposal().filter(|held| held.body.is_fast())
     }
 
     /// Returns the share's votes on versions.
@@ -128,7 +132,7 @@ pub trait ShareHost: Sized {
         let latest_version = get_root_version(report.latest_root.as_ref());
         report.lacks_blocks = self.get_hash_only_proposal().is_some_and(|held| !held.body.deleted);
         report.is_catch_up_blocked = self.is_behind() && self.is_catch_up_blocked();
-        if let Some(held) = self.get_pending_proposal() {
+        if let Some(held) = self.get_open_proposal() {
             let is_held = |digest| digest == held.body.compute_digest();
             let FastVotes { confirmation, recovery_proposal, .. } = logged.clone();
             report.fast_votes.confirmation =

@@ -76,7 +76,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         self.retain_current_vote().map_err(|error| self.host.convert_error(error))?;
         // `acceptance` names no version, so a writer's consecutive edits do not change the record.
         let logged = self.host.get_control().fast_votes.acceptance;
-        let acceptance = if proposal.body.is_fast() { Some((epoch, rank)) } else { logged };
+        let acceptance = Some((epoch, rank));
         if raises_promised || acceptance != logged {
             self.log_vote(|control| {
                 control.raise_promised(&proposal.ballot);

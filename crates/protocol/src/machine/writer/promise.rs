@@ -55,10 +55,9 @@ impl RecordFetch {
     fn may_be_excluded(&self) -> bool {
         let PromiseRound { placement, takeover, awaited_shares, .. } = &*self.round;
         let non_holders = takeover.get_reporters().difference(self.holders).union(*awaited_shares);
-        let is_fast = self.candidate.body.is_fast();
         !awaited_shares.is_empty()
             && non_holders.count_shares()
-                >= placement.quorums.get_exclusion_threshold(&placement.encoding, is_fast)
+                >= placement.quorums.get_exclusion_threshold(&placement.encoding)
     }
 }
 

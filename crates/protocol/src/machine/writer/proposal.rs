@@ -72,11 +72,7 @@ impl ProposalRound {
 
     fn is_decided(&self) -> bool {
         let Tally { acceptors, confirmers, .. } = self.tally;
-        if self.proposal.body.is_fast() {
-            self.is_fast_quorum(acceptors) || self.is_write_quorum(confirmers)
-        } else {
-            self.is_write_quorum(acceptors)
-        }
+        self.is_fast_quorum(acceptors) || self.is_write_quorum(confirmers)
     }
 
     fn is_quorum_unreachable(&self) -> bool {
@@ -286,10 +282,7 @@ impl<H: WriterHost> Transition<'_, H> {
     fn request_confirmations(&mut self, round: &mut ProposalRound) {
         let (Proposal { ballot, body }, acceptors) =
             (&round.proposal.content, round.tally.acceptors);
-        assert!(
-            body.is_fast() && round.is_write_quorum(acceptors),
-            "a confirmation needs W acceptances of a fast proposal"
-        );
+        assert!(round.is_write_quorum(acceptors), "a confirmation needs W acceptances");
         let shares = acceptors.difference(round.tally.asked_confirmers);
         if !shares.is_empty() {
             let subject = VoteSubject::new(round.placement.epoch, Rank::from(ballot), body);

@@ -1,7 +1,6 @@
 //! Ends the faults, and demands that the managers heal every file and finish every drain.
 //!
-//! The operator acts only for a file that has lost more shares than its write quorum can spare, or so
-//! many that the others need not decide an unfinished classic proposal.
+//! The operator acts only for a file that has lost more shares than its write quorum can spare.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use truckee_client::{ClientOptions, Error};
 use truckee_format::FileId;
 use truckee_manager::{ManagerOptions, MoveError};
-use truckee_protocol::{Placement, ServerState};
+use truckee_protocol::ServerState;
 
 use super::Operator;
 use crate::simulation::Event;
@@ -39,18 +38,7 @@ impl Operator {
 
     /// Returns whether docs/manager.md allows `file_id` to wait for an operator.
     fn may_need_recovery(&self, file_id: FileId) -> bool {
-        let (world, damaged_servers) = (&self.world, self.list_damaged_servers());
-        let damaged_ids =
-            Vec::from_iter(damaged_servers.iter().map(|server| world.grid.get_server_id(*server)));
-        let may_stay_undecided = world.observer.inspect_ledger(|ledger| {
-            let placement = ledger.list_placements().filter(|it| it.file_id == file_id).last();
-            let Placement { members, quorums, encoding, .. } = placement.expect("it was created");
-            let voters = members.iter().filter(|member| !damaged_ids.contains(&member.server));
-            // R + k - 1 reports include R non-holders or k holders.
-            voters.count() < usize::from(quorums.read) + encoding.needed_shares() - 1
-                && ledger.has_open_classic_proposal(file_id)
-        });
-        may_stay_undecided || !world.can_spare_servers(Some(file_id), damaged_servers)
+        !self.world.can_spare_servers(Some(file_id), self.list_damaged_servers())
     }
 
     /// Marks lost the holders that a recovery waits for, which must all have lost their data.
