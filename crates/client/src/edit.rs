@@ -5,6 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use bytes::Bytes;
 use truckee_format::{Change, MAX_FILE_BYTES, MAX_METADATA_BYTES, Version};
+use truckee_protocol::Priority;
 
 use crate::write::StagedBlocks;
 use crate::{ContentId, Error, Result};
@@ -74,6 +75,7 @@ pub struct Edit {
     pub(crate) deletes_file: bool,
     pub(crate) ignores_leases: bool,
     pub(crate) uses_reserve: bool,
+    pub(crate) priority: Priority,
     pub(crate) staged: Option<std::sync::Arc<StagedBlocks>>,
 }
 

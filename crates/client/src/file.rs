@@ -8,6 +8,7 @@ use tokio::time::Instant;
 use truckee_format::{
     Capability, Encoding, Hash, ReadKey, ShareIndex, SignedRoot, Version, WriteKey,
 };
+use truckee_protocol::Priority;
 use truckee_transport::Lane;
 
 use crate::client::SharedFile;
@@ -159,8 +160,18 @@ impl File {
     /// An incomplete write that only unreachable shares hold may still be applied later.
     /// [`File::fence_writes`] excludes that.
     pub async fn settle_writes(&self) -> Result<FileStatus> {
+        self.settle_with_priority(Priority::default()).await
+    }
+
+    /// Like [`File::settle_writes`], and asks other writers to wait up to 2.5 s for this client's next
+    /// write. Use it after a conflict, if that write needs several round trips to prepare.
+    pub async fn reserve_turn(&self) -> Result<FileStatus> {
+        self.settle_with_priority(Priority::LONGEST_TURN).await
+    }
+
+    async fn settle_with_priority(&self, priority: Priority) -> Result<FileStatus> {
         // A condition on a future version forces a takeover, and then fails.
-        let edit = Edit::new().if_version(Version(u64::MAX));
+        let edit = Edit { priority, ..Edit::new().if_version(Version(u64::MAX)) };
         match self.get_writer()?.commit_edit(edit, None).await {
             Ok(_) | Err(Error::Conflict { .. }) => self.get_status().await,
             Err(error) => Err(error),

@@ -29,10 +29,12 @@ impl Directory {
         }
         let file = self.open_file(entry).await?;
         let may_retry = edit.should_retry_conflicts() && edit.get_base_version().is_none();
-        let mut backoff = Backoff::new(self.get_entropy());
+        let (mut backoff, mut has_lost) = (Backoff::new(self.get_entropy()), false);
         loop {
-            match Box::pin(self.commit_under_lock(parent_names, entry, &file, edit.clone())).await {
-                Err(Error::Client(ClientError::Conflict { .. })) if may_retry => {}
+            let attempt =
+                self.commit_under_lock(parent_names, entry, &file, edit.clone(), has_lost);
+            match Box::pin(attempt).await {
+                Err(Error::Client(ClientError::Conflict { .. })) if may_retry => has_lost = true,
                 result => return result,
             }
             backoff.wait_for_retry().await?;
@@ -45,16 +47,17 @@ impl Directory {
         entry: &Entry,
         file: &File,
         edit: Edit,
+        has_lost: bool,
     ) -> Result<WriteReceipt> {
         let base = match edit.get_base_version() {
             Some(version) => version,
             None => {
                 // Aborting a dead writer's lock makes a version, so it precedes the choice of `base`.
                 self.read_settled_tree(None, |tree| tree.get_entry(&entry.name)).await?;
-                file.settle_writes()
-                    .await
-                    .map_err(|error| Error::from(error).into_definite())?
-                    .version
+                // Any rival's version before the commit fails this attempt.
+                let status =
+                    if has_lost { file.reserve_turn().await } else { file.settle_writes().await };
+                status.map_err(|error| Error::from(error).into_definite())?.version
             }
         };
         // Nobody could abort a lock on a version that the file does not have yet.

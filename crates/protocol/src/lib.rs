@@ -23,6 +23,7 @@ mod omissions;
 mod partial_proof;
 mod placement;
 mod position;
+mod priority;
 mod quorums;
 mod refusal;
 mod register;
@@ -63,6 +64,7 @@ pub use position::{
     BootHistory, DurablePosition, MAX_BOOT_COUNT, MAX_LISTED_FORKS, MAX_WITNESS_COUNT,
     SignedPosition, SyncStatus, select_witnesses,
 };
+pub use priority::Priority;
 pub use quorums::{QuorumError, Quorums, ShareSet, count_rack_sizes};
 pub use refusal::Refusal;
 pub use register::{

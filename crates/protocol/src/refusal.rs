@@ -94,6 +94,9 @@ pub enum Refusal {
     /// only in a reader's reduced write-back.
     #[error("serves only reads until more of its previous peers answer")]
     ReadOnly,
+    /// Like [`Self::Preempted`], while that ballot's [`crate::Priority`] asks rivals to wait for its write.
+    #[error("has promised a higher ballot, whose writer has priority")]
+    PreemptedByPriority(SignedBallot),
 }
 
 pub(crate) fn escape_text(text: &str) -> String {

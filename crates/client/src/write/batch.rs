@@ -10,6 +10,7 @@ use truckee_protocol::{ClientId, get_root_version};
 use truckee_quorum::Unavailable;
 use truckee_transport::Direction;
 
+use super::contention::Contention;
 use super::driver::Driver;
 use super::encoder::{EncodedPlan, encode_plan};
 use super::host::WriteContext;
@@ -90,7 +91,8 @@ pub(super) struct Batch<'a> {
 
 impl<'a> Batch<'a> {
     pub(super) fn new(driver: &'a mut Driver, edits: Vec<QueuedEdit>) -> Self {
-        driver.host.contention = Default::default();
+        let priority = edits.iter().map(|queued| queued.edit.priority).max();
+        driver.host.contention = Contention::from_priority(priority.unwrap_or_default());
         let (context, result) = (driver.host.context.clone(), BatchResult::default());
         Self { driver, context, edits, result, head_state: HeadState::Assumed }
     }

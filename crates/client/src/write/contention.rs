@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use truckee_format::{Entropy, SignedProposal, Version};
+use truckee_format::{Ballot, Entropy, SignedProposal, Version};
+use truckee_protocol::Priority;
 use truckee_protocol::machine::Timer;
 use truckee_quorum::RemoteFile;
 
@@ -15,8 +16,6 @@ use crate::{Error, Result};
 const MAX_CONTENDED_TIMEOUTS: u32 = 16;
 /// The base-2 logarithm of the most counters that a writer skips after a backoff.
 const MAX_SKIP_EXPONENT: u32 = 16;
-/// How long a writer yields to a rival, for each counter that the rival has skipped.
-const YIELD_DURATION_PER_COUNTER: Duration = Duration::from_millis(50);
 const MIN_YIELD_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Returns a uniformly random duration below `limit`.
@@ -31,9 +30,39 @@ pub(super) struct Contention {
     start_time: Option<Instant>,
     /// The latest version after the previous backoff.
     last_version: Version,
+    /// The priority that the caller's earlier attempts have earned.
+    min_priority: Priority,
+    /// The batch's last ballot. A liar can replay a lower one, whose turn is over.
+    own_ballot: Option<Ballot>,
+    /// The priority of a rival for which the next backoff waits.
+    rival_priority: Option<Priority>,
 }
 
 impl Contention {
+    pub(super) fn from_priority(min_priority: Priority) -> Self {
+        Self { min_priority, ..Self::default() }
+    }
+
+    pub(super) fn get_priority(&self) -> Priority {
+        Priority(self.backoff_count.min(MAX_SKIP_EXPONENT) as u8).max(self.min_priority)
+    }
+
+    pub(super) fn record_own_ballot(&mut self, ballot: Ballot) {
+        (self.own_ballot, self.rival_priority) = (Some(ballot), None);
+    }
+
+    /// Records that a share has refused this writer during the turn of `ballot`.
+    pub(super) fn record_rival(&mut self, ballot: Ballot) {
+        let priority = Priority::from_ballot(&ballot);
+        if Some(ballot) > self.own_ballot && priority.is_above(self.get_priority()) {
+            self.rival_priority = self.rival_priority.max(Some(priority));
+        }
+    }
+
+    pub(super) fn has_prior_rival(&self) -> bool {
+        self.rival_priority.is_some()
+    }
+
     /// Fails if other writers have kept this batch from a version for too long.
     pub(super) fn check_duration(&self, context: &WriteContext) -> Result<()> {
         let (pool, max_duration) =
@@ -46,20 +75,20 @@ impl Contention {
 
     /// Returns how many counters the next ballot skips. It doubles with each backoff.
     pub(super) fn get_counter_step(&self) -> u64 {
-        1 << self.backoff_count.min(MAX_SKIP_EXPONENT)
+        1 << self.get_priority().0
     }
 
     /// Returns a future that sleeps for a random time that doubles with each call, so that one rival
     /// gets ahead, and then learns the latest root.
     ///
-    /// `preemption` has this writer's failed proposal, and the highest counter that it has seen. If that
-    /// shows a rival which has lost more often, the future also waits a while for the rival's version.
-    /// Otherwise a writer with a shorter round trip would always outbid that rival before its proposal.
+    /// After a refusal for a rival with priority, the future also waits a while for that rival's version.
+    /// Otherwise a writer with a shorter round trip would always outbid it before its proposal.
+    /// `proposal` is this writer's failed one, if any.
     pub(super) fn start_backoff(
         &mut self,
         context: &WriteContext,
         deadline: Instant,
-        preemption: Option<(Arc<SignedProposal>, u64)>,
+        proposal: Option<Arc<SignedProposal>>,
     ) -> impl Future<Output = ()> + use<> {
         let remote = context.remote.clone();
         if self.start_time.is_none() {
@@ -70,25 +99,22 @@ impl Contention {
         let limit = Timer::Backoff.get_duration(hedge_delay, self.backoff_count);
         self.backoff_count += 1;
         let delay = generate_delay(remote.get_entropy(), limit.min(context.timeout / 2));
-        let own_step = self.get_counter_step();
-        let turn = preemption.and_then(|(proposal, counter)| {
-            let rival_step = counter.saturating_sub(proposal.ballot.counter);
-            let duration =
-                YIELD_DURATION_PER_COUNTER * rival_step.min(1 << MAX_SKIP_EXPONENT) as u32;
-            let duration = duration.min((deadline - Instant::now()) / 3);
-            (rival_step >= 2 * own_step).then(|| (proposal, Instant::now() + duration))
+        let turn_end_time = self.rival_priority.take().map(|priority| {
+            Instant::now() + priority.get_turn_duration().min((deadline - Instant::now()) / 3)
         });
         async move {
             // The read below needs time to see the rivals' progress.
             sleep(delay.min((deadline - Instant::now()) / 2)).await;
             // A preemption carries no root. If this read fails, the next ballot reports why.
             let _ = remote.refresh_highest_root(deadline).await;
-            let Some((proposal, end_time)) = turn else { return };
+            let Some(end_time) = turn_end_time else { return };
+            let version = (proposal.as_ref())
+                .map_or(remote.get_highest_version().get_next(), |own| own.body.version);
             // The rival may first have to finish this writer's proposal.
+            let own_id = proposal.map(|own| own.body.write_id);
             let has_rival_won = || {
-                remote.get_highest_root().is_some_and(|root| {
-                    root.version >= proposal.body.version && root.write_id != proposal.body.write_id
-                })
+                let root = remote.get_highest_root();
+                root.is_some_and(|root| root.version >= version && Some(root.write_id) != own_id)
             };
             while !has_rival_won() && Instant::now() < end_time {
                 sleep(hedge_delay.max(MIN_YIELD_POLL_INTERVAL)).await;

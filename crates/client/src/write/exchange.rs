@@ -182,14 +182,27 @@ impl Exchange {
         }
     }
 
-    pub(super) fn authenticate_failure(&mut self, index: ShareIndex, failure: Failure) -> Event {
+    pub(super) fn authenticate_failure(
+        &mut self,
+        index: ShareIndex,
+        failure: Failure,
+        host: &mut Host,
+    ) -> Event {
         let is_authentic = |refusal: &Refusal| match refusal {
-            Refusal::Preempted(ballot) => self.remote.is_valid_ballot(ballot),
+            Refusal::Preempted(ballot) | Refusal::PreemptedByPriority(ballot) => {
+                self.remote.is_valid_ballot(ballot)
+            }
             Refusal::Superseded(root) => self.remote.authenticate_root(root),
             _ => true,
         };
         match failure {
-            Failure::Refused(refusal) if is_authentic(&refusal) => Event::Refused(index, refusal),
+            Failure::Refused(refusal) if is_authentic(&refusal) => match refusal {
+                Refusal::PreemptedByPriority(ballot) => {
+                    host.contention.record_rival(ballot.content);
+                    Event::Refused(index, Refusal::Preempted(ballot))
+                }
+                refusal => Event::Refused(index, refusal),
+            },
             Failure::Refused(_) => self.reject_reply(index),
             failure if failure.is_transient() => Event::Delayed(index),
             _ => Event::Failed(index),

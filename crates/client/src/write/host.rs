@@ -10,7 +10,7 @@ use truckee_format::{
 };
 use truckee_protocol::machine::writer::WriterHost;
 use truckee_protocol::{
-    ClientId, Placement, ShareSet, SignedPlacement, TreeProof, get_root_version,
+    ClientId, Placement, Priority, ShareSet, SignedPlacement, TreeProof, get_root_version,
 };
 use truckee_quorum::RemoteFile;
 
@@ -114,11 +114,20 @@ impl WriterHost for Host {
         let WriteContext { remote, identity, .. } = &*self.context;
         let client_id =
             if is_lease_exempt { ClientId::LEASE_EXEMPT } else { identity.get_client_id() };
-        client_id.build_ballot(counter, remote.get_entropy().generate_u128() as u64)
+        // Exempt ballots share one client identifier, so only their nonces keep them distinct.
+        let priority = if is_lease_exempt { Priority(0) } else { self.contention.get_priority() };
+        let nonce = priority.build_nonce(remote.get_entropy().generate_u128() as u64);
+        let ballot = client_id.build_ballot(counter, nonce);
+        self.contention.record_own_ballot(ballot);
+        ballot
     }
 
     fn get_counter_step(&self) -> u64 {
         self.contention.get_counter_step()
+    }
+
+    fn must_yield(&self) -> bool {
+        self.contention.has_prior_rival()
     }
 
     fn generate_empty_body(

@@ -1,4 +1,4 @@
-//! An expected failure: a busy rival starves a distant writer that commits through a name.
+//! A distant writer that commits through a name gets its turn beside a busy rival.
 
 use std::time::Duration;
 
@@ -9,7 +9,6 @@ use truckee_testkit::run_simulation;
 use crate::support::{Fixture, LONG_RETENTION, create_file};
 
 #[test]
-#[should_panic(expected = "commit_to_entry did not finish within 30 s")]
 fn busy_rival_does_not_starve_a_distant_writer_by_path() {
     run_simulation(async {
         let fixture = Fixture::start(1).await;

@@ -13,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
-use truckee_format::{FileId, SignedProposal, Version};
+use truckee_format::{Ballot, FileId, SignedProposal, Version};
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::recovery::RecoveryOutcome;
 use truckee_protocol::machine::share::ShareHost;
@@ -47,6 +47,8 @@ pub(crate) struct RecoveryState {
     is_running: bool,
     /// When the share last promised a writer's ballot.
     pub(crate) last_promise_time: Option<Instant>,
+    /// The promised ballot and the end of its turn, if it has a priority and has not proposed a new body.
+    pub(crate) turn: Option<(Ballot, Instant)>,
     /// When the share last accepted or confirmed a writer's fast proposal.
     last_writer_time: Option<Instant>,
     /// The promised recovery ballot, and when the share first saw a writer's ballot above it.

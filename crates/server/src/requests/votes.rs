@@ -7,7 +7,7 @@ use truckee_format::{NodeId, Payload, Signed, SignedBallot, SignedProposal, Stag
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
     CacheLeaseId, ClientId, Confirmation, Epoch, MAX_INLINE_BYTES, MAX_NODE_COUNT, MembershipState,
-    Refusal, Reply, StagingStep, TreeProof, VoteSubject,
+    Priority, Refusal, Reply, StagingStep, TreeProof, VoteSubject,
 };
 use truckee_store::{StagingBase, StoreError};
 
@@ -18,11 +18,27 @@ use crate::hosted_share::LockedShare;
 
 impl LockedShare<'_> {
     pub(super) fn promise_ballot(&mut self, epoch: Epoch, ballot: &SignedBallot) -> Answered {
-        let report = self.get_machine().promise_ballot(epoch, ballot)?;
+        let result = self.get_machine().promise_ballot(epoch, ballot);
+        let report = result.map_err(|refusal| self.report_priority(refusal))?;
+        let priority = Priority::from_ballot(ballot);
+        self.state.recovery.turn = (priority > Priority(0))
+            .then(|| (ballot.content, Instant::now() + priority.get_turn_duration()));
         self.state.recovery.last_promise_time = Some(Instant::now());
         // The releases then arrive together with the proposal.
         _ = self.recall_cache_leases(ClientId::from_ballot(ballot));
         Ok(self.answer_durably(Reply::Promised { report, has_space: self.server.has_space() }))
+    }
+
+    /// Tells a preempted writer if its rival's turn has not ended.
+    fn report_priority(&self, refusal: Refusal) -> Refusal {
+        match (refusal, self.state.recovery.turn) {
+            (Refusal::Preempted(rival), Some((ballot, end_time)))
+                if rival.content == ballot && Instant::now() < end_time =>
+            {
+                Refusal::PreemptedByPriority(rival)
+            }
+            (refusal, _) => refusal,
+        }
     }
 
     pub(super) fn accept_proposal(
@@ -38,6 +54,8 @@ impl LockedShare<'_> {
                 "the inline records are over {MAX_INLINE_BYTES} bytes"
             )));
         }
+        // A takeover may first repeat a rival's body.
+        let is_new_body = self.get_open_proposal().is_none_or(|held| held.body != proposal.body);
         if let Err(refusal) = self
             .get_machine()
             .with_cache_lease(cache_lease)
@@ -49,8 +67,9 @@ impl LockedShare<'_> {
                 return Err(Refusal::DiskFull);
             }
             self.defer_proposal(proposal.clone(), payload.clone(), &refusal);
-            return Err(refusal);
+            return Err(self.report_priority(refusal));
         }
+        self.state.recovery.turn.take_if(|_| is_new_body);
         self.record_writer_activity();
         self.state.last_writer = Some((ClientId::from_ballot(&proposal.ballot), Instant::now()));
         let read = self.start_proof_read(proposal, proof_subtrees);
@@ -76,7 +95,8 @@ impl LockedShare<'_> {
     }
 
     pub(super) fn confirm_proposal(&mut self, subject: Arc<Signed<VoteSubject>>) -> Answered {
-        self.get_machine().confirm_proposal(&Confirmation::Writer(subject))?;
+        let result = self.get_machine().confirm_proposal(&Confirmation::Writer(subject));
+        result.map_err(|refusal| self.report_priority(refusal))?;
         self.record_writer_activity();
         Ok(self.answer_durably(Reply::Done))
     }

@@ -279,7 +279,7 @@ impl Observer {
         self.count_event(match refusal {
             Refusal::Syncing => Event::RefusedSyncing,
             Refusal::Behind => Event::RefusedBehind,
-            Refusal::Preempted(_) => Event::RefusedPreempted,
+            Refusal::Preempted(_) | Refusal::PreemptedByPriority(_) => Event::RefusedPreempted,
             Refusal::Recovering => Event::RefusedRecovering,
             Refusal::Damaged => Event::RefusedDamaged,
             _ => return,

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use truckee_client::Edit;
 use truckee_testkit::run_simulation;
 
-use crate::support::{KIB, create_filled_file, start_grid};
+use crate::support::{KIB, create_filled_file, reopen_file, start_grid};
 
 #[test]
 fn busy_rival_does_not_starve_a_distant_writer() {
@@ -76,7 +76,6 @@ fn assert_distant_write_commits(delay: Duration, pause: Duration, uses_new_clien
 }
 
 #[test]
-#[should_panic(expected = "the write took over 100 round trips")]
 fn rival_that_pauses_for_250_ms_does_not_starve_a_distant_writer() {
     assert_distant_write_commits(Duration::from_millis(200), Duration::from_millis(250), false);
 }
@@ -87,7 +86,39 @@ fn rival_that_pauses_for_150_ms_does_not_starve_a_distant_writer() {
 }
 
 #[test]
-#[should_panic(expected = "the write took over 100 round trips")]
 fn rival_with_a_new_client_for_each_write_does_not_starve_a_distant_writer() {
     assert_distant_write_commits(Duration::from_millis(50), Duration::from_millis(20), true);
+}
+
+#[test]
+fn finished_turn_delays_no_later_writer() {
+    run_simulation(async {
+        let grid = start_grid(10, 1);
+        let (file, _) = create_filled_file(&grid, 16 * KIB).await;
+        let write_promptly = async || {
+            let other = reopen_file(&grid, &file).await;
+            let result = timeout(Duration::from_millis(100), other.write(0, "next")).await;
+            result.expect("the write waited for a finished turn").unwrap();
+        };
+        file.reserve_turn().await.unwrap();
+        file.write(0, "first").await.unwrap();
+        write_promptly().await;
+        file.reserve_turn().await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+        write_promptly().await;
+    });
+}
+
+#[test]
+fn unused_turn_delays_a_writer_for_at_most_a_third_of_its_timeout() {
+    run_simulation(async {
+        let grid = start_grid(10, 1);
+        let (file, _) = create_filled_file(&grid, 16 * KIB).await;
+        let other = reopen_file(&grid, &file).await;
+        file.reserve_turn().await.unwrap();
+        let start_time = Instant::now();
+        other.write(0, "next").await.unwrap();
+        let duration = start_time.elapsed();
+        assert!((2000..2500).contains(&duration.as_millis()), "{duration:?}");
+    });
 }

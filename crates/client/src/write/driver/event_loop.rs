@@ -123,7 +123,9 @@ impl Driver {
             RoundEvent::Reply(index, reply) => {
                 exchange.authenticate_reply(index, reply, &mut self.host)
             }
-            RoundEvent::Failed(index, failure) => exchange.authenticate_failure(index, failure),
+            RoundEvent::Failed(index, failure) => {
+                exchange.authenticate_failure(index, failure, &mut self.host)
+            }
             RoundEvent::Timer => {
                 let earliest = timers.iter().copied().chain(self.root_timer).min();
                 return self.expire_timer(earliest);
@@ -271,15 +273,8 @@ impl Driver {
                     std::future::ready(Err(error.into())).boxed()
                 }
                 _ => {
-                    let counter = self.machine.get_highest_counter();
-                    let preemption = self
-                        .operation
-                        .proposal
-                        .take()
-                        .filter(|_| self.is_busy)
-                        .map(|it| (it, counter));
-                    let backoff =
-                        self.host.contention.start_backoff(&context, deadline, preemption);
+                    let proposal = self.operation.proposal.take();
+                    let backoff = self.host.contention.start_backoff(&context, deadline, proposal);
                     backoff.map(|()| Ok(JobOutput::BackoffEnded)).boxed()
                 }
             },

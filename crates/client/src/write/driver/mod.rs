@@ -31,10 +31,6 @@ use crate::{Error, Result};
 /// time as the servers' history holds.
 const MAX_HEAD_AGE: Duration = Duration::from_secs(1);
 
-/// A writer yields only if its last operation is this recent. After a longer pause, a rival's counter
-/// is the sum of many steps, and that rival may have left.
-const MAX_BUSY_PAUSE: Duration = Duration::from_millis(200);
-
 /// A running write-back, which yields its root and its result.
 type WriteBack = BoxFuture<'static, (Arc<SignedRoot>, Result<(), Unavailable>)>;
 
@@ -50,9 +46,6 @@ pub(super) struct Driver {
     write_back: Option<WriteBack>,
     /// The edits that have won a version which is not committed yet.
     decided_batch: Option<DecidedBatch>,
-    operation_end_time: Option<Instant>,
-    /// Whether the running operation began within [`MAX_BUSY_PAUSE`] of the previous one.
-    is_busy: bool,
 }
 
 /// The I/O of the running operation.
@@ -117,8 +110,6 @@ impl Driver {
             root_timer: None,
             write_back: None,
             decided_batch: None,
-            operation_end_time: None,
-            is_busy: false,
         }
     }
 
@@ -143,14 +134,12 @@ impl Driver {
         if matches!(event, Event::Propose(_)) {
             self.operation.stall_timeout = PROPOSAL_STALL_TIMEOUT;
         }
-        self.is_busy = self.operation_end_time.is_some_and(|time| time.elapsed() < MAX_BUSY_PAUSE);
         self.apply_event(event);
         loop {
             if let Some(outcome) = self.operation.outcome.take() {
                 if self.machine.get_session().is_some() {
                     self.host.context.remote.record_head_check();
                 }
-                self.operation_end_time = Some(Instant::now());
                 let idle_state = OperationState::new(deadline, Records::default());
                 return (outcome, std::mem::replace(&mut self.operation, idle_state));
             }

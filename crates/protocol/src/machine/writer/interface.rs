@@ -42,6 +42,11 @@ pub trait WriterHost {
         1
     }
 
+    /// Returns whether the next ballot must follow a backoff, in which a rival has its turn.
+    fn must_yield(&self) -> bool {
+        false
+    }
+
     /// Returns the version of [`Self::get_highest_root`].
     fn get_highest_version(&self) -> Version {
         get_root_version(self.get_highest_root().as_ref())

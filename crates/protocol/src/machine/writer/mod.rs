@@ -105,11 +105,6 @@ impl WriterMachine {
         self.get_session().is_some_and(|session| session.ballot.counter < self.highest_counter)
     }
 
-    /// Returns the highest ballot counter that this writer has used or seen.
-    pub fn get_highest_counter(&self) -> u64 {
-        self.highest_counter
-    }
-
     /// Returns whether the running operation has proposed a write, so that it cannot fail definitely.
     pub fn has_undecided_write(&self) -> bool {
         self.operation.write.is_some()
@@ -270,7 +265,7 @@ impl<H: WriterHost> Transition<'_, H> {
     fn retry_ballot(&mut self) -> Phase {
         self.machine.operation.failed_ballot_count += 1;
         // A ballot that follows a pause is a guess, and may meet only a writer who has left.
-        if self.machine.operation.failed_ballot_count % 2 == 1 {
+        if self.machine.operation.failed_ballot_count % 2 == 1 && !self.host.must_yield() {
             self.resume_operation()
         } else {
             self.back_off()
