@@ -100,6 +100,11 @@ impl WriteId {
         Self::new(digest_bits << 16 | u128::from(self.0 as u16), self.is_fast())
     }
 
+    /// Returns whether this is a result of [`Self::into_withdrawal`] with `digest`.
+    pub fn is_withdrawal_of(self, digest: &crate::Hash) -> bool {
+        self == self.into_withdrawal(digest)
+    }
+
     /// Returns whether the proposal follows the one-round rules. A classic one takes two rounds.
     pub fn is_fast(self) -> bool {
         self.0 >> Self::RANDOM_BIT_COUNT == Self::FAST_PREFIX

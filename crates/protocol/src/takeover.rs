@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use truckee_format::{Ballot, Encoding, ProposalBody, ShareIndex, SignedProposal, SignedRoot};
+use truckee_format::{
+    Ballot, Encoding, Hash, ProposalBody, ShareIndex, SignedProposal, SignedRoot,
+};
 
 use crate::{
     AcceptorReport, Epoch, Evidence, FalseHolders, Placement, Quorums, Rank, ShareSet,
@@ -124,6 +126,13 @@ impl Takeover {
             report.accepted.iter().any(|held| held.body.version == version)
                 && report.get_held_rank() > Some(rank)
         })
+    }
+
+    /// Returns the digest of a reported proposal that another reported one withdraws.
+    pub fn find_withdrawn_digest(&self) -> Option<Hash> {
+        let proposals = || self.get_evidence().list_signed_proposals();
+        let mut digests = proposals().map(|proposal| proposal.body.compute_digest());
+        digests.find(|digest| proposals().any(|other| other.body.write_id.is_withdrawal_of(digest)))
     }
 
     /// Returns whether every share that is not marked lost has reported.

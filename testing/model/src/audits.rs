@@ -17,8 +17,10 @@ impl Model {
         subjects.into_iter().any(|it| self.audit_decision(state, it) == AuditVerdict::Overridden)
     }
 
-    /// Liars claim every vote, and show every proposal and root that was ever sent.
+    /// Liars claim every vote, and show every proposal and root that was ever sent. They hide a
+    /// withdrawal, unless the file has moved: docs/full-disks.md states that limit.
     fn audit_decision(&self, state: &State, subject: VoteSubject) -> AuditVerdict {
+        let has_moved = state.history.placements.len() > 1;
         let id = state.history.placements[subject.epoch.0 as usize];
         let placement = self.get_placement(id);
         let mut audit = DecisionAudit::new(placement, placement.get_all_shares(), subject);
@@ -34,6 +36,11 @@ impl Model {
                 let proposals = state.history.list_proposals().map(|(_, it)| (Some(it), None));
                 let roots = state.history.roots.iter().map(|root| (None, Some(root)));
                 for (proposal, root) in proposals.chain(roots) {
+                    let ids = proposal.iter().map(|it| it.body.write_id);
+                    let mut ids = ids.chain(root.iter().map(|it| it.write_id));
+                    if !has_moved && ids.any(|id| id.is_withdrawal_of(&subject.digest)) {
+                        continue;
+                    }
                     let votes = vec![CastVote { subject, is_confirmed: true }];
                     let (proposal, root) = (proposal.cloned(), root.cloned());
                     audit.add_answer(index, &VersionVotes { votes, proposal, root });

@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout};
 use truckee_client::{Edit, Error};
 use truckee_format::{SegmentRange, Version, View};
 use truckee_protocol::{
-    FileRequest, HeadRequest, RecoveryRequest, RecoveryStep, Refusal, Request, Response,
+    FileRequest, HeadRequest, RecoveryRequest, RecoveryStep, Refusal, Reply, Request, Response,
 };
 use truckee_testkit::{PowerLoss, SimulatedGrid, run_simulation};
 use truckee_transport::{Caller, Handler};
@@ -93,6 +93,41 @@ fn liars_cannot_report_a_withdrawal_as_a_fork() {
         file.write(0, vec![7; 64 << 10]).await.unwrap_err();
         sleep(Duration::from_secs(60)).await;
         assert_contents(&reopen_file(&grid, &file).await, &contents).await;
+    });
+}
+
+/// Two liars complete F acceptances of the withdrawn proposal. One shows the withdrawal only to the next writer.
+#[test]
+fn liars_cannot_report_an_unfinished_withdrawal_as_a_fork() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let (grid, edit, mut withdrawal) =
+            (&writer.grid, writer.build_edit(1), writer.build_edit(2));
+        withdrawal.body.write_id =
+            withdrawal.body.write_id.into_withdrawal(&edit.body.compute_digest());
+        withdrawal.body.changes.clear();
+        let withdrawal = writer.sign_proposal(&withdrawal, 2);
+        writer.propose_edit(0..8, &edit, 1).await;
+        for index in 0..10 {
+            writer.send_promise(index, 2).await.unwrap();
+        }
+        let show_withdrawal = move |handler: &dyn Handler, caller: &Caller, request| {
+            let withdrawal = withdrawal.clone();
+            map_response(handler.handle_request(caller, request), move |mut response| {
+                if let Ok(Reply::Promised { report, .. }) = &mut response
+                    && report.accepted.as_ref().is_some_and(|held| held.ballot.counter == 1)
+                {
+                    (report.accepted, report.fast_votes) = (Some(withdrawal), Default::default());
+                }
+                response
+            })
+        };
+        grid.set_interceptor(writer.holders[0], Some(Arc::new(show_withdrawal)));
+        drop_requests(grid, &writer.holders[7..], |it| matches!(it, FileRequest::Promise { .. }));
+        reopen_file(grid, &writer.file).await.append("next").await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        let contents = [&writer.old_contents[..], b"next"].concat();
+        assert_contents(&reopen_file(grid, &writer.file).await, &contents).await;
     });
 }
 

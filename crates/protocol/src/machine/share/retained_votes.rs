@@ -1,6 +1,6 @@
 //! Keeps a vote that a later one replaces, until a [`crate::DecisionAudit`] or a root releases it.
 
-use truckee_format::SignedRoot;
+use truckee_format::{SignedProposal, SignedRoot};
 
 use super::{ShareHost, ShareMachine};
 use crate::{AuditVerdict, VoteSubject};
@@ -21,6 +21,22 @@ impl<H: ShareHost> ShareMachine<'_, H> {
                     votes.push(current);
                 }
             }
+        })
+    }
+
+    /// Like [`Self::retain_current_vote`], and discards the votes that `proposal` withdraws: a later
+    /// proposal may replace it before their audit.
+    pub(super) fn retain_vote_before_proposal(
+        &mut self,
+        proposal: &SignedProposal,
+    ) -> Result<(), H::Error> {
+        self.retain_current_vote()?;
+        if self.host.get_control().trailer.retained_votes.is_empty() {
+            return Ok(());
+        }
+        self.update_control(|control| {
+            let votes = &mut control.trailer.retained_votes;
+            votes.retain(|vote| !proposal.body.write_id.is_withdrawal_of(&vote.subject.digest))
         })
     }
 

@@ -73,7 +73,8 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         }
         self.host.admit_writer(&proposal.ballot)?;
         self.check_cache_leases()?;
-        self.retain_current_vote().map_err(|error| self.host.convert_error(error))?;
+        self.retain_vote_before_proposal(proposal)
+            .map_err(|error| self.host.convert_error(error))?;
         // `acceptance` names no version, so a writer's consecutive edits do not change the record.
         let logged = self.host.get_control().fast_votes.acceptance;
         let acceptance = Some((epoch, rank));

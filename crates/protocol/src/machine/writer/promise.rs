@@ -312,8 +312,18 @@ impl<H: WriterHost> Transition<'_, H> {
                 Phase::Promising(round)
             }
             TakeoverStep::Proceed => {
+                let withdrawn_digest = round.takeover.find_withdrawn_digest();
                 let session = self.open_session(*round);
-                self.continue_with_session(session)
+                match withdrawn_digest.filter(|_| !session.is_deletion_only) {
+                    // Liars can complete the votes of the withdrawn proposal, so any other body
+                    // would look like a fork to an audit.
+                    Some(digest) => {
+                        let body =
+                            self.host.generate_empty_body(session.head.as_ref(), Some(digest));
+                        self.propose_body(session, body, RecordSource::Omitted, Purpose::Recovery)
+                    }
+                    None => self.continue_with_session(session),
+                }
             }
             TakeoverStep::Recover { candidate, holders } => {
                 self.recover_candidate(RecordFetch { round, candidate, holders })
