@@ -64,8 +64,6 @@ pub enum SyncStep {
 pub struct SyncRound<'a> {
     placement: &'a Placement,
     own_state: SyncState,
-    /// Empty unless the share is an intact member of `placement`.
-    own_share: ShareSet,
     /// The members that have not answered, and that the roster does not mark lost.
     silent_shares: ShareSet,
     reports: BTreeMap<ShareIndex, (SyncState, Option<Arc<SignedProposal>>)>,
@@ -95,7 +93,6 @@ impl<'a> SyncRound<'a> {
         Self {
             placement,
             own_state,
-            own_share: ShareSet::default(),
             silent_shares: live,
             reports: BTreeMap::new(),
             fast_votes: BTreeMap::new(),
@@ -106,7 +103,6 @@ impl<'a> SyncRound<'a> {
 
     /// Records that the share itself is the intact member `index`.
     pub fn add_own_share(&mut self, index: ShareIndex) {
-        self.own_share.insert(index);
         self.add_report(index, self.own_state, None);
     }
 
@@ -183,8 +179,9 @@ impl<'a> SyncRound<'a> {
             (self.placement.quorums, self.select_by_state(SyncState::Restarted));
         let synced = self.select_by_state(SyncState::Synced).difference(excluded);
         let unsuspected = unsuspected.difference(excluded);
-        // Fewer than R leave no margin for liars, so W members must have answered in all.
-        quorums.is_read_quorum(synced.union(self.own_share.intersection(unsuspected)))
+        // The share itself may be on an old disk, so it is not among the R. Fewer leave no margin for
+        // liars, so W members must have answered in all.
+        quorums.is_read_quorum(synced)
             || (quorums.is_write_quorum(unsuspected)
                 && !quorums.is_write_quorum(self.placement.get_all_shares().difference(synced)))
     }

@@ -32,7 +32,8 @@ fn share_votes_after_synced_peers_or_all_but_two_racks() {
             build_round(&placement, own_state, peers).decide_step(&AcceptorReport::default());
         step == SyncStep::Vote
     };
-    assert!(may_vote(Restarted, &[(5, Synced)]));
+    assert!(may_vote(Restarted, &[(6, Synced)]));
+    assert!(!may_vote(Restarted, &[(5, Synced)]));
     assert!(may_vote(Restarted, &[(4, Synced), (2, Restarted)]));
     assert!(!may_vote(Restarted, &[(4, Synced), (1, Restarted)]));
     assert!(!may_vote(Restarted, &[(3, Synced), (3, Restarted)]));

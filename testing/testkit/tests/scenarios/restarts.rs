@@ -12,7 +12,7 @@ use truckee_transport::{Caller, Handler};
 
 use crate::old_disks::{
     ACKNOWLEDGED, FIRST, create_current_file, fetch_sync_status, hide_write, kill_servers,
-    restore_snapshots, start_servers, take_snapshots,
+    restore_snapshots, start_servers, take_snapshots, trust_disks,
 };
 use crate::support::{
     assert_contents, drop_request, drop_requests, reopen_file, start_grid, wait_until_current,
@@ -224,4 +224,20 @@ fn holder_that_pauses_during_the_sync_of_five_peers_does_not_fail_a_read() {
             assert_usable(&grid, &file).await;
         });
     }
+}
+
+/// Three servers have missed the write, two deny it, and one has lost it. Its four other holders are down.
+#[test]
+fn two_liars_do_not_vouch_for_an_undetected_old_disk() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, holders) = create_current_file(&grid).await;
+        hide_write(&grid, &file, &holders[..3], &holders[3..6]).await;
+        // A trusted old disk answers as a liar does: synced, and without the write.
+        trust_disks(&grid, &holders[..5]).await;
+        let status = reopen_file(&grid, &file).await.get_status().await;
+        assert!(matches!(status, Err(Error::Unavailable(_))), "{status:?}");
+        grid.start_stopped_servers();
+        assert_contents(&reopen_file(&grid, &file).await, ACKNOWLEDGED).await;
+    });
 }
