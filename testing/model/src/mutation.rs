@@ -37,6 +37,10 @@ pub enum Mutation {
     ConflictOnPreemption,
     /// A writer reports a refusal after its proposal was sent.
     RefusalAfterProposal,
+    /// A writer reports a conflict if a share refuses its proposal with a later root.
+    ConflictOnLaterRoot,
+    /// A writer reports a refusal if a deletion has dropped the root of its proposal's version.
+    RefusalBelowDeletion,
     /// A wiped share copies the highest ballot and root of all peers, and votes in the same epoch.
     WipedShareVotes,
     /// A move's target counts its own report in the handover.
@@ -135,6 +139,8 @@ pub enum Mutation {
     SmallerHandoverReadQuorum,
     /// A full share votes with the hashes in a recovery before k + f shares have the blocks.
     HashVoteWithoutBlockQuorum,
+    /// A share that cannot fetch a proposal takes any staging for its blocks.
+    StagingIsNotCompared,
     /// A share that holds only the hashes of a proposal does not report it.
     HashHolderReportsNothing,
     /// A writer acknowledges a root without waiting until W shares store its blocks.

@@ -71,6 +71,8 @@ pub struct Scenario {
     pub full_disks: Vec<(usize, u64)>,
     /// Whether a writer withdraws a write that too many of those refuse.
     pub withdraws_writes: bool,
+    /// The servers with a sealed staging of every body, which accept it in a recovery without a fetch.
+    pub staged_servers: Vec<usize>,
     /// The number of writes and of ballots for each writer.
     pub writers: Vec<(u8, u8)>,
     /// The kind of their bodies.

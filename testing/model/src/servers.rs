@@ -49,7 +49,8 @@ impl Model {
             FileRequest::Recover(request) => {
                 let placement = &share.control.placement;
                 let (id, peers) = (get_placement_id(placement), placement.get_all_shares());
-                self.can_fetch_proposal(state, id, peers, &request.ballot.origin.body)
+                self.scenario.staged_servers.contains(&server)
+                    || self.can_fetch_proposal(state, id, peers, &request.ballot.origin.body)
             }
             _ => false,
         };

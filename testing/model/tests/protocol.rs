@@ -180,6 +180,11 @@ fn withdrawals_keep_one_winner_and_raise_no_alarm() {
 }
 
 #[test]
+fn recovery_from_stagings_keeps_one_winner() {
+    check_randomly("stagings", 3000, &[CertifiedRead, Conflict, AcknowledgementAfterMove]);
+}
+
+#[test]
 fn audits_raise_no_false_alarm() {
     check_randomly("audits", 3000, &[Conflict, Recovery, ConfirmedDecision, SyncAfterRollback]);
 }

@@ -49,7 +49,9 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
             Scenario { wipe_count: 1, ..add_creator_and_rival(add_fast_bodies(majority)) }
         }
         SecondWriterSkipsPromise => add_creator_and_rival(majority),
-        WriteAfterDeletion => Scenario { has_deletion: true, ..add_race(majority) },
+        ConflictOnLaterRoot | RefusalBelowDeletion | WriteAfterDeletion => {
+            Scenario { has_deletion: true, ..add_race(majority) }
+        }
 
         ManagerIgnoresRegister => add_racing_managers(majority),
         // The target shares a rack, so W rises from 3 to 4 and R falls from 3 to 2.
@@ -112,7 +114,7 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
         RecoveryIgnoresOrigin => {
             Scenario { forged_recovery_count: 4, ..add_creator_and_rival(fast) }
         }
-        NoCertifiedWriteBack => {
+        NoCertifiedWriteBack | StagingIsNotCompared => {
             Scenario { forged_recovery_count: 4, read_count: 20, ..add_creator_and_rival(fast) }
         }
         OwnReadsIgnoreRepeatedBody => Scenario { own_read_count: 1, ..add_creator_and_rival(fast) },

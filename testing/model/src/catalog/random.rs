@@ -12,7 +12,7 @@ use crate::{Availability, Bodies, Move, Rollbacks, Scenario};
 pub type ScenarioBuilder = fn(u64) -> Scenario;
 
 /// The named families of random scenarios.
-pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 15] = [
+pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 16] = [
     ("small-grids", build_small_scenario),
     ("4-racks", |seed| build_default_scenario(4, seed)),
     ("5-racks", |seed| build_default_scenario(5, seed)),
@@ -25,6 +25,7 @@ pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 15] = [
     ("false-holders", build_false_holder_scenario),
     ("forged-certificates", |_| add_forged_certificates(1, build_grid(3, 10, 2))),
     ("audits", build_audit_scenario),
+    ("stagings", build_staging_scenario),
     ("drains", build_drain_scenario),
     ("full-disks", build_full_disk_scenario),
     ("withdrawals", |seed| Scenario {
@@ -136,6 +137,13 @@ fn draw_any_scenario(seed: u64) -> Scenario {
 fn build_audit_scenario(seed: u64) -> Scenario {
     let builders = [draw_any_scenario, build_power_loss_scenario, build_rollback_scenario];
     Scenario { has_audits: true, ..builders[seed as usize % builders.len()](seed / 3) }
+}
+
+/// Returns a scenario in which most servers can recover a proposal that fewer than k hold.
+fn build_staging_scenario(seed: u64) -> Scenario {
+    let scenario = draw_any_scenario(seed);
+    let staged_servers = (seed as usize % 4..scenario.racks.len()).collect();
+    Scenario { staged_servers, recovery_count: 3, forged_recovery_count: 3, ..scenario }
 }
 
 /// Returns a scenario with enough power losses for the whole grid to restart.

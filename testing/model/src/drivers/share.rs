@@ -198,7 +198,10 @@ impl Model {
         let needs_blocks = request.build_vote().phase == VotePhase::Accept
             && !body.deleted
             && !share.build_acceptor_report().holds_blocks(body);
-        let payload = (!needs_blocks || share.has_space(body.version)).then_some(&());
+        let has_wrong_staging =
+            needs_blocks && !has_blocks && self.has_mutation(Mutation::StagingIsNotCompared);
+        let payload =
+            (!needs_blocks || share.has_space(body.version) && !has_wrong_staging).then_some(&());
         if needs_blocks && payload.is_some() && !has_blocks {
             share.get_machine().check_recovery(request)?;
             return Err(Refusal::Behind);
@@ -209,7 +212,7 @@ impl Model {
         });
         let mut request = request.clone();
         if let RecoveryStep::Accept(promises) = request.step.clone()
-            && self.has_mutation(Mutation::HashVoteWithoutBlockQuorum)
+            && (self.has_mutation(Mutation::HashVoteWithoutBlockQuorum) || has_wrong_staging)
         {
             request.step = RecoveryStep::AcceptHashes { acceptances: promises.clone(), promises };
         }

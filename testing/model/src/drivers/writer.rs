@@ -175,7 +175,14 @@ impl WriterDriver {
             Ok(_) => Event::Confirmed(index),
             Err(refusal) => {
                 match &refusal {
-                    Refusal::Superseded(root) => self.client.remember_root(root),
+                    Refusal::Superseded(root) => {
+                        self.client.remember_root(root);
+                        if context.model.has_mutation(Mutation::ConflictOnLaterRoot)
+                            && Some(root.write_id) != self.write_id
+                        {
+                            self.reject_write(context)
+                        }
+                    }
                     Refusal::Preempted(_)
                         if context.model.has_mutation(Mutation::ConflictOnPreemption) =>
                     {
@@ -333,6 +340,12 @@ impl WriterDriver {
             }
             Outcome::Indeterminate
                 if context.model.has_mutation(Mutation::RefusalAfterProposal) =>
+            {
+                self.reject_write(context)
+            }
+            Outcome::Indeterminate
+                if context.model.has_mutation(Mutation::RefusalBelowDeletion)
+                    && self.client.highest_root.iter().any(|root| root.deleted) =>
             {
                 self.reject_write(context)
             }
