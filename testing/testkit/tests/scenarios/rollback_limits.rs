@@ -1,0 +1,103 @@
+//! The limits of docs/rollbacks.md. Each test asserts the unconditional promise, and fails for the stated
+//! reason. journal/limits-past-the-fault-model.md gives the execution from which each is indistinguishable.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use truckee_client::{Error, File};
+use truckee_testkit::{SimulatedGrid, run_simulation};
+
+use crate::old_disks::{
+    ACKNOWLEDGED, create_current_file, fetch_sync_status, hide_write, kill_servers,
+    restore_snapshots, start_servers, take_snapshots,
+};
+use crate::raw_writer::RawWriter;
+use crate::support::{reopen_file, start_grid, wait_until_current};
+
+async fn assert_read_is_fresh_or_fails(grid: &SimulatedGrid, file: &File) {
+    match reopen_file(grid, file).await.read(0, 100).await {
+        Ok(read) => assert!(read.data == ACKNOWLEDGED, "the read missed an acknowledged write"),
+        Err(error) => assert!(matches!(error, Error::Unavailable(_)), "{error}"),
+    }
+}
+
+async fn hide_durable_root(missed_count: usize, old_count: usize) {
+    let grid = start_grid(10, old_count as u64);
+    let (file, holders) = create_current_file(&grid).await;
+    hide_write(&grid, &file, &holders[..missed_count], &holders[missed_count..][..old_count]).await;
+    assert_read_is_fresh_or_fails(&grid, &file).await;
+}
+
+#[test]
+#[should_panic(expected = "the read missed an acknowledged write")]
+fn four_old_disks_hide_no_write_with_three_servers_down() {
+    run_simulation(hide_durable_root(3, 4));
+}
+
+#[test]
+#[should_panic(expected = "the read missed an acknowledged write")]
+fn five_old_disks_hide_no_write_with_three_servers_down() {
+    run_simulation(hide_durable_root(2, 5));
+}
+
+/// Eight servers accept a write whose writer dies at its acknowledgement. Three of them lose it, and three stay down.
+async fn hide_rootless_write(grid: &SimulatedGrid) -> (File, Vec<usize>) {
+    let (file, holders) = create_current_file(grid).await;
+    let client = grid.create_client();
+    let writer = client.open_file(file.get_capability()).await.unwrap();
+    wait_until_current(&writer).await;
+    kill_servers(grid, &holders[..2]);
+    let snapshots = take_snapshots(grid, &holders[2..5]);
+    writer.write(0, ACKNOWLEDGED).await.unwrap();
+    client.process.kill_process();
+    kill_servers(grid, &grid.list_servers());
+    restore_snapshots(grid, &snapshots);
+    start_servers(grid, &holders[..7]);
+    (file, holders)
+}
+
+#[test]
+#[should_panic(expected = "the read missed an acknowledged write")]
+fn three_old_disks_hide_no_write_without_a_root() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, _) = hide_rootless_write(&grid).await;
+        assert_read_is_fresh_or_fails(&grid, &file).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "no server reports the lost write")]
+fn lost_write_without_a_root_raises_the_fork_alarm() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, holders) = hide_rootless_write(&grid).await;
+        reopen_file(&grid, &file).await.write(0, "rival").await.unwrap();
+        grid.start_stopped_servers();
+        sleep(Duration::from_secs(60)).await;
+        let mut fork_count = 0;
+        for server in holders {
+            fork_count += fetch_sync_status(&grid, server, None).await.forks.len();
+        }
+        assert!(fork_count > 0, "no server reports the lost write");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the file is unreadable")]
+fn version_that_full_disks_have_decided_survives_four_old_disks() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let (grid, edit) = (&writer.grid, writer.build_edit(1));
+        let snapshots = take_snapshots(grid, &writer.holders[..4]);
+        for disk in writer.holders[6..].iter().map(|server| grid.get_disk(*server)) {
+            disk.set_capacity(disk.get_allocated_bytes());
+        }
+        writer.propose_edit(0..6, &edit, 1).await;
+        reopen_file(grid, &writer.file).await.read(0, 100).await.unwrap();
+        restore_snapshots(grid, &snapshots);
+        grid.start_stopped_servers();
+        sleep(Duration::from_secs(60)).await;
+        reopen_file(grid, &writer.file).await.read(0, 100).await.expect("the file is unreadable");
+    });
+}
