@@ -6,20 +6,15 @@
 
 **Cause.** The distant writer won each promise round. But the rival learned its ballot from a refusal and outbid it before its proposal arrived.
 
-**Fix.** The step of a writer's ballot counter doubles with each backoff of its batch. A writer whose proposal is preempted by a larger step than
-its own waits for the rival's version: for 50 ms a counter, and at most a third of its timeout.
+**Fix.** A ballot's nonce carries its writer's number of backoffs as a priority. A share that promises it opens a turn, which ends when it accepts a new
+body or after 50 ms times two to that power, 2.5 s at most. Meanwhile its refusals name the priority, and writers with one that is two lower wait for the
+next version. A replacement by path takes the longest turn after its first conflict, since it locks the entry between its promise and its proposal.
 
-**What failed.** Shares could protect a fresh promise instead. But a refused local writer then raises its own step far faster than the distant one,
-and shares cannot tell when the protected writer has finished.
+**What failed.** The first fix inferred the priority from the difference of two counters. That is also large after many past ballots, so only a
+continuously busy writer could yield, and a rival that paused or started a new client did not. Shares that refuse rivals by themselves would
+turn a wait into an outage for a rival with a short timeout.
 
-**Cost.** A writer that dies between its promise and its proposal, after several lost attempts, delays the writer that it preempted by up to 2.3 s.
-A rival that starts a new process for each write has no proposal to be preempted, and yields only if it meets one.
-A rival that pauses for over 200 ms between writes does not yield either, and starves a writer whose round trip is longer than that pause.
+**Cost.** A writer that does not use its turn delays others once, by up to a third of their timeout. A writer that needs over 2.3 s from its promise to
+its proposal can still starve. By path that is a round trip of about 300 ms.
 
-**Test.** `distant_writer` in the testkit's scenarios. `rival_that_pauses_for_250_ms_does_not_starve_a_distant_writer` and
-`rival_with_a_new_client_for_each_write_does_not_starve_a_distant_writer` are expected to fail.
-
-**Still open.** A model tester found that a busy rival still starves a distant replacement by path (`put --retry`, `PUT` with `retry=true`).
-`commit_to_entry` chooses a base version, locks the entry and commits conditionally, so any rival version during those round trips fails the attempt.
-Its backoff is outside the writer's ballots, so the rival never yields. No fix was tried. The directory crate's
-`distant_writer::busy_rival_does_not_starve_a_distant_writer_by_path` is the expected failure.
+**Test.** `distant_writer` in the testkit's scenarios and in the directory crate. Turns only delay a ballot, which the model already may, so it has no rule for them.

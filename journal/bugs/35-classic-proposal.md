@@ -1,19 +1,21 @@
-# A dead writer's classic proposal blocks writes with exactly W voters
+# A dead writer's classic proposal blocked writes with exactly W voters
 
 **Found by** the model tester `admitted`.
 
-**Symptom.** A 5-of-10 file whose writer died on four servers refuses writes and repair while two racks are down. So does a default file that moved from nine
-racks to ten with such a proposal on two servers, once three other servers are down. Reads work.
+**Symptom.** A 5-of-10 file whose writer died on four servers refused writes and repair while two racks were down. So did a default file that moved from nine
+racks to ten with such a proposal on two servers, once three other servers were down. Reads worked.
 
-**Cause.** The W reports have too few non-holders to exclude the proposal, and fewer than k holders to rebuild it.
+**Cause.** W acceptances decided a classic proposal, so only R non-holders excluded it. Where F exceeds W, W reports can have fewer than that, and
+also fewer than k holders.
 
-**Fix.** None. The file works again when one more server answers, or is marked lost.
+**Fix.** Both kinds of proposal now have one decision rule, F acceptances or W confirmations, and so one exclusion rule. They differ only in when
+a client may acknowledge or read the version. Where F equals W, as for default files below ten racks, nothing changes.
 
-**What failed.** For 5-of-10 no takeover rule exists. Four holders, two silent servers and two liars that deny it are W = 8 acceptances, so the writer may have
-signed the root and sent it to the silent two. The reports are then the same. Another body would give the version two roots, and four blocks
-cannot rebuild this one. For the moved file, over f non-holders rule out only the earlier epoch. A writer repeats its proposal under the same ballot after a move,
-and shares do not record the epoch of a classic acceptance, so that rule is unsafe. It needs a new stored field, and was not built.
+**What failed.** No takeover rule exists for the old writer: four holders, two silent servers and two liars that deny it are W = 8 acceptances, and
+give the same reports. Shares could record the epoch of a classic acceptance, but that helps only the moved file.
 
-**Cost.** None.
+**Cost.** A classic write with W but fewer than F acceptances takes a third round. If an earlier release has left such a write with its root on a few servers, a
+takeover without those servers tolerates one liar instead of two. That write was not acknowledged.
 
-**Test.** `classic_proposal_does_not_block_a_write_quorum` in `open_bugs`, which is expected to fail.
+**Test.** `classic_proposals` in the testkit's scenarios, the model's family `dead-writers`, which now mixes both kinds, and its mutation
+`ClassicBodySkipsConfirmation`. The simulated operator no longer intervenes for an unfinished classic proposal.
