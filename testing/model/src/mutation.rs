@@ -72,7 +72,7 @@ pub enum Mutation {
     CatchUpIgnoresFormerMembers,
     /// A writer and the shares continue after a deletion.
     WriteAfterDeletion,
-    /// A restarted share votes after any R - 1 answers, as in release 0.1.0.
+    /// A restarted share votes after any R answers.
     RestartedPeerCountsAsSynced,
     /// A witnessed share votes after R - 1 witnessed peers, instead of W - 1.
     WitnessedPeerCountsAsSynced,

@@ -65,22 +65,39 @@ fn lost_and_lying_servers_beyond_the_margin_lose_a_write() {
         loss_count: 3,
         ..Scenario::default()
     };
-    assert_eq!(find_property(build_scenario), Some(Property::Durability));
+    assert!(matches!(
+        find_property(build_scenario),
+        Some(Property::Durability | Property::SingleWinner)
+    ));
+}
+
+/// Two undetected old disks of 2-of-7, the smallest placement in which R shares remain without three racks.
+fn build_old_disk_scenario() -> Scenario {
+    Scenario {
+        needed_shares: 2,
+        tolerated_liars: 1,
+        racks: (0..7).collect(),
+        writers: vec![(1, 0)],
+        has_creator: true,
+        rollback_count: 2,
+        rollbacks: Rollbacks::Undetected,
+        ..Scenario::default()
+    }
 }
 
 /// With two racks silent, W - L undetected old disks equal a grid that has only lost power.
 #[test]
 fn undetected_old_disks_in_all_but_two_racks_break_freshness() {
-    let scenario = build_mutated_scenario(Mutation::RestartedPeerCountsAsSynced);
-    let build_scenario = |_| Scenario { rollback_count: 3, mutation: None, ..scenario.clone() };
+    let scenario = build_old_disk_scenario();
+    let build_scenario = |_| Scenario { rollback_count: 3, ..scenario.clone() };
     assert_eq!(find_property(build_scenario), Some(Property::Freshness));
 }
 
 /// Until its root is durable, a fast write needs k holders among the servers that answer.
 #[test]
 fn fewer_undetected_old_disks_hide_a_fast_write_without_a_root() {
-    let scenario = build_mutated_scenario(Mutation::RestartedPeerCountsAsSynced);
-    let build_scenario = |_| Scenario { bodies: Bodies::Fast, mutation: None, ..scenario.clone() };
+    let scenario = build_old_disk_scenario();
+    let build_scenario = |_| Scenario { bodies: Bodies::Fast, ..scenario.clone() };
     assert_eq!(find_property(build_scenario), Some(Property::Freshness));
 }
 

@@ -82,7 +82,7 @@ fn fast_thresholds_are_safe_and_decisive_for_every_encoding_and_layout() {
 }
 
 #[test]
-fn five_non_holders_exclude_only_an_unconfirmed_fast_proposal() {
+fn five_non_holders_exclude_only_an_unconfirmed_proposal() {
     let proposal = sign_fast_proposal(1, 1);
     let mut holder = create_holder(&proposal);
     assert_eq!(evaluate_shares(Epoch(0), &[&holder, &holder], 4), (true, true));
@@ -91,9 +91,12 @@ fn five_non_holders_exclude_only_an_unconfirmed_fast_proposal() {
     assert_eq!(evaluate_shares(Epoch(0), &[&holder], 5), (true, true));
     assert_eq!(evaluate_shares(Epoch(1), &[&holder], 5), (false, false));
 
-    let classic_holder = create_holder(&sign_proposal(1, build_body(None, 1)));
-    assert_eq!(evaluate_shares(Epoch(0), &[&classic_holder], 5), (true, false));
-    assert_eq!(evaluate_shares(Epoch(0), &[&classic_holder], 6), (false, false));
+    let classic = sign_proposal(1, build_body(None, 1));
+    let mut holder = create_holder(&classic);
+    assert_eq!(evaluate_shares(Epoch(0), &[&holder, &holder], 4), (true, false));
+    assert_eq!(evaluate_shares(Epoch(0), &[&holder], 5), (false, false));
+    holder.get_machine().confirm_proposal(&sign_confirmation(&classic)).unwrap();
+    assert_eq!(evaluate_shares(Epoch(0), &[&holder], 5), (true, false));
 }
 
 #[test]

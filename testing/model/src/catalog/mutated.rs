@@ -79,16 +79,11 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
             add_move(&[0, 1], add_creator_and_rival(add_fast_bodies(majority)))
         }
 
-        // 2-of-7 is the smallest placement in which R shares remain without three racks.
-        RestartedPeerCountsAsSynced => Scenario {
-            liars: Vec::new(),
-            rollback_count: 2,
-            rollbacks: Rollbacks::Undetected,
-            ..add_creator(1, build_grid(2, 7, 1))
-        },
         // 2W - N - 1 old disks are witnessed.
         WitnessedPeerCountsAsSynced => add_old_disks_to_nine_racks(2, Rollbacks::Witnessed),
-        RestartedShareCountsAsWitnessed => add_old_disks_to_nine_racks(3, Rollbacks::Undetected),
+        RestartedPeerCountsAsSynced | RestartedShareCountsAsWitnessed => {
+            add_old_disks_to_nine_racks(3, Rollbacks::Undetected)
+        }
         WitnessedPeerCountsAsRestarted => random::build_restart_scenario(0),
         RolledBackShareCounts => add_rollbacks(1, add_creator(1, majority)),
         SyncSkipsBallot | SyncSkipsProposal => {

@@ -168,8 +168,8 @@ fn build_rollback_scenario(seed: u64) -> Scenario {
 /// Witnesses vouch for old disks on ten racks. Those and the liars number 2W - N - 1 if the only
 /// writer's roots are durable. Other writes may have just k holders beyond f, so the faults number f.
 fn build_witnessed_scenario(seed: u64) -> Scenario {
-    let (liar_count, grid) = ((seed % 2) as u8, build_grid(3, 10, 2));
-    let (fault_count, scenario) = match seed / 2 % 2 {
+    let (liar_count, grid) = ((seed % 3) as u8, build_grid(3, 10, 2));
+    let (fault_count, scenario) = match seed / 3 % 2 {
         0 => (3, super::add_creator(3, Scenario { read_count: 4, ..grid })),
         _ => (2, Scenario { wipe_count: 0, loss_count: 0, ..draw_scenario(grid, seed) }),
     };

@@ -176,7 +176,9 @@ fn share_from_a_repeated_request_syncs_before_it_votes() {
         assert!(matches!(file.get_status().await, Err(Error::Unavailable(_))));
 
         drop_requests(&grid, &grid.list_servers(), |_| false);
+        start_servers(&grid, &[6]);
         sleep(Duration::from_secs(60)).await;
+        kill_servers(&grid, &[6]);
         assert_contents(&file, &contents).await;
     });
 }

@@ -220,7 +220,7 @@ async fn wipe_holder_during_takeover(becomes_target: bool, is_fast: bool) {
     let (network, holders) = (grid.get_network(), grid.list_holders(&file));
     wait_until_current(&file).await;
     let contents = grid.fork_generator().generate_bytes(FILE_BYTES as usize);
-    let acceptors = &holders[..if is_fast { 8 } else { 7 }];
+    let acceptors = &holders[..8];
     let (honest_holders, liars) = acceptors.split_at(acceptors.len() - 2);
     let silent_holders = &honest_holders[..honest_holders.len() - 2];
     run_dying_writer(&grid, &file, contents.clone(), Phase::Propose, acceptors, !is_fast).await;

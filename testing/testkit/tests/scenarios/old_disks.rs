@@ -300,10 +300,9 @@ fn running_server_stops_voting_when_shown_a_lost_position() {
         let lost = Arc::new(grid.get_server_key(holders[0]).sign_record(lost));
         let status = fetch_sync_status(&grid, holders[0], Some(lost)).await;
         assert_eq!(status.rollback_age_seconds, Some(0));
-        // R - 1 synced peers are enough after a restart, but not after a rollback.
         assert!(matches!(file.get_status().await, Err(Error::Unavailable(_))));
 
-        grid.start_server(holders[6]);
+        start_servers(&grid, &holders[6..8]);
         assert_contents(&file, FIRST).await;
     });
 }
