@@ -48,6 +48,8 @@ pub(super) struct Ledger {
     pub(super) vote_times: BTreeMap<ServerId, Instant>,
     /// When each honest server last sent its report to a peer, by sender and peer.
     pub(super) report_times: BTreeMap<(ServerId, ServerId), Instant>,
+    /// When each honest server last told a peer that it has restarted and knows of no rollback.
+    pub(super) unsuspected_times: BTreeMap<ServerId, Instant>,
     /// The highest writer ballot that each honest server has reported or accepted.
     promised_ballots: BTreeMap<(FileId, ServerId), Ballot>,
     /// Each counts as a voter for everything.

@@ -12,7 +12,7 @@ use truckee_format::{
 };
 use truckee_protocol::{
     FileRequest, Placement, Rank, RecoveryStep, Refusal, Reply, Request, Response, Role, ServerId,
-    ServerVote, VerifiedRoster, VotePhase, VoteSubject,
+    ServerVote, SyncState, VerifiedRoster, VotePhase, VoteSubject,
 };
 use truckee_transport::{Caller, Handler, Link, Outcome};
 
@@ -352,8 +352,11 @@ impl Interceptor for ObservedServer {
             if let (Some(file_id), Some(ballot)) = (file_id, get_promised_ballot(response)) {
                 observer.observations.lock().ledger.record_promise(file_id, id, ballot.content);
             }
-            if let Ok(Reply::PeerShare { .. }) = response {
+            if let Ok(Reply::PeerShare { sync_state, .. }) = response {
                 let ledger = &mut observer.observations.lock().ledger;
+                if matches!(sync_state, SyncState::Restarted | SyncState::Witnessed) {
+                    ledger.unsuspected_times.insert(id, Instant::now());
+                }
                 ledger.report_times.insert((id, ServerId(caller_key)), Instant::now());
             }
             let durable_root = match response {

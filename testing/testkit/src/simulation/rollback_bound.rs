@@ -73,7 +73,10 @@ pub(super) async fn watch_bound(world: &World) {
                 })
             };
             let mut old_disks = world.unreliable_servers.iter().map(|it| grid.get_server_id(*it));
-            let is_exceeded = old_disks.clone().map(Some).chain([None]).any(is_exceeded_for);
+            // Every limit needs an undetected rollback.
+            let is_undetected = |id| ledger.unsuspected_times.get(&id) > Some(&rollback_time);
+            let is_exceeded = old_disks.clone().any(is_undetected)
+                && old_disks.clone().map(Some).chain([None]).any(is_exceeded_for);
             (is_exceeded, old_disks.all(|id| ledger.vote_times.get(&id) > Some(&rollback_time)))
         });
         if have_all_voted {
