@@ -201,6 +201,10 @@ impl Edit {
         self.ignores_leases && self.steps.is_empty()
     }
 
+    pub(crate) fn ends_at_size_zero(&self) -> bool {
+        matches!(self.steps.last(), Some(Step::SetSize(0)))
+    }
+
     /// Returns whether the edit must have a version to itself.
     pub(crate) fn requires_own_batch(&self) -> bool {
         self.base_version.is_some() || self.deletes_file || self.staged.is_some()

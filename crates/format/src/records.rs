@@ -82,6 +82,11 @@ impl ProposalBody {
         self.write_id.is_fast()
     }
 
+    /// Returns whether it deletes the file or truncates it to size 0, and so needs none of its parent's blocks.
+    pub fn discards_contents(&self) -> bool {
+        self.deleted || (self.size == 0 && !self.changes.is_empty())
+    }
+
     /// Returns the digest that the version's root repeats.
     pub fn compute_digest(&self) -> Hash {
         hash_record("proposal-digest", self)

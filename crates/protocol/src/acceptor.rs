@@ -139,9 +139,12 @@ impl Acceptor<'_> {
         root.map_or(Ok(()), |root| Err(Refusal::Superseded(root.clone())))
     }
 
-    /// Fails unless the share's data is at the parent of `body`. A deletion needs only that root.
+    /// Fails unless the share's data is at the parent of `body`. One that discards the contents needs only that root.
     pub fn check_parent(&self, body: &ProposalBody) -> Result<(), Refusal> {
-        check_parent_root(if body.deleted { self.latest_root } else { self.applied_root }, body)
+        check_parent_root(
+            if body.discards_contents() { self.latest_root } else { self.applied_root },
+            body,
+        )
     }
 
     /// Checks `proposal`, and returns whether `promised` must rise to its ballot.

@@ -25,8 +25,8 @@ impl RemoteFile {
             let mut round = Round::new(self, Lane::Interactive, deadline);
             let placement = round.get_placement();
             let (quorums, all_shares) = (placement.quorums, placement.get_all_shares());
-            // No proposal but a deletion leaves before W shares store its parent.
-            if root.deleted || self.get_highest_version() > root.version {
+            // No proposal leaves before W shares store its parent, unless it discards the contents.
+            if root.size == 0 || self.get_highest_version() > root.version {
                 return Ok(());
             }
             round.send_to_shares(all_shares, &FileRequest::Inspect);

@@ -45,7 +45,7 @@ impl Model {
         root: &SignedRoot,
     ) -> bool {
         let shares = self.get_placement(id).get_all_shares();
-        self.has_suppliers(state, id, shares, |share| holds_version(share, root))
+        root.size == 0 || self.has_suppliers(state, id, shares, |share| holds_version(share, root))
     }
 
     pub(crate) fn can_fetch_proposal(
@@ -55,7 +55,7 @@ impl Model {
         shares: ShareSet,
         body: &ProposalBody,
     ) -> bool {
-        body.deleted
+        body.discards_contents()
             || self.has_suppliers(state, id, shares, |share| holds_proposal(share, body.write_id))
     }
 }
@@ -71,7 +71,7 @@ impl Transition<'_> {
             .chain(std::iter::once(&control.placement))
             .map(|source| get_placement_id(source));
         require(sources.any(|id| self.model.can_fetch_version(self.state, id, &root)))?;
-        require(share.has_space(root.version))?;
+        require(root.size == 0 || share.has_space(root.version))?;
         // A certificate carries its parent's root, which a server applies first.
         let held_version = share.accepted.as_ref().map(|held| held.body.version);
         let retained_version = held_version
@@ -103,7 +103,7 @@ impl Transition<'_> {
                 });
                 let has_successor = self.state.history.find_root(root.version.get_next()).is_some();
                 let is_stored = self.model.placements[id].quorums.is_write_quorum(holders);
-                require(is_stored || has_successor || root.deleted)?;
+                require(is_stored || has_successor || root.deleted || root.size == 0)?;
                 self.state.get_task_mut(task_index).fetch = None;
                 self.deliver_input(task_index, Input::Stored, None);
                 return Some(());

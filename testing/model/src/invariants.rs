@@ -233,6 +233,7 @@ impl Model {
         let mut roots = state.history.roots.iter().filter(|root| root.version >= version);
         roots.any(|root| {
             root.deleted
+                || root.size == 0
                 || Some(self.count_durable_shares(state, root, is_holder) as u8) >= required_count
         })
     }

@@ -81,6 +81,8 @@ pub struct Scenario {
     pub has_creator: bool,
     /// Whether the first writer's last write deletes the file.
     pub has_deletion: bool,
+    /// Whether that write only truncates the file to size 0.
+    pub truncates_instead: bool,
     /// The number of reads by one reader, which remembers nothing between them.
     pub read_count: u8,
     /// The number of reads by the first writer's client, which knows its own proposal and roots. If

@@ -175,6 +175,11 @@ fn full_disks_leave_a_file_readable_and_deletable() {
 }
 
 #[test]
+fn truncation_may_follow_a_version_that_full_disks_lack() {
+    check_randomly("truncations", 3000, &[Recovery, Conflict, FinalWrite]);
+}
+
+#[test]
 fn withdrawals_keep_one_winner_and_raise_no_alarm() {
     check_randomly("withdrawals", 4000, &[Withdrawal, Recovery, Conflict, FinalWrite]);
 }

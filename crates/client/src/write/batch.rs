@@ -133,11 +133,21 @@ impl<'a> Batch<'a> {
             return Ok(session.head.clone());
         }
         self.head_state = HeadState::Fresh;
-        let policy = if ignores_leases { LeasePolicy::Override } else { LeasePolicy::Respect };
+        let get_policy =
+            || if ignores_leases { LeasePolicy::Override } else { LeasePolicy::Respect };
         let is_deletion = self.edits[0].edit.deletes_file;
-        let event =
-            if is_deletion { Event::PrepareDeletion(policy) } else { Event::Prepare(policy) };
-        Box::pin(self.driver.prepare_session(event)).await
+        let event = if is_deletion {
+            Event::PrepareDeletion(get_policy())
+        } else {
+            Event::Prepare(get_policy())
+        };
+        let is_truncation = self.edits.last().is_some_and(|queued| queued.edit.ends_at_size_zero());
+        match Box::pin(self.driver.prepare_session(event)).await {
+            Err(Error::DiskFull { .. }) if is_truncation && !is_deletion => {
+                Box::pin(self.driver.prepare_session(Event::PrepareDeletion(get_policy()))).await
+            }
+            result => result,
+        }
     }
 
     /// Returns the base version that the edits require, if that is not `head`.

@@ -112,7 +112,7 @@ impl Server {
             share.get_machine().check_recovery(&request)?;
             let report = share.build_acceptor_report();
             let needs_blocks = request.build_vote().phase == VotePhase::Accept
-                && !origin.body.deleted
+                && !origin.body.discards_contents()
                 && !report.holds_blocks(&origin.body);
             let is_full = report.is_catch_up_blocked
                 || share

@@ -12,7 +12,7 @@ use crate::{Availability, Bodies, Move, Rollbacks, Scenario};
 pub type ScenarioBuilder = fn(u64) -> Scenario;
 
 /// The named families of random scenarios.
-pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 16] = [
+pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 17] = [
     ("small-grids", build_small_scenario),
     ("4-racks", |seed| build_default_scenario(4, seed)),
     ("5-racks", |seed| build_default_scenario(5, seed)),
@@ -28,6 +28,11 @@ pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 16] = [
     ("stagings", build_staging_scenario),
     ("drains", build_drain_scenario),
     ("full-disks", build_full_disk_scenario),
+    ("truncations", |seed| Scenario {
+        has_deletion: true,
+        truncates_instead: true,
+        ..build_full_disk_scenario(seed)
+    }),
     ("withdrawals", |seed| Scenario {
         withdraws_writes: true,
         has_audits: true,

@@ -167,7 +167,7 @@ impl Model {
         let (held, promised) = (share.accepted.clone(), share.control.promised.clone());
         // The store refuses a body without its blocks at the same step as one that does not fit.
         let lacks_blocks = !has_blocks
-            && !proposal.body.deleted
+            && !proposal.body.discards_contents()
             && held.as_ref().is_none_or(|held| held.body != proposal.body);
         let full_version = share.full_version;
         share.full_version = if lacks_blocks { Some(Version(0)) } else { full_version };
@@ -196,7 +196,7 @@ impl Model {
     ) -> Response {
         let body = &request.ballot.origin.body;
         let needs_blocks = request.build_vote().phase == VotePhase::Accept
-            && !body.deleted
+            && !body.discards_contents()
             && !share.build_acceptor_report().holds_blocks(body);
         let has_wrong_staging =
             needs_blocks && !has_blocks && self.has_mutation(Mutation::StagingIsNotCompared);

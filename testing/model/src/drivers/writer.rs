@@ -158,7 +158,7 @@ impl WriterDriver {
         }
         let body = self.client.generate_body(session.head.as_ref(), context);
         self.write_id = Some(body.write_id);
-        let needs_space = context.model.scenario.withdraws_writes && !body.deleted;
+        let needs_space = context.model.scenario.withdraws_writes && !body.discards_contents();
         Event::Propose(Arc::new(Write { body, needs_space, ignores_leases: false }))
     }
 

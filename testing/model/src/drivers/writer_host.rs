@@ -44,14 +44,17 @@ impl Client {
                 Bodies::Fast => true,
                 Bodies::Mixed => (self.id + number).is_multiple_of(2),
             } && model.placements[self.placement].quorums.supports_fast_proposals(&model.encoding);
-        let is_deletion = self.has_deletion && number == 0;
+        let is_last = self.has_deletion && number == 0;
+        let is_truncation = is_last && self.id == 0 && model.scenario.truncates_instead;
+        let is_deletion = is_last && !is_truncation;
+        let size = head.map_or(1, |root| root.size.max(1)) + u64::from(number % 2);
         let write_id = build_write_id(self.id, number, is_deletion, is_fast);
         ProposalBody {
             file_id: FILE_ID,
             version: get_root_version(head).get_next(),
             parent: head.map_or(Hash::HOLE, |root| root.compute_digest()),
             write_id,
-            size: head.map_or(0, |root| root.size) + u64::from(number % 2),
+            size: if is_truncation { 0 } else { size },
             deleted: is_deletion && !model.has_mutation(Mutation::WriteAfterDeletion),
             metadata: Default::default(),
             changes: list_changes(write_id),

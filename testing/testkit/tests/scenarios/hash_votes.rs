@@ -210,6 +210,31 @@ fn deletion_finishes_an_inline_or_staged_proposal_without_recovery() {
 }
 
 #[test]
+fn file_can_be_emptied_after_a_dead_writers_proposal_has_filled_four_disks() {
+    for (is_staged, delay) in [(false, 0), (false, 60), (true, 0), (true, 60)] {
+        run_simulation(async {
+            let writer = start_with_full_disks().await;
+            let mut edit = writer.build_long_edit(1, if is_staged { 9 << 20 } else { 4096 });
+            if is_staged {
+                writer.stage_edit(0..6, &mut edit).await;
+            }
+            writer.propose_edit(0..6, &edit, 1).await;
+            sleep(Duration::from_secs(delay)).await;
+            let file = reopen_file(&writer.grid, &writer.file).await;
+            assert_eq!(file.set_size(0).await.unwrap().version, Version(3));
+            assert_contents(&reopen_file(&writer.grid, &writer.file).await, &[]).await;
+            file.commit(Edit::new().set_metadata([1])).await.unwrap();
+            wait_until_current(&file).await;
+            set_free_bytes(&writer.grid, &writer.holders[6..], EMPTY_DISK_FREE_BYTES);
+            sleep(Duration::from_secs(10)).await;
+            file.append("next").await.unwrap();
+            assert_shares_sound(&file).await;
+            assert_contents(&file, b"next").await;
+        });
+    }
+}
+
+#[test]
 fn full_share_votes_with_hashes_only_after_five_acceptances() {
     run_simulation(async {
         let writer = start_with_full_disks().await;

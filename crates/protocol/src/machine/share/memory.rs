@@ -150,7 +150,7 @@ impl ShareHost for MemoryShare {
         if proposal.body.version != get_root_version(self.applied_root.as_ref()).get_next() {
             return Err(Refusal::Behind);
         }
-        if !proposal.body.deleted && !self.has_space(proposal.body.version) {
+        if !proposal.body.discards_contents() && !self.has_space(proposal.body.version) {
             return Err(Refusal::DiskFull);
         }
         self.accepted = Some(proposal.clone());

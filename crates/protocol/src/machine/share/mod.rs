@@ -130,7 +130,8 @@ pub trait ShareHost: Sized {
         let (mut report, logged) =
             (self.get_acceptor().build_report(), &self.get_control().fast_votes);
         let latest_version = get_root_version(report.latest_root.as_ref());
-        report.lacks_blocks = self.get_hash_only_proposal().is_some_and(|held| !held.body.deleted);
+        report.lacks_blocks =
+            self.get_hash_only_proposal().is_some_and(|held| !held.body.discards_contents());
         report.is_catch_up_blocked = self.is_behind() && self.is_catch_up_blocked();
         if let Some(held) = self.get_open_proposal() {
             let is_held = |digest| digest == held.body.compute_digest();

@@ -103,8 +103,8 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         let was_hash_only = self.host.get_hash_only_proposal().is_some();
         let is_stored = held.is_some() && !was_hash_only;
         let proposal = held.filter(|held| held.ballot.content > ballot).unwrap_or(proposal).clone();
-        // The store takes only a proposal that follows its data, which a deletion need not.
-        match payload.filter(|_| !(proposal.body.deleted && self.host.is_behind())) {
+        // The store takes only a proposal that follows its data, which one that discards it need not.
+        match payload.filter(|_| !(proposal.body.discards_contents() && self.host.is_behind())) {
             Some(payload) => self.host.log_proposal(&proposal, payload)?,
             None if is_stored => self.host.log_proposal(&proposal, &H::Payload::default())?,
             None => {

@@ -70,7 +70,7 @@ pub enum LeasePolicy {
 pub enum Event {
     /// Starts an operation that replaces the session. No operation may be running.
     Prepare(LeasePolicy),
-    /// Like [`Event::Prepare`], for a deletion. That needs no share to have the head's blocks.
+    /// Like [`Event::Prepare`], for a deletion or a truncation to size 0. That needs no share to have the head's blocks.
     PrepareDeletion(LeasePolicy),
     /// Starts an operation that decides the version after the session's head. The session must admit
     /// the write.

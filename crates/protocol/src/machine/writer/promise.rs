@@ -354,17 +354,20 @@ impl<H: WriterHost> Transition<'_, H> {
         self.propose_body(session, body, RecordSource::Omitted, Purpose::Retry)
     }
 
-    /// Returns whether the first proposal under the round's ballot will be a deletion.
+    /// Returns whether the first proposal under the round's ballot will discard the contents.
     fn proposes_deletion(&self, round: &PromiseRound) -> bool {
         let operation = &self.machine.operation;
         match round.takeover.decide_step() {
-            TakeoverStep::Recover { candidate, .. } => candidate.body.deleted,
+            TakeoverStep::Recover { candidate, .. } => candidate.body.discards_contents(),
             TakeoverStep::Proceed | TakeoverStep::Wait => {
                 // A ballot that is exempt from a lease proposes an empty version instead.
                 let is_admitted =
                     |write: &Write| write.ignores_leases || round.session.rival_lease.is_none();
                 operation.prepares_deletion
-                    || operation.write.iter().any(|it| it.body.deleted && is_admitted(it))
+                    || operation
+                        .write
+                        .iter()
+                        .any(|it| it.body.discards_contents() && is_admitted(it))
             }
         }
     }

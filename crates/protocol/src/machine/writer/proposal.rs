@@ -305,7 +305,7 @@ impl<H: WriterHost> Transition<'_, H> {
         }
         self.mark_stored(root.version);
         let mut session = round.session;
-        session.head = Some(root);
+        (session.head, session.is_deletion_only) = (Some(root), false);
         self.continue_with_session(session)
     }
 
@@ -319,7 +319,7 @@ impl<H: WriterHost> Transition<'_, H> {
         }
         // The body's writer was alive, and has published the root that this round would have signed.
         self.commit_root(&root);
-        round.session.head = Some(root);
+        (round.session.head, round.session.is_deletion_only) = (Some(root), false);
         self.continue_with_session(round.session)
     }
 

@@ -50,7 +50,7 @@ pub struct Session {
     pub(super) rival_lease: Option<Arc<LeaseClaim>>,
     /// The shares that last said that they have no room.
     pub(super) full_shares: ShareSet,
-    /// Whether fewer than W shares store the head, so that only a deletion may follow it.
+    /// Whether fewer than W shares store the head, so that only a deletion or a truncation to size 0 may follow it.
     pub(super) is_deletion_only: bool,
 }
 
@@ -96,7 +96,9 @@ impl Session {
         let shares_with_space = placement.get_all_shares().difference(self.full_shares);
         let lacks_space = write.needs_new_space(self.head.as_ref())
             && !placement.quorums.is_write_quorum(shares_with_space);
-        if lacks_space || (self.is_deletion_only && !write.body.deleted && !self.is_deleted()) {
+        if lacks_space
+            || (self.is_deletion_only && !write.body.discards_contents() && !self.is_deleted())
+        {
             return Err(AdmissionError::DiskFull { full_count: self.full_shares.count_shares() });
         }
         Ok(())
