@@ -137,12 +137,14 @@ fn restarted_server_votes_only_after_syncing_with_enough_peers() {
 }
 
 #[test]
-fn restarted_server_votes_after_r_minus_one_synced_peers() {
+fn restarted_server_votes_after_r_synced_peers() {
     run_simulation(async {
         let fixture = Fixture::start().await;
         let (grid, holders) = (&fixture.grid, &fixture.holders);
         let placement = fixture.inspect_share().await.placement;
-        holders[placement.quorums.read.into()..].iter().for_each(|it| grid.kill_server(*it));
+        holders[usize::from(placement.quorums.read) + 1..]
+            .iter()
+            .for_each(|it| grid.kill_server(*it));
         grid.start_server(holders[0]);
         sleep(Duration::from_secs(15)).await;
         let vote =
