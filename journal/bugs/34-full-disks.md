@@ -7,15 +7,30 @@
 **Cause.** Six acceptances can be neither excluded nor stored on seven shares. Hash votes finish the version with six copies, which blocks writes, and
 they need five holders.
 
-**Fix.** Partly fixed. A live writer withdraws the proposal with an empty version, and reports "no space". That is safe because only it can sign a root
-from its own ballot. The fault remains if the writer dies first, or if its write is staged, shrinks the file or changes a directory.
+**Fix.** A live writer withdraws the proposal with an empty version, and reports "no space". That is [safe](new-unfinished-withdrawal-looks-like-a-fork.md#the-review)
+because only it can sign a root from its own ballot. If the writer has died, or its write is staged, shrinks the file or changes a directory, hash votes finish
+the version. A truncation to size 0 may now follow that, as a deletion may.
 
 **What failed.** A plain empty version lets two liars raise the fork alarm: they refuse the proposal, and later claim the votes that decide it. So the empty
-version's write id names what it withdraws. For a dead writer, four holders could vote with the full shares. But two of them may be liars, and the
-version would then have fewer than k copies.
+version's write id names what it withdraws.
 
-**Cost.** None on a grid with space. If two liars and two full disks cause a withdrawal, and its writer dies before the empty version has a root, the
-liars may still raise a false alarm.
+**Cost.** None on a grid with space.
 
-**Test.** `live_writer_withdraws_a_write_that_a_write_quorum_cannot_store` and `liars_cannot_report_a_withdrawal_as_a_fork` in `hash_votes`, and the
-model's family `withdrawals`. `file_stays_readable_with_four_full_disks_and_two_racks_down` in `open_bugs` shows the dead writer's case.
+**Test.** `live_writer_withdraws_a_write_that_a_write_quorum_cannot_store` and `file_can_be_emptied_after_a_dead_writers_proposal_has_filled_four_disks` in
+`hash_votes`, and the model's families `withdrawals` and `truncations`.
+
+## What no fix can change
+
+**Reads with two holders down.** Four running servers hold a dead writer's proposal P, four are full and lack it, and two are down.
+
+| Execution | The two that are down | The liars | A read |
+|---|---|---|---|
+| A | Accepted P | Two of the full servers, which also accepted it. The writer had F votes, and acknowledged P | Must not return the parent |
+| B | Never received it | Two of the four holders, which erase P after the read | Must not return P |
+
+The running servers answer alike in both. If the read returns P in B, every later read must too, but two blocks of each segment remain and k is 3. A fifth
+copy would decide that, and no running server has space for one. So the read can only fail.
+`open_bugs::file_stays_readable_with_four_full_disks_and_two_racks_down` is the expected failure.
+
+**Truncation to another size.** Its version contains the blocks of P below that size. An acknowledgement needs them on W servers, and only six have space.
+A cut below all of P's changes would need none, and is refused too; that case was not built.

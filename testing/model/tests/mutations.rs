@@ -105,7 +105,7 @@ fn fewer_undetected_old_disks_hide_a_fast_write_without_a_root() {
 #[test]
 fn witnessed_old_disks_that_number_2w_minus_n_break_freshness() {
     let scenario = build_mutated_scenario(Mutation::WitnessedPeerCountsAsSynced);
-    let build_scenario = |_| Scenario { rollback_count: 3, mutation: None, ..scenario.clone() };
+    let build_scenario = |_| Scenario { rollback_count: 4, mutation: None, ..scenario.clone() };
     assert_eq!(find_property(build_scenario), Some(Property::Freshness));
 }
 

@@ -79,8 +79,13 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
             add_move(&[0, 1], add_creator_and_rival(add_fast_bodies(majority)))
         }
 
-        // 2W - N - 1 old disks are witnessed.
-        WitnessedPeerCountsAsSynced => add_old_disks_to_nine_racks(2, Rollbacks::Witnessed),
+        // 2W - N - 1 old disks are witnessed. With those that missed the write, they number R + 1.
+        WitnessedPeerCountsAsSynced => Scenario {
+            liars: Vec::new(),
+            rollback_count: 3,
+            rollbacks: Rollbacks::Witnessed,
+            ..add_creator(1, build_grid(4, 10, 1))
+        },
         RestartedPeerCountsAsSynced | RestartedShareCountsAsWitnessed => {
             add_old_disks_to_nine_racks(3, Rollbacks::Undetected)
         }
