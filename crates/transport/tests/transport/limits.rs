@@ -196,8 +196,8 @@ async fn server_closes_on_malformed_input() {
 async fn server_admits_only_its_wire_version_and_names_it() {
     let server = Server::new(RecordingHandler::new(echo_request));
     let welcome = vec![2, 1, 0, 0, 0, 0, 0, 0, 0];
-    for wire_version in 0..=5 {
-        let expected_frame = if wire_version == 4 { welcome.clone() } else { vec![1, 0, 4, 0] };
+    for wire_version in 0..=6 {
+        let expected_frame = if wire_version == 5 { welcome.clone() } else { vec![1, 0, 5, 0] };
         let mut stream = server.open_stream(CLIENT, 0);
         stream.write_all(&encode_hello(wire_version, CLIENT)).await.unwrap();
         assert_eq!(read_frame(&mut stream).await.unwrap(), expected_frame);
@@ -222,10 +222,10 @@ fn create_exact_version_pool(server_version: u16) -> Pool {
 
 #[tokio::test(start_paused = true)]
 async fn caller_of_another_wire_version_reports_both_versions() {
-    assert_eq!(create_exact_version_pool(4).probe(get_server_id()).await, Ok(Ok(Reply::Done)));
-    for server_version in [1, 2, 3, 5] {
+    assert_eq!(create_exact_version_pool(5).probe(get_server_id()).await, Ok(Ok(Reply::Done)));
+    for server_version in [1, 2, 3, 4, 6] {
         let result = create_exact_version_pool(server_version).probe(get_server_id()).await;
-        let expected = format!("the server uses wire version {server_version} and the caller 4");
+        let expected = format!("the server uses wire version {server_version} and the caller 5");
         assert!(result.unwrap_err().to_string().contains(&expected));
     }
 }
