@@ -73,6 +73,8 @@ pub(crate) struct FileState {
     pub(crate) has_deletion_claim: bool,
     /// The same for any version.
     pub(crate) has_version_claim: bool,
+    /// Whether any member lists a share that has no deletion.
+    pub(crate) has_undeleted_claim: bool,
     /// Whether a client's first read of the latest root needs W voters instead of R.
     pub(crate) needs_write_back: bool,
     pub(crate) availability: Availability,
@@ -91,6 +93,11 @@ impl FileState {
     /// Returns the shares that are intact and should soon be sound.
     pub(crate) fn select_lagging(&self) -> ShareSet {
         self.select_shares(&[ShareCondition::Behind, ShareCondition::Joining])
+    }
+
+    /// Returns whether W shares are intact and reachable, as every move needs.
+    pub(crate) fn has_intact_quorum(&self) -> bool {
+        self.placement.quorums.is_write_quorum(self.select_voters().union(self.select_lagging()))
     }
 
     /// Returns whether the manager with `key` has signed the placement.

@@ -311,9 +311,10 @@ impl<'a> Inventory<'a> {
         let tombstones =
             claims.iter().filter(|it| it.is_deleted && it.latest_version == Version(0));
         let tombstone_holders: Vec<_> = tombstones.map(|claim| claim.server).collect();
-        let kind = if members.iter().filter(|claim| claim.is_deleted).count() > liar_count
-            || tombstone_holders.len() > liar_count.max(MAX_COLLUDING_SERVERS)
-        {
+        let has_deleted_members =
+            members.iter().filter(|claim| claim.is_deleted).count() > liar_count;
+        let has_tombstone = tombstone_holders.len() > liar_count.max(MAX_COLLUDING_SERVERS);
+        let kind = if has_deleted_members || has_tombstone {
             FileKind::Deleted
         } else if may_be_invented && !unconfirmed_holders.is_empty() {
             FileKind::Unconfirmed
@@ -332,7 +333,8 @@ impl<'a> Inventory<'a> {
         };
         FileState {
             kind,
-            version,
+            // Members that have missed the tombstone list a version that is no deletion.
+            version: if has_tombstone && !has_deleted_members { Version(0) } else { version },
             stored_bytes: select_credible(members.iter().map(|it| it.stored_bytes), liar_count),
             conditions,
             stale_holders: others.iter().filter(is_stale).map(|claim| claim.server).collect(),
@@ -344,6 +346,9 @@ impl<'a> Inventory<'a> {
                 .any(|claim| claim.membership_state == MembershipState::Target),
             unconfirmed_holders,
             has_version_claim: members.iter().any(|claim| claim.latest_version > Version(0)),
+            has_undeleted_claim: members.iter().any(|claim| {
+                !claim.is_deleted && claim.membership_state != MembershipState::Released
+            }),
             has_deletion_claim: members.iter().any(|claim| claim.is_deleted),
             needs_write_back: select_credible(
                 members.iter().map(|it| it.needs_write_back),

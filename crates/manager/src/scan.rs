@@ -135,8 +135,8 @@ impl Manager {
         let (trusted, spare_count) =
             (file.select_trusted(&state.servers), file.count_spare_shares(&state.servers));
         let urgency = match file.kind {
-            // Only the tombstone has to reach its members.
-            FileKind::Deleted if !file.has_final_root() => {
+            // Only the deletion has to reach its members.
+            FileKind::Deleted if !file.has_final_root() || !file.has_intact_quorum() => {
                 Urgency::Required { spare_count: i32::MAX }
             }
             _ if trusted.count_shares() <= file.placement.quorums.write.into() => {
@@ -299,9 +299,10 @@ fn assess_file(roster: &VerifiedRoster, state: &State, file: &FileState) -> Asse
     if !has_pending_work && !is_watched && !is_required && !planner.can_improve_spread() {
         return Assessment::Idle;
     }
-    let intact = file.select_voters().union(file.select_lagging());
-    if !file.placement.quorums.is_write_quorum(intact) {
-        return if has_pending_work && file.kind == FileKind::Deleted {
+    if !file.has_intact_quorum() {
+        // Lagging members that have the deletion may never vote again, and need nothing else.
+        let lacks_deletion = file.has_undeleted_claim || !file.stale_holders.is_empty();
+        return if lacks_deletion && file.kind == FileKind::Deleted {
             Assessment::Queue
         } else {
             Assessment::Blocked

@@ -13,8 +13,8 @@ use crate::file::FileState;
 use crate::probe::PROBE_TIMEOUT;
 use crate::servers::ServerTable;
 
-/// Returns the servers that bring the active holders of the tombstone of `file` to N, if those are
-/// fewer than W.
+/// Returns the servers that still have a share of `file` in place of its tombstone. It adds
+/// those that bring the tombstone's active holders to N, if they are fewer than W.
 pub(crate) fn choose_tombstone_targets(
     roster: &VerifiedRoster,
     servers: &ServerTable,
@@ -23,13 +23,21 @@ pub(crate) fn choose_tombstone_targets(
     let (placement, holders) = (&file.placement, &file.tombstone_holders);
     let entries = holders.iter().filter_map(|server| roster.get_server(server));
     let active_count = entries.filter(|entry| entry.state == ServerState::Active).count();
-    if !file.has_tombstone() || active_count >= placement.quorums.write.into() {
+    if !file.has_tombstone() {
         return Vec::new();
+    }
+    let intact = file.select_voters().union(file.select_lagging());
+    let members =
+        intact.iter().map(|index| file.get_server(index)).filter(|it| !holders.contains(it));
+    let with_data: Vec<_> = members.chain(file.former_holders.iter().copied()).collect();
+    if active_count >= placement.quorums.write.into() {
+        return with_data;
     }
     let ranked = rank_servers(roster, &placement.file_id).into_iter();
     let targets =
         ranked.filter(|entry| servers.is_usable_target(entry) && !holders.contains(&entry.id));
-    targets.map(|entry| entry.id).take(placement.members.len() - active_count).collect()
+    let added = targets.map(|entry| entry.id).filter(|server| !with_data.contains(server));
+    with_data.iter().copied().chain(added.take(placement.members.len() - active_count)).collect()
 }
 
 impl Manager {

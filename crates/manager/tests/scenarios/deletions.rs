@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use truckee_client::{Capability, Edit, Encoding, Error};
-use truckee_manager::{ListedKind, ManagerOptions, MoveError};
+use truckee_manager::{ListedKind, ManagerOptions, MoveError, ServerHealth};
 use truckee_protocol::{FileRequest, Request, ServerState, Tombstone};
 use truckee_testkit::{SimulatedGrid, run_simulation};
 use truckee_transport::Lane;
@@ -199,5 +199,55 @@ fn deleted_file_that_does_not_fit_the_roster_raises_no_alarm() {
         assert_eq!(kinds, [ListedKind::OversizedDeleted]);
         (0..2).for_each(|rack_index| _ = grid.add_server(rack_index));
         assert!(!survey_grid(&grid).await.can_lose_two_racks);
+    });
+}
+
+#[test]
+fn deleted_files_without_a_quorum_delay_no_repair_and_raise_no_alarm() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        for _ in 0..30 {
+            create_deleted_file(&grid).await;
+        }
+        (10..16).for_each(|rack_index| _ = grid.add_server(rack_index));
+        set_server_states(&grid, &[0, 1, 2, 3, 4], ServerState::Lost).await;
+        let modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        (5..10).for_each(|server| grid.start_server(server));
+        sleep(Duration::from_secs(20)).await;
+        let status = survey_grid(&grid).await;
+        assert!(status.servers[5..].iter().all(|it| it.health == ServerHealth::Up), "{status:?}");
+
+        set_server_states(&grid, &modeled.list_holders(&grid).await[..1], ServerState::Draining)
+            .await;
+        let options = ManagerOptions { max_concurrent_moves: 1, ..build_manager_options() };
+        let manager = SimulatedManager::start_with_options(&grid, options);
+        sleep(Duration::from_secs(20)).await;
+        let progress = manager.get_progress();
+        assert_eq!((manager.count_all_moves(), progress.failed_repairs), (1, 0), "{progress:?}");
+    });
+}
+
+#[test]
+fn tombstone_reaches_returning_members_whose_peers_were_replaced() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let modeled = ModeledFile::create(&grid, 1024 * KIB).await;
+        sleep(Duration::from_secs(60)).await;
+        (0..3).for_each(|server| grid.kill_server(server));
+        let snapshots = [0, 1, 2].map(|server| grid.get_disk(server).take_snapshot());
+        grid.start_stopped_servers();
+        install_tombstone(&grid, &modeled).await;
+        (0..3).for_each(|server| grid.kill_server(server));
+        let (old_servers, _manager) = (Vec::from_iter(3..10), SimulatedManager::start(&grid));
+        (10..17).for_each(|rack_index| _ = grid.add_server(rack_index));
+        set_server_states(&grid, &old_servers, ServerState::Draining).await;
+        sleep(Duration::from_secs(60)).await;
+        set_server_states(&grid, &old_servers, ServerState::Lost).await;
+        (0..3).for_each(|server| grid.get_disk(server).restore_snapshot(&snapshots[server]));
+        (0..3).for_each(|server| grid.start_server(server));
+        assert!(grid.get_store_usage(0).record_bytes > 0);
+        let are_freed =
+            async || (0..3).all(|server| grid.get_store_usage(server).record_bytes == 0);
+        wait_until("the returned members have freed their records", are_freed).await;
     });
 }

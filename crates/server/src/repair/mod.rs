@@ -227,7 +227,7 @@ impl Repair<'_> {
                 MembershipState::Voting | MembershipState::Target
             )
         {
-            blocked_files.set_waiting(file_id, false);
+            blocked_files.set_waiting(file_id, false, false);
         }
         if let Some(fork) = fork {
             // Each sweep reports it again, for the peers that have restarted.
@@ -251,6 +251,12 @@ impl Repair<'_> {
         }
     }
 
+    fn set_waiting(&self, is_waiting: bool) {
+        let is_deleted =
+            self.hosted.store_share.lock().get_applied_root().is_some_and(|it| it.deleted);
+        self.server.blocked_files.set_waiting(self.hosted.get_file_id(), is_waiting, is_deleted);
+    }
+
     async fn sync_with_peers(&self) -> RepairResult {
         self.hosted.lock(self.server).state.needs_resync = false;
         let is_target =
@@ -261,7 +267,7 @@ impl Repair<'_> {
         let (machine, outcome) = attempt.await.inspect_err(|_| {
             let is_waiting =
                 !self.hosted.store_share.is_removed() && !self.hosted.lock(self.server).is_synced();
-            self.server.blocked_files.set_waiting(self.hosted.get_file_id(), is_waiting);
+            self.set_waiting(is_waiting);
         })?;
         if is_target {
             self.fill_deleted_history().await;
@@ -271,7 +277,7 @@ impl Repair<'_> {
         } else {
             let is_waiting = outcome == RepairOutcome::TooFewPeers
                 && !machine.is_creation_abandoned(&self.hosted.lock(self.server));
-            self.server.blocked_files.set_waiting(self.hosted.get_file_id(), is_waiting);
+            self.set_waiting(is_waiting);
         }
         check_outcome(outcome)
     }

@@ -16,14 +16,22 @@ const MAX_FORK_COUNT: usize = 16384;
 #[derive(Default)]
 pub(crate) struct BlockedFiles {
     waiting_files: Mutex<BTreeSet<FileId>>,
+    /// A deleted file needs no vote, and nobody can remove one that has lost its quorum. So these are
+    /// not counted.
+    waiting_deleted_files: Mutex<BTreeSet<FileId>>,
     forks: Mutex<BTreeMap<FileId, Fork>>,
 }
 
 impl BlockedFiles {
     /// Records whether the share of `file_id` is unsynced after an attempt to sync.
-    pub(crate) fn set_waiting(&self, file_id: FileId, is_waiting: bool) {
-        let mut waiting_files = self.waiting_files.lock();
-        if !is_waiting {
+    pub(crate) fn set_waiting(&self, file_id: FileId, is_waiting: bool, is_deleted: bool) {
+        let (mut waiting_files, mut deleted_files) =
+            (self.waiting_files.lock(), self.waiting_deleted_files.lock());
+        deleted_files.remove(&file_id);
+        if is_waiting && is_deleted && deleted_files.len() < MAX_WAITING_COUNT {
+            deleted_files.insert(file_id);
+        }
+        if !is_waiting || is_deleted {
             waiting_files.remove(&file_id);
         } else if waiting_files.len() < MAX_WAITING_COUNT
             && waiting_files.insert(file_id)
@@ -35,6 +43,7 @@ impl BlockedFiles {
 
     pub(crate) fn is_waiting(&self, file_id: &FileId) -> bool {
         self.waiting_files.lock().contains(file_id)
+            || self.waiting_deleted_files.lock().contains(file_id)
     }
 
     pub(crate) fn count_waiting_shares(&self) -> u64 {
@@ -74,7 +83,7 @@ impl BlockedFiles {
 
     /// Forgets `file_id`, whose share has been removed or replaced.
     pub(crate) fn remove_file(&self, file_id: &FileId) {
-        self.waiting_files.lock().remove(file_id);
+        self.set_waiting(*file_id, false, false);
         self.forks.lock().remove(file_id);
     }
 }
