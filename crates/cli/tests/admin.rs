@@ -398,6 +398,33 @@ fn revocation_is_reported_only_when_it_has_an_effect() {
 }
 
 #[test]
+fn credentials_that_were_issued_after_the_backup_are_revoked_by_name() {
+    let grid = Grid::start_with_options(&["--no-manager"]);
+    let target = grid.put_data(b"data");
+    let run_credential = |action, name| run_admin(&grid, &["credential", action, name]);
+    let issue_credential = |name, directory| {
+        run_admin(&grid, &["credential", "issue", name, "--output", directory]).expect_text()
+    };
+    issue_credential("ana", "first");
+    let paths = ["credentials.toml", "roster.toml"].map(|name| grid.get_path(name));
+    let backup = paths.each_ref().map(|path| fs::read(path).unwrap());
+    run_credential("revoke", "ana").expect_text();
+    let configs = [issue_credential("ana", "second"), issue_credential("bo", "third")];
+    paths.iter().zip(backup).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    let read_file = |config: &str| grid.run(&["--config", config, "get", &target, "-"]);
+    configs.iter().for_each(|config| assert_eq!(read_file(config).expect_text(), "data"));
+
+    run_credential("revoke", "ana").expect_text();
+    run_credential("revoke", "bo").expect_failure(1, "no credential is called");
+    issue_credential("bo", "fourth");
+    run_credential("revoke", "bo").expect_text();
+    for config in &configs {
+        read_file(config).expect_failure(4, "revoked");
+    }
+    assert_eq!(read_file(&issue_credential("ana", "fifth")).expect_text(), "data");
+}
+
+#[test]
 fn roster_counts_as_pushed_only_once_it_is_saved() {
     let grid = Grid::start_with_options(&["--servers=2", "--no-manager"]);
     run_admin(&grid, &["credential", "issue", "ana"]).expect_text();

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use truckee_format::{Entropy, PublicKey, SigningKey};
-use truckee_protocol::{Credential, Role, Roster, RosterError, SignedCredential, SignedRoster};
+use truckee_protocol::{
+    Credential, Role, Roster, RosterError, SignedCredential, SignedRoster, VerifiedRoster,
+};
 
 use crate::atomic_write::FileKind;
 use crate::file::{PrivateKey, read_toml, write_toml};
@@ -60,6 +62,18 @@ impl Authority {
         self.0.sign_record(Credential { key, role, name: name.into() })
     }
 
+    /// Returns the key of the credential called `name` in `role`: the first of a fixed sequence that
+    /// `roster` does not revoke. So a directory from a backup can revoke the credentials issued since.
+    pub fn derive_credential_key(
+        &self,
+        role: Role,
+        name: &str,
+        roster: &VerifiedRoster,
+    ) -> SigningKey {
+        let mut keys = (0_u32..).map(|generation| self.0.derive_child(&(role, name, generation)));
+        keys.find(|key| !roster.is_revoked(&key.get_public_key())).expect("a roster is finite")
+    }
+
     /// Generates a key and its credential.
     pub fn issue_client_config(
         &self,
@@ -68,7 +82,18 @@ impl Authority {
         roster_path: PathBuf,
         entropy: &Entropy,
     ) -> ClientConfig {
-        let private_key = Arc::new(SigningKey::generate(entropy));
+        self.build_client_config(SigningKey::generate(entropy), role, name, roster_path)
+    }
+
+    /// Issues the credential for `private_key`.
+    pub fn build_client_config(
+        &self,
+        private_key: SigningKey,
+        role: Role,
+        name: &str,
+        roster_path: PathBuf,
+    ) -> ClientConfig {
+        let private_key = Arc::new(private_key);
         let credential = self.issue_credential(private_key.get_public_key(), role, name);
         ClientConfig {
             authority: self.get_public_key(),

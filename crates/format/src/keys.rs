@@ -77,6 +77,12 @@ impl SigningKey {
         Self { seed: Zeroizing::new(seed), pair, public_key: PublicKey(public_key) }
     }
 
+    /// Derives the key for `label`. It reveals nothing of this key, or of those for other labels.
+    pub fn derive_child(&self, label: &impl BorshSerialize) -> Self {
+        let key = Zeroizing::new(blake3::derive_key("truckee/1/child-key", &*self.seed));
+        Self::from_seed(blake3::keyed_hash(&key, &crate::encode_to_vec(label)).into())
+    }
+
     /// Returns the secret seed.
     pub fn expose_seed(&self) -> &[u8; 32] {
         &self.seed

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use truckee_config::{GridDirectory, load_credentials, save_credentials, save_roster};
 use truckee_format::PublicKey;
-use truckee_protocol::{Credential, Role, Roster, ServerId};
+use truckee_protocol::{Credential, Role, Roster, ServerId, VerifiedRoster};
 
 use super::placements::{resign_placements, restore_placements};
 use super::session::AdminSession;
@@ -99,7 +99,8 @@ fn issue_credential(
         ensure!(!is_explicit || !existing.exists(), "{} already exists", existing.display());
     }
     let roster_path = std::path::absolute(layout.get_roster_path())?;
-    let config = session.authority.issue_client_config(role, name, roster_path, &session.entropy);
+    let private_key = session.authority.derive_credential_key(role, name, &roster);
+    let config = session.authority.build_client_config(private_key, role, name, roster_path);
     save_roster(&config.roster_path, roster.get_signed())?;
     // The list is saved before the key, so that no usable credential is unlisted.
     issued.push(config.credential.content.clone());
@@ -132,7 +133,11 @@ async fn revoke_credential(
         issued.iter().rfind(|other| other.name == name || name.parse() == Ok(other.key));
     let key: PublicKey =
         credential.map(|credential| credential.key).or(name.parse().ok()).with_context(|| {
-            format!("no credential is called {name:?}; see `truckee admin credential list`")
+            format!(
+                "no credential is called {name:?}; see `truckee admin credential list`. If it was \
+                 issued after this directory's backup, issue it again, which yields the same key, \
+                 and then revoke it"
+            )
         })?;
     let base = session.fetch_roster().await?;
     if let Some(entry) = base.get_server(&ServerId(key)) {
@@ -143,14 +148,40 @@ async fn revoke_credential(
         );
     }
     let may_be_manager = credential.is_none_or(|credential| credential.role == Role::Manager);
-    let (mut changed, was_revoked) = (Roster::clone(&base), base.is_revoked(&key));
+    let was_revoked = base.is_revoked(&key);
+    revoke_key(session, &base, key, may_be_manager, is_forced).await?;
     if !was_revoked {
+        print_message(format_args!("The credential {name:?} is revoked."));
+    } else if let Some(listed) = credential.filter(|listed| listed.name == name) {
+        let base = session.pool.get_roster();
+        let next_key = session.authority.derive_credential_key(listed.role, name, &base);
+        revoke_key(session, &base, next_key.get_public_key(), may_be_manager, is_forced).await?;
+        print_message(format_args!(
+            "The listed credential {name:?} was already revoked. A directory from a backup does not \
+             list its successor, so that key has now been revoked too. A successor with another \
+             role, or from an earlier release, must be revoked by the key in its configuration file."
+        ));
+    } else {
+        print_message(format_args!("The key {key} was already revoked."));
+    }
+    Ok(())
+}
+
+async fn revoke_key(
+    session: &AdminSession,
+    base: &VerifiedRoster,
+    key: PublicKey,
+    may_be_manager: bool,
+    is_forced: bool,
+) -> Result<()> {
+    let mut changed = Roster::clone(base);
+    if !base.is_revoked(&key) {
         if may_be_manager {
             resign_placements(session, key, is_forced).await?;
         }
         changed.revoked_keys.push(key);
     }
-    session.commit_roster(&base, changed)?;
+    session.commit_roster(base, changed)?;
     let report = session.push_roster().await?;
     // A stolen key may have signed anything since the re-signing.
     let restoration =
@@ -159,16 +190,5 @@ async fn revoke_credential(
         .require_majority()
         .context("the revocation is signed, but too few servers have saved it; run this again")?;
     report.warn_of_missing_servers();
-    if !was_revoked {
-        print_message(format_args!("The credential {name:?} is revoked."));
-    } else if name.parse() == Ok(key) {
-        print_message(format_args!("The key {key} was already revoked."));
-    } else {
-        print_message(format_args!(
-            "The last credential called {name:?} in this directory's list was already revoked. If \
-             the directory comes from a backup, a later one of that name is not listed and remains \
-             valid: revoke it by the key in its configuration file."
-        ));
-    }
-    restoration
+    restoration.context("the key is revoked, but some files are not restored")
 }
