@@ -31,5 +31,5 @@ The same machines, one run each:
 Twelve times the load still left about 20 of 50 files with a lagging share. At the plain load afterwards, edit p99 fell from 188 to 21 ms in 25 s, and all were
 current soon after the load stopped.
 
-Two weaknesses remain. Three shares that never finish would block a server's other large catch-ups that are not urgent. And a greedy writer of
+Three shares that never finished [blocked the others](bugs/new-endless-catch-ups-block-others.md). One weakness remains: a greedy writer of
 small scattered edits now gets no pauses; only its credential's window holds it back.

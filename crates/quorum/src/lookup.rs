@@ -21,8 +21,6 @@ const FIRST_WAVE_SIZE: usize = 4;
 const WAVE_DELAY: Duration = Duration::from_millis(100);
 /// The pause before asking again, when a holder may be among the servers that did not answer.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// How far a search for a newer placement goes. Moves follow the same order, so holders rank high.
-const MAX_REFRESH_SERVERS: usize = 128;
 const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 
 /// One handle's searches for a newer placement.
@@ -34,16 +32,15 @@ pub(crate) struct LookupState {
     failure_time: Option<Instant>,
 }
 
-/// Returns the first valid placement of at least `min_epoch` from the first `server_limit` servers.
+/// Returns the first valid placement of at least `min_epoch`.
 async fn search_servers(
     pool: &Pool,
     file_id: FileId,
     min_epoch: Epoch,
-    server_limit: usize,
     deadline: &mut Instant,
 ) -> Result<Arc<SignedPlacement>, BTreeMap<ServerId, Failure>> {
     let roster = pool.get_roster();
-    let mut unasked = rank_servers(&roster, &file_id).into_iter().take(server_limit);
+    let mut unasked = rank_servers(&roster, &file_id).into_iter();
     let mut failures = BTreeMap::new();
     let mut pending = FuturesUnordered::new();
     let mut wave_size = FIRST_WAVE_SIZE;
@@ -56,7 +53,7 @@ async fn search_servers(
             pending.push(async move { (server, response.await) });
             failures.insert(server, Failure::Silent);
         }
-        wave_size = server_limit.min(wave_size.saturating_mul(4));
+        wave_size = wave_size.saturating_mul(4);
         if pending.is_empty() {
             break;
         }
@@ -100,9 +97,7 @@ impl RemoteFile {
                 pool.postpone_deadline(deadline).min(Instant::now() + REFRESH_INTERVAL);
             let mut extended_deadline = attempt_deadline;
             let failures =
-                match search_servers(pool, file_id, Epoch(0), usize::MAX, &mut extended_deadline)
-                    .await
-                {
+                match search_servers(pool, file_id, Epoch(0), &mut extended_deadline).await {
                     Ok(placement) => {
                         return Ok(Self::new(pool.clone(), entropy.clone(), placement));
                     }
@@ -159,9 +154,7 @@ impl RemoteFile {
     async fn search_newer_placement(self) {
         let (start_time, min_epoch) = (Instant::now(), self.get_placement().epoch.get_next());
         let (pool, mut deadline) = (self.get_pool(), start_time + REFRESH_INTERVAL);
-        let result =
-            search_servers(pool, self.get_file_id(), min_epoch, MAX_REFRESH_SERVERS, &mut deadline)
-                .await;
+        let result = search_servers(pool, self.get_file_id(), min_epoch, &mut deadline).await;
         let has_moved = result.is_ok_and(|placement| self.follow_move(&placement))
             || self.get_placement().epoch >= min_epoch;
         let failure_time = (!has_moved).then_some(start_time);

@@ -3,8 +3,10 @@
 mod administration;
 mod deletions;
 mod durability;
+mod endless_copies;
 mod failures;
 mod handover;
+mod large_grids;
 mod liars;
 mod load;
 mod pinned_readers;

@@ -27,6 +27,8 @@ const MAX_SMALL_COPIES: usize = 3;
 const MAX_LARGE_COPIES: usize = 3;
 /// Each pass of a catch-up after the second may go twice as fast, up to this many doublings.
 const MAX_RATE_DOUBLINGS: u32 = 4;
+/// A share that is still behind after this many passes lets the waiting shares go first.
+const MAX_CONSECUTIVE_PASSES: u32 = 8;
 /// How often a copy that is delayed checks that its file still has a spare voter.
 const URGENCY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const INSPECTION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -71,6 +73,17 @@ impl RepairLimits {
 pub(super) struct LargePasses {
     permit: Option<OwnedSemaphorePermit>,
     repetition_count: u32,
+    /// The large and small passes that have begun with a permit.
+    held_pass_count: u32,
+}
+
+impl LargePasses {
+    fn begin_pass(&mut self) {
+        self.held_pass_count += u32::from(self.permit.is_some());
+        if self.held_pass_count.is_multiple_of(MAX_CONSECUTIVE_PASSES) {
+            self.permit = None;
+        }
+    }
 }
 
 pub(super) struct CopySchedule<'a> {
@@ -108,6 +121,7 @@ impl<'a> CopySchedule<'a> {
     }
 
     pub(super) async fn admit_small_copy(&self) -> Option<OwnedSemaphorePermit> {
+        self.repair.large_passes.lock().begin_pass();
         self.acquire_permit(&self.repair.server.repair_limits.small_copies).await
     }
 
