@@ -142,15 +142,10 @@ fn tombstone_reaches_stopped_servers_and_open_handles() {
     grid.run(&["salvage", &target, "-"]).expect_failure(1, "deleted");
     grid.run(&["truncate", &target, "--size", "1"]).expect_failure(1, "deleted");
     runtime.block_on(async {
-        // An aligned write is proposed at once, so it learns of the tombstone too late to refuse. A
-        // writer that has been idle for a second asks first.
-        let error = file.write(0, vec![1; 4096]).await.unwrap_err();
-        if let Error::Indeterminate { pending, .. } = error {
-            assert!(error.to_string().contains("administrator's tombstone"), "{error}");
-            assert!(matches!(file.resolve_write(pending).await, Err(Error::Deleted)));
-        } else {
-            assert!(matches!(error, Error::Deleted), "{error}");
-        }
+        // A writer that has been idle for a second reads the head before it proposes.
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        let result = file.write(0, vec![1; 4096]).await;
+        assert!(matches!(result, Err(Error::Deleted)), "{result:?}");
         assert!(matches!(file.read(0, 1).await, Err(Error::Deleted)));
         let result = file.write(0, "edit").await;
         assert!(matches!(result, Err(Error::Deleted)), "{result:?}");

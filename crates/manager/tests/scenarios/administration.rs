@@ -311,9 +311,15 @@ fn former_members_are_needed_until_w_members_have_the_latest_version() {
         let is_needed = async || {
             let mut files = Vec::new();
             operator.visit_files(|file| files.push(file)).await;
-            assert!(files[0].placement.quorums.is_write_quorum(files[0].voting_shares));
+            assert_eq!(files[0].voting_shares.count_shares(), 10);
             files[0].may_need_former_members(&drained)
         };
+        let has_all_voters = async || {
+            let mut voter_count = 0;
+            operator.visit_files(|file| voter_count = file.voting_shares.count_shares()).await;
+            voter_count == 10
+        };
+        wait_until("the restarted member votes", has_all_voters).await;
         assert!(is_needed().await);
         refuse_requests(|_| false);
         wait_until("the new members have caught up", async || !is_needed().await).await;

@@ -251,3 +251,28 @@ fn tombstone_reaches_returning_members_whose_peers_were_replaced() {
         wait_until("the returned members have freed their records", are_freed).await;
     });
 }
+
+#[test]
+fn write_after_a_tombstone_is_in_doubt_only_if_its_writer_was_busy() {
+    for is_idle in [false, true] {
+        run_simulation(async {
+            let grid = start_grid(10, 10, 0);
+            let modeled = ModeledFile::create(&grid, 4 * KIB).await;
+            install_tombstone(&grid, &modeled).await;
+            if is_idle {
+                sleep(Duration::from_secs(2)).await;
+            }
+            // An aligned write of a busy writer is proposed at once.
+            let error = modeled.file.write(0, vec![1; 4096]).await.unwrap_err();
+            match error {
+                Error::Deleted if is_idle => {}
+                Error::Indeterminate { pending, .. } if !is_idle => {
+                    assert!(error.to_string().contains("administrator's tombstone"), "{error}");
+                    let result = modeled.file.resolve_write(pending).await;
+                    assert!(matches!(result, Err(Error::Deleted)), "{result:?}");
+                }
+                _ => panic!("is_idle = {is_idle}: {error}"),
+            }
+        });
+    }
+}

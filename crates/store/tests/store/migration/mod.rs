@@ -107,16 +107,15 @@ async fn describe_scenario() -> BTreeMap<FileId, String> {
     describe_store(&running.store)
 }
 
-/// Migrates with a crash after each number of disk operations in `steps`, and a second crash during
+/// Migrates with a crash after each number of disk operations, and a second crash during
 /// the next start. `None` stands for a killed process. Returns the first step that is past the end.
 fn crash_at_steps(
     disk: &MemoryDisk,
-    mut steps: impl Iterator<Item = u64>,
     power_loss: Option<PowerLoss>,
     expected: &BTreeMap<FileId, String>,
 ) -> u64 {
     let snapshot = disk.take_snapshot();
-    let last_step = steps.find(|&step| {
+    let last_step = (0..).find(|&step| {
         disk.restore_snapshot(&snapshot);
         disk.halt_after(step);
         let is_complete = open_store(disk).is_ok();
@@ -139,33 +138,25 @@ fn crash_at_steps(
 }
 
 /// The disk's free space is about half of the largest share.
-async fn crash_scenario(steps: impl Iterator<Item = u64>, power_loss: Option<PowerLoss>) {
+async fn crash_scenario(power_loss: Option<PowerLoss>) {
     let disk = load_archive(SCENARIO_ARCHIVE, "data");
     disk.set_capacity(disk.get_allocated_bytes() + (8 << 20));
-    assert!(crash_at_steps(&disk, steps, power_loss, &describe_scenario().await) > 100);
+    assert!(crash_at_steps(&disk, power_loss, &describe_scenario().await) > 100);
 }
 
 #[tokio::test(start_paused = true)]
 async fn migration_survives_dropped_writes() {
-    crash_scenario((0..).step_by(3), Some(PowerLoss::DropUnsynced)).await;
+    crash_scenario(Some(PowerLoss::DropUnsynced)).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn migration_survives_torn_writes() {
-    crash_scenario((1..).step_by(3), Some(PowerLoss::TearUnsynced)).await;
+    crash_scenario(Some(PowerLoss::TearUnsynced)).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn migration_survives_kills() {
-    crash_scenario((2..).step_by(3), None).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[ignore = "takes three minutes"]
-async fn migration_survives_every_kind_of_crash_at_every_step() {
-    for power_loss in [Some(PowerLoss::DropUnsynced), Some(PowerLoss::TearUnsynced), None] {
-        crash_scenario(0.., power_loss).await;
-    }
+    crash_scenario(None).await;
 }
 
 #[test]
@@ -175,7 +166,7 @@ fn archived_server_survives_torn_writes_at_every_step() {
     let expected = describe_store(&open_store(&disk).unwrap());
     assert!(expected.len() > 5, "the server has {} shares", expected.len());
     disk.restore_snapshot(&snapshot);
-    assert!(crash_at_steps(&disk, 0.., Some(PowerLoss::TearUnsynced), &expected) > 30);
+    assert!(crash_at_steps(&disk, Some(PowerLoss::TearUnsynced), &expected) > 30);
 }
 
 #[tokio::test(start_paused = true)]
