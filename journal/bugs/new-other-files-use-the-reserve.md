@@ -1,19 +1,21 @@
-# Open: writes to other files use up a full server's reserve
+# Writes to other files used up a full server's reserve
 
 **Found by.** A model tester.
 
-**Symptom.** Files with at most three full members stay writable, and keep growing on those members. Once four servers of a
-directory have no reserve left, `rm` is indeterminate and `trash purge` fails.
+**Symptom.** Files with at most three full members stayed writable, and kept growing on those members. Once four servers of a
+directory had no reserve left, `rm` was indeterminate and `trash purge` failed.
 
-**Cause.** A server cannot tell which proposals lead to freeing space, so it takes each from its reserve. Catch-ups do the
+**Cause.** A server could not tell which proposals lead to freeing space, so it took each from its reserve. Catch-ups did the
 same.
 
-**Fix.** None yet. A proposal needs a flag for the reserve, and a server must refuse other proposals and catch-ups once half
-of it is gone.
+**Fix.** A proposal says whether it may use the reserve: a change to a directory, a truncation, or a body that may already be decided. A server refuses
+the records of any other proposal, and of a catch-up, once half of the reserve is gone. A small catch-up is exempt if the share has been
+sent such a proposal, so that a directory's shares stay current.
 
-**What failed.** Nothing was tried yet.
+**What failed.** Nothing.
 
-**Cost.** None.
+**Cost.** Shares on a full server fall behind up to 128 MiB earlier. Each proposal has one more byte, unless it is sent as a delta, and one more query
+of the free space. While other servers are down, a write that needs a full server's vote is finished as a recovery, and still takes the reserve.
 
-**Test.** The expected failure `full_disks::writes_to_other_files_leave_the_reserve_of_a_full_server` in the scenarios of
-`truckee-testkit`.
+**Test.** `writes_to_other_files_leave_the_reserve_of_a_full_server`, which was an expected failure, and
+`files_can_be_removed_after_other_files_have_filled_all_servers`, in `full_disks.rs` of the scenarios of `truckee-testkit`.

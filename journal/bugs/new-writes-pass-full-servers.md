@@ -8,13 +8,11 @@ indeterminate and truncation failed.
 **Cause.** A refusal started a new ballot, whose round ended at W promises. Shares that had not answered yet counted as
 having space.
 
-**Fix.** If fewer than W of the reporters have space, the writer waits for the other promises, for at least 50 ms.
+**Fix.** The servers [refuse such writes themselves](new-other-files-use-the-reserve.md) once half of their reserve is gone, and the writer withdraws them.
 
-**What failed.** Counting silent shares as full would refuse writes with two racks down and two full servers, which the
-reserve can carry. **Still open:** a running writer ignores replies after the W-th, so it never learns that three slow
-servers are full. A new client misses them too if they answer after that wait, as with 20 ms of extra delay. That needs the server-side fix of [the other reserve bug](new-other-files-use-the-reserve.md).
+**What failed.** Waiting 50 ms for the other promises missed slower servers, and a running writer ignores replies after the W-th. That wait is removed.
 
-**Cost.** Up to that wait for each new ballot while a member is full and another is slow.
+**Cost.** Writes can take the first half of the reserve.
 
-**Test.** `full_disks::writes_are_refused_while_four_servers_are_full` in the scenarios of `truckee-testkit`, and the
-expected failure `running_writer_leaves_the_reserve_of_slow_full_servers` beside it.
+**Test.** `writes_are_refused_while_four_servers_are_full`, and `running_writer_leaves_the_reserve_of_slow_full_servers`, which was an expected
+failure, in `full_disks.rs` of the scenarios of `truckee-testkit`.

@@ -133,6 +133,9 @@ pub enum FileRequest {
         proof_subtrees: Vec<NodeId>,
         /// The writer's own cache lease, which does not delay the proposal.
         cache_lease: Option<crate::CacheLeaseId>,
+        /// Whether the records may take the second half of a full server's reserve, because the write
+        /// helps to free space or may already be decided.
+        uses_reserve: bool,
     },
     /// Records a root, and applies the accepted proposal if it matches.
     Commit {
@@ -393,8 +396,8 @@ pub struct ServerStatus {
 }
 
 impl ServerStatus {
-    /// Returns the free space below which a server of `capacity_bytes` says that it is full. It still
-    /// accepts proposals, so that one which has left its writer can finish, and files can be removed.
+    /// Returns the free space below which a server of `capacity_bytes` says that it is full. The first
+    /// half is for the proposals that have left their writers, and the second for removing files.
     pub fn compute_reserve(capacity_bytes: u64) -> u64 {
         (capacity_bytes / 16).min(256 << 20)
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::Instant;
-use truckee_format::{StagingId, WriteId};
+use truckee_format::{StagingId, Version, WriteId};
 
 /// How long the blocks of a proposal that did not fit are not fetched again, unless space is freed.
 const REFETCH_INTERVAL: Duration = Duration::from_secs(60);
@@ -16,6 +16,8 @@ pub(crate) struct SpaceRefusals {
     pub(crate) proposal: Option<(WriteId, Instant, u64)>,
     /// The server's free bytes after the last catch-up, if that did not fit.
     pub(crate) catch_up_free_bytes: Option<u64>,
+    /// The version of the last proposal whose records may use the reserve. So may a small catch-up to it.
+    pub(crate) reserve_version: Version,
 }
 
 impl SpaceRefusals {

@@ -121,6 +121,11 @@ impl Store {
         self.get_context().log.wait_until_durable(position).await
     }
 
+    /// Frees what can be freed, as after a write that the store itself has refused for lack of space.
+    pub fn report_space_shortage(&self) {
+        self.get_context().was_disk_full.store(true, Ordering::Relaxed);
+    }
+
     /// Returns whether [`Store::wait_until_durable`] would succeed at once.
     pub fn is_durable(&self, position: LogPosition) -> bool {
         let log = &self.get_context().log;

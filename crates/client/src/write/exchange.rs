@@ -89,6 +89,7 @@ impl Exchange {
         &mut self,
         sent: SentProposal,
         records: Option<&Records>,
+        uses_reserve: bool,
         host: &mut Host,
     ) -> ShareSet {
         let placement = self.round.get_placement();
@@ -116,6 +117,7 @@ impl Exchange {
                         false => Vec::new(),
                     },
                     cache_lease,
+                    uses_reserve,
                 },
                 None => FileRequest::ProposeHashes { epoch, proposal },
             };

@@ -8,7 +8,9 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use truckee_format::{Change, Hash, NodeId, RecordRun, SegmentRange, StagingId, Version};
-use truckee_protocol::{MAX_INLINE_BYTES, MAX_NODE_COUNT, ServerStatus, get_max_range_segments};
+use truckee_protocol::{
+    MAX_INLINE_BYTES, MAX_NODE_COUNT, ServerStatus, get_max_range_segments, get_root_version,
+};
 use truckee_quorum::{FetchError, RebuiltRecords, RemoteFile, TreeSource, TreeWalk, group_leaves};
 use truckee_store::{Share, StagingBase, StoreError};
 use truckee_transport::Lane;
@@ -115,7 +117,9 @@ impl<'a> Sink<'a> {
             let (store, share) = (&self.repair.server.store, self.get_share());
             store.wait_for_log_space().await?;
             let check_space = || share.lock().check_install_space(&self.changes, &self.runs);
-            if self.base == StagingBase::Empty || check_space().is_ok() {
+            if self.base == StagingBase::Empty
+                || (self.check_reserve(self.inline_bytes).is_ok() && check_space().is_ok())
+            {
                 return Ok(());
             }
         }
@@ -256,6 +260,22 @@ impl<'a> Sink<'a> {
         Ok(())
     }
 
+    /// Fails if a catch-up's next `byte_count` bytes would take the reserve for freeing space.
+    fn check_reserve(&self, byte_count: usize) -> Result<(), StoreError> {
+        let Repair { server, hosted, .. } = self.repair;
+        let is_exempt = || {
+            let share = hosted.lock(server);
+            let latest_version = get_root_version(share.store.get_latest_root());
+            self.staging_id.is_none()
+                && latest_version <= share.state.space_refusals.reserve_version
+        };
+        if self.superseded_version.is_none() || server.leaves_reserve(byte_count) || is_exempt() {
+            return Ok(());
+        }
+        server.store.report_space_shortage();
+        Err(StoreError::DiskFull)
+    }
+
     /// Makes room after a step that began at `start_time` has failed with `error`, or returns it.
     async fn make_room(&mut self, error: StoreError, start_time: Instant) -> RepairResult {
         let store = &self.repair.server.store;
@@ -300,7 +320,9 @@ impl<'a> Sink<'a> {
         loop {
             self.prepare_range(range).await?;
             let permit = self.schedule.admit_write(run.records.len()).await;
-            let result = share.lock().stage_records(staging_id, run);
+            let result = self
+                .check_reserve(run.records.len())
+                .and_then(|()| share.lock().stage_records(staging_id, run));
             if let Err(error) = result {
                 drop(permit);
                 self.make_room(error, start_time).await?;

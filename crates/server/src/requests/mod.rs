@@ -14,6 +14,7 @@ mod positions;
 mod queue;
 mod reads;
 mod recovery_votes;
+mod reserve;
 mod root_demand;
 mod uploads;
 mod votes;
@@ -262,9 +263,11 @@ impl Server {
                 payload,
                 proof_subtrees,
                 cache_lease,
+                uses_reserve,
                 ..
             } => {
                 share.receive_root(caller, parent.as_ref())?;
+                share.check_reserve(epoch, &proposal.body, &payload, uses_reserve)?;
                 share.accept_after_recalls((epoch, cache_lease), proposal, payload, proof_subtrees)
             }
             FileRequest::ProposeHashes { epoch, proposal } => share.accept_hashes(epoch, &proposal),

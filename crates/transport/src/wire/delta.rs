@@ -63,6 +63,7 @@ struct Reference {
     file_id: FileId,
     epoch: Epoch,
     proposal: Arc<SignedProposal>,
+    uses_reserve: bool,
     /// The last root of the file that a request has carried since.
     root: Option<CarriedRoot>,
 }
@@ -100,6 +101,7 @@ impl Reference {
                 payload,
                 proof_subtrees,
                 cache_lease,
+                uses_reserve,
             } if payload.count_record_bytes() <= MAX_RECORD_BYTES => {
                 let ProposalBody {
                     file_id,
@@ -112,6 +114,7 @@ impl Reference {
                     changes,
                 } = &proposal.body;
                 let is_successor = proposal.ballot == self.proposal.ballot
+                    && *uses_reserve == self.uses_reserve
                     && (*file_id, *deleted) == (previous.file_id, false)
                     && previous.version.0.checked_add(1) == Some(version.0)
                     && *parent == root.compute_digest();
@@ -172,6 +175,7 @@ impl Reference {
             payload: delta.payload,
             proof_subtrees: delta.proof_subtrees,
             cache_lease: delta.cache_lease,
+            uses_reserve: self.uses_reserve,
         })
     }
 }
@@ -188,7 +192,7 @@ impl DeltaCoder {
             return;
         };
         match request {
-            &FileRequest::Propose { epoch, ref proposal, .. } => {
+            &FileRequest::Propose { epoch, ref proposal, uses_reserve, .. } => {
                 let proposal =
                     (proposal.body.changes.len() <= MAX_CHANGE_COUNT).then(|| proposal.clone());
                 self.0 = proposal.map(|proposal| Reference {
@@ -197,6 +201,7 @@ impl DeltaCoder {
                     file_id,
                     epoch,
                     proposal,
+                    uses_reserve,
                     root: None,
                 });
             }
@@ -316,6 +321,7 @@ mod tests {
                 proposal: key.sign_record(proposal).into(),
                 payload: Payload { staging: None, runs },
                 proof_subtrees: Vec::new(),
+                uses_reserve: false,
                 cache_lease: None,
             })
         }

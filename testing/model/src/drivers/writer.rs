@@ -225,7 +225,7 @@ impl WriterDriver {
             Action::StartRound(placement) => context.start_round(Channel::Main, &placement),
             Action::Send(..) if self.client.remaining_ballot_count.is_none() => {}
             Action::Send(shares, request) => context.send_request(Channel::Main, shares, request),
-            Action::SendProposal { parent, proposal, records, is_new_body } => {
+            Action::SendProposal { parent, proposal, records, is_new_body, .. } => {
                 if let Some(knowledge) = &mut self.knowledge {
                     let is_ignored = is_new_body
                         || context.model.has_mutation(Mutation::OwnReadsIgnoreRepeatedBody);
@@ -270,6 +270,7 @@ impl WriterDriver {
                 proposal,
                 payload,
                 proof_subtrees: Vec::new(),
+                uses_reserve: false,
                 cache_lease: None,
             },
         };

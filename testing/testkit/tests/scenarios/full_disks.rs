@@ -1,14 +1,17 @@
 //! Catch-up on a server that has no room for two versions of a share.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
 use truckee_client::{Edit, Error, File};
+use truckee_protocol::Reply;
 use truckee_testkit::{GridOptions, PowerLoss, SimulatedGrid, run_simulation};
+use truckee_transport::{Caller, Handler};
 
 use crate::support::{
-    KIB, MIB, assert_contents, assert_shares_sound, create_filled_file, reopen_file, start_grid,
-    write_random_bytes,
+    KIB, MIB, assert_contents, assert_shares_sound, create_filled_file, map_response, reopen_file,
+    start_grid, write_random_bytes,
 };
 
 /// Each share has 12 MiB.
@@ -170,7 +173,6 @@ fn writes_are_refused_while_four_servers_are_full() {
 }
 
 #[test]
-#[should_panic(expected = "the writes used the reserve")]
 fn writes_to_other_files_leave_the_reserve_of_a_full_server() {
     run_simulation(async {
         let grid = start_uneven_grid(1);
@@ -184,7 +186,6 @@ fn writes_to_other_files_leave_the_reserve_of_a_full_server() {
 }
 
 #[test]
-#[should_panic(expected = "the writes used the reserve")]
 fn running_writer_leaves_the_reserve_of_slow_full_servers() {
     run_simulation(async {
         let grid = start_uneven_grid(4);
@@ -192,5 +193,55 @@ fn running_writer_leaves_the_reserve_of_slow_full_servers() {
         delay_three_servers(&grid, Duration::from_millis(20));
         fill_disks(&file).await;
         assert!(grid.get_store_usage(0).free_bytes > 2 * MIB, "the writes used the reserve");
+    });
+}
+
+#[test]
+fn files_can_be_removed_after_other_files_have_filled_all_servers() {
+    run_simulation(async {
+        let grid = start_uneven_grid(10);
+        let (directory, mut model) = create_filled_file(&grid, 64 * KIB).await;
+        let mut files = Vec::new();
+        for _ in 0..6 {
+            files.push(create_filled_file(&grid, KIB).await.0);
+        }
+        // The writers are told of free space, so only the servers can stop them.
+        let hide_shortage = |handler: &dyn Handler, caller: &Caller, request| {
+            map_response(handler.handle_request(caller, request), |mut response| {
+                if let Ok(Reply::Promised { has_space, .. } | Reply::Accepted { has_space, .. }) =
+                    &mut response
+                {
+                    *has_space = true;
+                }
+                response
+            })
+        };
+        for server in 0..10 {
+            grid.set_interceptor(server, Some(Arc::new(hide_shortage)));
+        }
+        for file in &files {
+            let file = reopen_file(&grid, file).await;
+            fill_disks(&file).await;
+            let result = file.append(vec![1; 1 << 20]).await;
+            assert!(matches!(result, Err(Error::DiskFull { .. })), "{result:?}");
+        }
+        assert!(grid.get_store_usage(0).free_bytes > 2 * MIB, "the writes used the reserve");
+
+        // Each server misses a change, and catches up from the reserve.
+        for server in 0..10 {
+            grid.kill_server(server);
+            for _ in 0..2 {
+                model.extend([server as u8; 256 << 10]);
+                let edit = Edit::new().append(vec![server as u8; 256 << 10]);
+                directory.commit(edit.use_reserve()).await.unwrap();
+                grid.start_stopped_servers();
+                sleep(Duration::from_secs(10)).await;
+            }
+        }
+        assert_shares_sound(&directory).await;
+        assert_contents(&directory, &model).await;
+        files[0].delete().await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        files[1].append(vec![1; 1 << 18]).await.unwrap();
     });
 }

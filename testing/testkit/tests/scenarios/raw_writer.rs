@@ -174,6 +174,7 @@ impl RawWriter {
             proposal: self.sign_proposal(edit, counter),
             payload: edit.payloads[index].clone(),
             proof_subtrees: vec![NodeId::ROOT],
+            uses_reserve: false,
         };
         self.send_request(index, request).await
     }

@@ -72,6 +72,7 @@ impl Fixture {
             proposal: Arc::new(self.get_signing_key().sign_record(proposal)),
             payload: Payload::default(),
             proof_subtrees: Vec::new(),
+            uses_reserve: false,
         }
     }
 }

@@ -189,7 +189,7 @@ impl Driver {
                 operation.proposal = None;
             }
             Action::Send(shares, request) => get_exchange(exchange).send_request(shares, request),
-            Action::SendProposal { parent, proposal, records, is_new_body } => {
+            Action::SendProposal { parent, proposal, records, is_new_body, uses_reserve } => {
                 context.remote.remember_own_proposal(&proposal, is_new_body);
                 let records = match records {
                     RecordSource::Own => Some(&operation.own_records),
@@ -199,8 +199,12 @@ impl Driver {
                 };
                 operation.proposal = Some(proposal.clone());
                 let sent = SentProposal { parent, proposal };
-                let slow_shares =
-                    get_exchange(exchange).send_proposal(sent, records, &mut self.host);
+                let slow_shares = get_exchange(exchange).send_proposal(
+                    sent,
+                    records,
+                    uses_reserve,
+                    &mut self.host,
+                );
                 operation.ready_events.extend(slow_shares.iter().map(Event::Delayed));
                 self.root_timer.take_if(|(_, timer)| *timer == Timer::PublishRoot);
             }

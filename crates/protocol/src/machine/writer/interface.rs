@@ -147,6 +147,8 @@ pub enum Action {
         records: RecordSource,
         /// Whether no earlier ballot can have proposed the body.
         is_new_body: bool,
+        /// Whether full shares may take its records from the last of their reserve.
+        uses_reserve: bool,
     },
     /// Sends a root to lagging shares of the current round, and ignores the replies.
     ForwardRoot(ShareSet, Arc<SignedRoot>),

@@ -303,14 +303,6 @@ impl<H: WriterHost> Transition<'_, H> {
         }
         match step {
             TakeoverStep::Wait => self.wait_for_reports(round),
-            // A share that has not reported counts as having space, so its report may refuse the write.
-            TakeoverStep::Proceed
-                if !quorums.is_write_quorum(reporters.difference(round.session.full_shares))
-                    && !round.awaited_shares.is_empty()
-                    && self.start_wait(&mut round.straggler_wait, Timer::FenceStraggler) =>
-            {
-                Phase::Promising(round)
-            }
             TakeoverStep::Proceed => {
                 let withdrawn_digest = round.takeover.find_withdrawn_digest();
                 let session = self.open_session(*round);

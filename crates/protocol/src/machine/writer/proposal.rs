@@ -129,11 +129,14 @@ impl<H: WriterHost> Transition<'_, H> {
             ..Tally::default()
         };
         self.actions.push(Action::StartRound(round.placement.clone()));
+        let (write, head) = (self.machine.operation.write.as_ref(), round.session.head.as_ref());
         self.actions.push(Action::SendProposal {
             parent: round.session.head.clone(),
             proposal: round.proposal.clone(),
             records,
             is_new_body: round.purpose == Purpose::FirstAttempt,
+            uses_reserve: round.purpose == Purpose::Recovery
+                || !write.is_some_and(|write| write.needs_new_space(head)),
         });
         if round.is_reacceptance() {
             self.set_timer(Timer::Reacceptance);
