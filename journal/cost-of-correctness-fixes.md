@@ -30,7 +30,7 @@ mount's writes came from `dd oflag=dsync`. No operation failed. The commits afte
 Rows marked B come from a second series, of restarts only.
 
 - The ranges of the steady loads are up to 26% wide, so a cost of about 10% could hide in them. The faster reads are no claim.
-- Restarting ten busy servers takes 1.2 s longer. The probable cause is the search of the whole log for bug 19. It was not bisected.
+- Restarting ten busy servers takes 1.2 s longer. The cause was the search of the whole log for bug 19, which [its record](bugs/19-zeroed-log.md) has since replaced.
 - The first write after that takes 1 s longer, which is the longer grace period of bug 21.
 - These loads never idle, lock or map a file. They therefore miss the extra round trip of bug 23, the lease costs of bugs 22 and 28, and the
   slowdown of SQLite in WAL mode by bug 51, which a model tester measured at 12 to 25 times on a loaded machine.

@@ -10,7 +10,8 @@ intact batches also passed without an alarm.
 **Fix.** After each batch is synced, and before it is acknowledged, the store writes the log's end to the file `log-end`. A log that ends earlier is
 rolled back, whether its sectors are zeroed or old. So is one whose record is invalid. The record outlasts a kill at once, and a power loss after 100 ms.
 
-**What failed.** The first fix searched the whole ring. It missed a lost end, and made every start read up to 192 MiB. The record now bounds that search.
+**What failed.** The first fix searched the whole ring. It missed a lost end, and made every start read up to 192 MiB. The record now bounds that search:
+ten servers with full-sized logs restart in 0.19 s, and in 1.5 to 1.7 s with the record deleted (three runs each, on a loaded machine).
 A record or a trailer that shares the batch's sync can outlast a torn batch, so a power loss would roll back all servers at once.
 
 **Cost.** Each group commit waits for one write to the page cache, on another thread. A busy server makes ten more syncs a second, and one for each 8 MiB of log.
