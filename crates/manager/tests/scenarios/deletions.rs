@@ -269,7 +269,7 @@ fn write_after_a_tombstone_is_in_doubt_only_if_its_writer_was_busy() {
                 Error::Indeterminate { pending, .. } if !is_idle => {
                     assert!(error.to_string().contains("administrator's tombstone"), "{error}");
                     let result = modeled.file.resolve_write(pending).await;
-                    assert!(matches!(result, Err(Error::Deleted)), "{result:?}");
+                    assert!(matches!(result, Err(Error::OutcomeUnknown { .. })), "{result:?}");
                 }
                 _ => panic!("is_idle = {is_idle}: {error}"),
             }

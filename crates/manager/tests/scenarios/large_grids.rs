@@ -90,6 +90,10 @@ fn one_run_re_signs_all_placements_of_a_busy_grid() {
         let files = ModeledFile::create_many(&grid, 60, 4 * KIB).await;
         let old = SimulatedManager::start(&grid);
         set_server_states(&grid, &Vec::from_iter(0..10), ServerState::Draining).await;
+        let is_drained = async || {
+            survey_grid(&grid).await.servers[..10].iter().all(|it| it.assigned_shares == 0)
+        };
+        wait_until("the servers are drained", is_drained).await;
         wait_until_healthy(&grid).await;
         old.client.process.kill_process();
         let write_file = async |modeled: &ModeledFile| {
