@@ -142,7 +142,8 @@ impl File {
     async fn fetch_rebuilt_bytes(&self) -> Vec<Option<u64>> {
         let (pool, placement) = (self.shared.remote.get_pool(), self.shared.remote.get_placement());
         let probe_server = async |server| {
-            let response = pool.send(server, Lane::Interactive, Request::GetRebuiltBytes, None);
+            // A root that waits for log space blocks the interactive lane.
+            let response = pool.send(server, Lane::Bulk, Request::GetRebuiltBytes, None);
             match timeout(GRACE_PERIOD, response).await {
                 Ok(Ok(Ok(Reply::RebuiltBytes(byte_count)))) => Some(byte_count),
                 _ => None,

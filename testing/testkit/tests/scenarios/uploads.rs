@@ -216,9 +216,9 @@ fn upload_survives_resets_of_all_connections() {
 
 #[test]
 fn check_directly_after_a_write_waits_for_shares_with_slow_disks() {
-    for size in [4096, 9 * MIB] {
+    for (size, seed) in [(4096, 0)].into_iter().chain((0..6).map(|seed| (9 * MIB, seed))) {
         run_simulation(async {
-            let grid = start_grid(10, 0);
+            let grid = start_grid(10, seed);
             let file = upload_file(&grid, &[1; 4096][..]).await;
             (0..2).for_each(|it| grid.get_disk(it).set_max_delay(Duration::from_secs(2)));
             file.write(0, vec![2; size as usize]).await.unwrap();
