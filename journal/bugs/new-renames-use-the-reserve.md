@@ -8,8 +8,8 @@
 
 **Fix.** Only removals and restores may create their record in the reserve. A rename that needs one gets "no space".
 
-**What failed.** Freeing old records is unsafe while an intent may still name them. Removing tens of thousands of directories
-on a full grid can still use up the reserve.
+**What failed.** Freeing old records is unsafe while an intent may still name them. Removals of directories have
+[a limit of their own](new-removed-directories-use-the-reserve.md).
 
 **Cost.** Renames between directories or over a file fail on a full grid.
 

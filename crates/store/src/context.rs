@@ -244,6 +244,12 @@ impl Context {
         if is_transient { Err(AWAITING_CHECKPOINT) } else { result }
     }
 
+    /// Returns whether over a quarter is left of what [`Context::check_space_using_reserve`] allows.
+    pub fn has_spare_headroom(&self) -> bool {
+        let space = self.get_space_using_reserve(self.options.headroom_bytes / 8 * 3);
+        space.is_ok_and(|space| space.free_bytes > 0)
+    }
+
     /// Returns whether `free_bytes` is less than what a checkpoint may free: the reservations, and
     /// the groups that direct writes have replaced.
     pub fn is_short_of_space(&self, free_bytes: u64) -> bool {

@@ -121,6 +121,11 @@ impl Store {
         self.get_context().log.wait_until_durable(position).await
     }
 
+    /// Returns whether small writes have left a quarter of the headroom that they may take.
+    pub fn has_spare_headroom(&self) -> bool {
+        self.get_context().has_spare_headroom()
+    }
+
     /// Frees what can be freed, as after a write that the store itself has refused for lack of space.
     pub fn report_space_shortage(&self) {
         self.get_context().was_disk_full.store(true, Ordering::Relaxed);

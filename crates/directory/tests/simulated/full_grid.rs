@@ -68,3 +68,38 @@ fn entries_can_be_removed_and_purged_on_a_full_grid() {
 fn entries_can_be_removed_and_purged_without_a_reserve() {
     run_simulation(fill_and_empty_grid(20 * MIB));
 }
+
+#[test]
+fn files_can_be_deleted_after_removals_of_directories_have_run_out_of_space() {
+    run_simulation(async {
+        let mut options = GridOptions::default();
+        options.server.store.headroom_bytes = 4 * MIB;
+        let Fixture { grid, root } = &Fixture::from_options(options).await;
+        let names: Vec<_> = (0..400).map(|index| format!("directory-{index}")).collect();
+        for name in &names {
+            create_directory(root, name).await;
+        }
+        create_file(root, "removed").await;
+        create_file(root, "large").await.write(0, vec![1; 12 << 20]).await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        for disk in (0..10).map(|server| grid.get_disk(server)) {
+            disk.set_capacity(disk.get_allocated_bytes() + MIB);
+        }
+        let mut names = names.iter();
+        // A checkpoint can free the space for a few more.
+        for _ in 0..3 {
+            let result = loop {
+                let name = names.next().expect("the reserve has run out");
+                if let result @ Err(_) = root.remove_directory(name.as_bytes()).await {
+                    break result;
+                }
+            };
+            assert_error!(result, Error::Client(ClientError::DiskFull { .. }));
+            sleep(Duration::from_secs(60)).await;
+        }
+        root.remove_file(b"removed", Any).await.unwrap();
+        root.delete_entry(&root.get_entry(b"large").await.unwrap()).await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        root.remove_directory(names.next().unwrap().as_bytes()).await.unwrap();
+    });
+}

@@ -55,7 +55,8 @@ impl Server {
         control: &Control,
         uses_reserve: bool,
     ) -> Result<Arc<HostedShare>, Refusal> {
-        if !uses_reserve && !self.has_space() {
+        // A share is never freed completely, so creations must leave room for the writes that free space.
+        if !(self.has_space() || (uses_reserve && self.store.has_spare_headroom())) {
             return Err(Refusal::DiskFull);
         }
         self.read_quorums.check_reported(control.placement.quorums.read)?;
