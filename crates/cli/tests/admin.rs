@@ -383,6 +383,24 @@ fn dead_servers_in_three_racks_can_be_removed() {
 }
 
 #[test]
+fn grid_with_only_deleted_files_can_shrink_below_their_read_quorum() {
+    let grid = Grid::start_with_options(&["--servers", "10", "--racks", "10", "--no-manager"]);
+    let [deleted, tombstoned] = [b"data", b"more"].map(|data| grid.put_data(data));
+    grid.wait_until_current(&deleted);
+    grid.wait_until_current(&tombstoned);
+    grid.run(&["delete", &deleted]).expect_text();
+    run_admin(&grid, &["tombstone", &tombstoned, "--force"]).expect_text();
+    let servers = grid.list_servers();
+    let run_on_servers = |action, range: std::ops::Range<usize>| {
+        let names = servers[range].iter().map(|server| server.id.as_str());
+        run_admin(&grid, &Vec::from_iter([action].into_iter().chain(names)))
+    };
+    run_on_servers("drain", 0..8).expect_text();
+    run_on_servers("remove", 0..8).expect_failure(1, "would lose their last version");
+    run_on_servers("remove", 0..5).expect_text();
+}
+
+#[test]
 fn revocation_is_reported_only_when_it_has_an_effect() {
     let grid = Grid::start_with_options(&["--no-manager"]);
     let roster = fs::read_to_string(grid.get_path("roster.toml")).unwrap();

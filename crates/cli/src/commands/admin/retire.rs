@@ -37,29 +37,36 @@ enum Risk {
 }
 
 impl Risk {
-    /// Returns `None` if `file` needs none of `servers`.
-    fn assess_file(file: &ListedFile, servers: &BTreeSet<ServerId>) -> Option<Self> {
+    /// Returns `None` if `file` needs none of `servers`. `active_count` other servers are active.
+    fn assess_file(
+        file: &ListedFile,
+        servers: &BTreeSet<ServerId>,
+        active_count: usize,
+    ) -> Option<Self> {
         let placement = &file.placement;
         let revoked: ShareSet =
             servers.iter().filter_map(|id| placement.find_share_index(id)).collect();
         let is_handing_over = file.may_need_former_members(servers);
         let remaining = file.voting_shares.union(file.joining_shares).difference(revoked);
-        if file.kind == ListedKind::UnrepairableDeleted {
-            // Nothing can move it, so only the shares that a reader needs are a reason to refuse.
+        let is_oversized = file.kind == ListedKind::OversizedDeleted;
+        if is_oversized && is_handing_over {
+            Some(Self::DeletionDegraded)
+        } else if is_oversized || file.kind == ListedKind::UnrepairableDeleted {
+            // Nothing can move it, so only the shares that a reader needs are a reason to refuse. One
+            // that is still intact keeps a share beyond f liars.
             let held_count = file.voting_shares.union(file.joining_shares).count_shares();
             let liar_count = placement.encoding.tolerated_liars();
-            let needed_count = if file.needs_write_back { liar_count + 1 } else { 1 };
+            let needed_count =
+                if is_oversized || file.needs_write_back { liar_count + 1 } else { 1 };
             (remaining.count_shares() < needed_count.min(held_count)).then_some(Self::DeletionLost)
         } else if file.kind == ListedKind::Deleted {
             (is_handing_over || !revoked.is_empty()).then_some(Self::DeletionDegraded)
-        } else if file.kind == ListedKind::OversizedDeleted {
-            let is_endangered = !revoked.is_empty() && !placement.quorums.is_read_quorum(remaining);
-            (is_handing_over || is_endangered).then_some(Self::DeletionDegraded)
         } else if file.kind == ListedKind::Tombstoned {
             let holders = &file.tombstone_holders;
             let kept_count = holders.iter().filter(|server| !servers.contains(server)).count();
-            (kept_count < holders.len() && kept_count < placement.quorums.read.into())
-                .then_some(Self::TombstoneDegraded)
+            (kept_count < holders.len()
+                && kept_count < active_count.min(placement.quorums.read.into()))
+            .then_some(Self::TombstoneDegraded)
         } else if file.kind == ListedKind::FirstUpload {
             (!revoked.is_empty()).then_some(Self::UploadFails)
         } else if file.kind == ListedKind::Unopenable {
@@ -119,8 +126,11 @@ impl Risk {
 /// Returns one line for each risk of revoking `servers`.
 async fn list_risks(session: &AdminSession, servers: &BTreeSet<ServerId>) -> Vec<String> {
     let mut file_counts = BTreeMap::<Risk, usize>::new();
+    let roster = session.pool.get_roster();
+    let kept = roster.servers.iter().filter(|entry| !servers.contains(&entry.id));
+    let active_count = kept.filter(|entry| entry.state == ServerState::Active).count();
     let count_file = |file| {
-        if let Some(risk) = Risk::assess_file(&file, servers) {
+        if let Some(risk) = Risk::assess_file(&file, servers, active_count) {
             *file_counts.entry(risk).or_default() += 1;
         }
     };
