@@ -103,6 +103,7 @@ impl Directory {
         match self.directories.get_client().open_file(capability).await {
             Err(ClientError::Unavailable(cause)) if is_discarded(&cause) => Ok(()),
             Err(ClientError::Deleted) => Ok(()),
+            Ok(file) if file.is_creation_abandoned().await => Ok(()),
             file => delete_file(&file?).await,
         }
     }

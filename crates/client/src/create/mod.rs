@@ -1,6 +1,7 @@
 //! Creates files. `placement` chooses the servers, `attempt` creates their shares under one key, and
 //! `policy` decides whether to try another key.
 
+mod abandonment;
 mod attempt;
 mod placement;
 mod policy;

@@ -129,6 +129,29 @@ fn the_record_of_a_file_that_servers_have_discarded_is_removed() {
 }
 
 #[test]
+fn the_record_of_a_file_without_a_version_and_a_write_quorum_is_removed() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        (10..40).for_each(|rack_index| _ = fixture.grid.add_server(rack_index));
+        let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+        let creation = root.begin_creation(b"scene", FileKind::File, Absent).await.unwrap();
+        let mut holders = fixture.grid.list_holders(creation.get_file());
+        holders.retain(|server| *server >= 10);
+        client.process.kill_process();
+        drop(creation);
+        fixture.grid.update_roster(|roster| {
+            for server in &holders[..4] {
+                let id = fixture.grid.get_server_id(*server);
+                roster.servers.retain(|entry| entry.id != id);
+            }
+        });
+        let (_collector, later_root) = fixture.connect_later_client(2 * HOUR).await;
+        purge_trash(&later_root).await;
+        assert!(list_creations(&later_root).await.is_empty());
+    });
+}
+
+#[test]
 fn all_of_150_clients_create_their_file_in_one_directory() {
     run_simulation(async {
         let fixture = Fixture::start(0).await;
