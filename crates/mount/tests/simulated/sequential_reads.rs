@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fuser::{Errno, Whence};
-use libc::{O_RDONLY, O_TRUNC, O_WRONLY};
+use libc::{O_CREAT, O_RDONLY, O_TRUNC, O_WRONLY};
 use tokio::time::sleep;
 
 use crate::process::{Process, run_on_two_mounts};
@@ -123,5 +123,51 @@ fn passes_pin_only_the_newest_64_versions_of_a_file() {
         remote.write_file("f", "dd").await.unwrap();
         assert_eq!(files[1].read_bytes(1, 1).await, Err(Errno::ESTALE));
         assert_eq!(files[2].read_bytes(1, 1).await.unwrap(), "c");
+    });
+}
+
+/// Rewrites `f` with a block of `letter` at each of `offsets`, and returns its contents.
+async fn write_blocks(process: Process<'_>, letter: &str, offsets: [usize; 2]) -> Vec<u8> {
+    let (block, mut contents) = (letter.repeat(4096), Vec::new());
+    let file = process.open_file("f", O_WRONLY | O_CREAT | O_TRUNC).await.unwrap();
+    for offset in offsets {
+        file.write_bytes(offset as u64, &block).await.unwrap();
+        contents.resize(offset, 0);
+        contents.extend(block.bytes());
+    }
+    file.close_file().await.map(|()| contents).unwrap()
+}
+
+/// It makes the calls of `cp`, and the rewrite precedes each of them in turn.
+#[test]
+fn copy_that_skips_holes_gets_one_version() {
+    run_on_two_mounts(async |local, remote| {
+        let layouts = [[0, 1 << 20], [8192, 16384], [1 << 20, 2 << 20], [4096, 3 << 20]];
+        for (index, rewrite_step) in (0..4).flat_map(|index| (0..7).map(move |step| (index, step)))
+        {
+            let mut versions = vec![write_blocks(remote, "a", layouts[index]).await];
+            let file = local.open_file("f", O_RDONLY).await.unwrap();
+            let (mut copy, mut extent_end) = (Vec::new(), 0);
+            for step in 0.. {
+                if step == rewrite_step {
+                    versions.push(write_blocks(remote, "b", layouts[(index + 1) % 4]).await);
+                }
+                let offset = copy.len() as u64;
+                let seek_extent =
+                    |whence| Box::pin(local.volume.seek_extent(file.handle, offset, whence));
+                match step % 3 {
+                    0 => match seek_extent(Whence::Data).await {
+                        Ok(start) => copy.resize(start as usize, 0),
+                        Err(_) => break,
+                    },
+                    1 => extent_end = seek_extent(Whence::Hole).await.unwrap(),
+                    _ => copy.extend(
+                        file.read_bytes(offset, (extent_end - offset) as u32).await.unwrap(),
+                    ),
+                }
+            }
+            assert!(versions.contains(&copy), "layout {index}, rewrite before step {rewrite_step}");
+            file.close_file().await.unwrap();
+        }
     });
 }
