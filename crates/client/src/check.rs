@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use truckee_format::{SegmentRange, ShareIndex, Version};
 use truckee_protocol::{
@@ -78,6 +79,17 @@ fn classify_failure(failure: &Failure) -> ShareState {
     }
 }
 
+/// A corrupt share is read to the end, so that it is told of all its damage.
+fn select_answering_shares(states: &[ShareState]) -> ShareSet {
+    let is_answering =
+        |state: &ShareState| matches!(state, ShareState::Current | ShareState::Corrupt);
+    (0..)
+        .zip(states)
+        .filter(|(_, state)| is_answering(state))
+        .map(|(index, _)| ShareIndex(index))
+        .collect()
+}
+
 impl File {
     /// Asks every share for its state. It needs only a verify capability.
     ///
@@ -107,20 +119,21 @@ impl File {
             if batch.is_empty() {
                 return Ok(self.build_report(root.version, root.size, states));
             }
-            // A corrupt share is read to the end, so that it is told of all its damage.
-            let is_answering = |index: &ShareIndex| {
-                matches!(states[index.as_usize()], ShareState::Current | ShareState::Corrupt)
-            };
-            let shares = encoding.list_share_indexes().filter(is_answering).collect();
+            let shares = Mutex::new(select_answering_shares(&states));
             let runs = group_leaves(&batch, get_max_range_segments(&encoding))
                 .into_iter()
                 .filter(|group| group.1.is_none());
             let ranges: Vec<_> = runs.map(|(range, _)| range).collect();
             let mut results = stream::iter(ranges)
-                .map(|range| self.verify_range(&reader, &source, shares, range))
+                .map(|range| self.verify_range(&reader, &source, *shares.lock(), range))
                 .buffered(VERIFY_WINDOW);
             while let Some((range, problems)) = results.next().await {
                 problems.into_iter().for_each(|(index, state)| states[index.as_usize()] = state);
+                let answering_shares = select_answering_shares(&states);
+                if answering_shares.is_empty() {
+                    return Ok(self.build_report(root.version, root.size, states));
+                }
+                *shares.lock() = answering_shares;
                 report_progress(
                     root.size.min(range.end * encoding.segment_bytes() as u64),
                     root.size,
@@ -292,8 +305,11 @@ impl File {
             omissions: Omissions { skips_server_cache: true, ..Omissions::default() },
         };
         round.send_to_shares(shares, &request);
-        let mut problems = Vec::new();
+        let (mut problems, mut silent_shares) = (Vec::new(), ShareSet::default());
         loop {
+            if round.get_outstanding_shares().difference(silent_shares).is_empty() {
+                round.shorten_deadline(retry_deadline);
+            }
             match round.receive_event(None).await {
                 Event::Reply(index, reply) => {
                     let mut collector =
@@ -312,8 +328,11 @@ impl File {
                 }
                 Event::Failed(
                     index,
-                    Failure::Call(CallError::TimedOut | CallError::ConnectionLost),
+                    Failure::Call(error @ (CallError::TimedOut | CallError::ConnectionLost)),
                 ) if Instant::now() < retry_deadline => {
+                    if error == CallError::TimedOut {
+                        silent_shares.insert(index);
+                    }
                     round.schedule_request(index, request.clone(), INSPECTION_RETRY_DELAY)
                 }
                 Event::Failed(index, Failure::Refused(Refusal::Overloaded(_)))

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use truckee_client::{Edit, Error, StreamPosition};
+use truckee_client::{Edit, Error, ShareState, StreamPosition};
 use truckee_protocol::{FileRequest, Request, StagingStep};
 use truckee_testkit::run_simulation;
 use truckee_transport::{Caller, Handler, Outcome};
@@ -95,5 +95,27 @@ fn shares_that_lag_at_an_outage_add_no_timeout() {
         let result = file.write_stream(StreamPosition::Replace, &data[..], Edit::new()).await;
         assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
         assert!(start_time.elapsed() < REPORT_LIMIT, "{:?}", start_time.elapsed());
+    });
+}
+
+#[test]
+fn verification_reports_an_outage_within_ten_seconds() {
+    run_simulation(async {
+        let grid = &start_grid(10, 1);
+        let client = grid.create_client();
+        let (file, _) = create_filled_file(grid, 64 * MIB).await;
+        let file = client.open_file(file.get_capability()).await.unwrap();
+        let mut outage_time = None;
+        let result = file.verify(|_, _| {
+            grid.get_network().isolate_nodes(&[client.process.get_node()]);
+            outage_time.get_or_insert_with(Instant::now);
+        });
+        let (result, duration) = (result.await, outage_time.unwrap().elapsed());
+        let shares = result.unwrap().shares;
+        assert!(
+            shares.iter().all(|it| matches!(it.state, ShareState::Unreachable(_))),
+            "{shares:?}"
+        );
+        assert!(duration < REPORT_LIMIT, "{duration:?}");
     });
 }
