@@ -9,6 +9,14 @@ use futures::future::BoxFuture;
 /// The largest read or write request: 256 pages.
 pub const MAX_REQUEST_BYTES: usize = 1 << 20;
 
+/// The most ancestors of a process from which it may have inherited a lock or a mapping.
+const MAX_ANCESTOR_COUNT: usize = 64;
+
+/// Iterates over `pid` and its ancestors.
+pub(crate) fn list_ancestor_pids(kernel: &dyn Kernel, pid: u32) -> impl Iterator<Item = u32> {
+    std::iter::successors(Some(pid), |pid| kernel.get_parent_pid(*pid)).take(MAX_ANCESTOR_COUNT)
+}
+
 /// Returns whether a request of `byte_count` bytes spans 256 pages, so that its call may be longer.
 pub(crate) fn is_maximal_request(byte_count: u64) -> bool {
     byte_count > MAX_REQUEST_BYTES as u64 - 4096

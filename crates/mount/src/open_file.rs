@@ -55,7 +55,17 @@ impl OpenFile {
         if matches!(change, Change::Truncate(_) | Change::Rewrite | Change::Allocate { .. }) {
             self.end_reads();
         }
-        self.session.apply_change((self.handle, caller), change).await.map(drop)
+        let is_emptied = matches!(change, Change::Truncate(0));
+        if is_emptied {
+            self.session.record_truncation(self.handle, false);
+        }
+        self.session.apply_change((self.handle, caller), change).await?;
+        // SQLite commits by emptying its journal. Held back as a rewrite, the old journal would make the
+        // next holder of the database's lock undo that commit.
+        if is_emptied && self.base.is_database_journal() {
+            Box::pin(self.session.flush_changes(FlushScope::All)).await?;
+        }
+        Ok(())
     }
 
     /// Fails with `ESTALE` unless the opening process may begin a save of `kind` in place.
@@ -109,7 +119,7 @@ impl OpenFile {
             self.apply_change(caller, Change::Claim(None)).await?;
             Change::Rewrite
         };
-        self.copy_state.lock().has_truncating_open = true;
+        self.session.record_truncation(self.handle, true);
         self.check_save(SaveKind::Replacement).await?;
         self.apply_change(caller, change).await
     }
@@ -332,10 +342,7 @@ impl Volume {
             ThreadId::UNMAPPED => open_file.check_unmapped_caller(Some(owner)).await,
             _ => Ok(()),
         };
-        let copy = match process {
-            Some(process) => Box::pin(open_file.prepare_close(caller, process.pid)).await,
-            None => None,
-        };
+        let copy = self.prepare_close(&open_file, caller, process.is_some()).await;
         let close_result =
             open_file.session.close_descriptor((handle, caller), process, owner).await;
         if let Some(copy) = copy {

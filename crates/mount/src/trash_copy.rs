@@ -22,6 +22,7 @@ use crate::kernel::{CloseCause, ThreadId};
 use crate::nodes::Location;
 use crate::open_file::OpenFile;
 use crate::session::RELEASE_DELAY;
+use crate::volume::Volume;
 use crate::write_back::WriteBack;
 
 /// The copies of one file that stay in the trash. A further one purges the oldest.
@@ -65,8 +66,6 @@ impl TrashCopies {
 /// One descriptor's part in the copies.
 #[derive(Default)]
 pub(crate) struct CopyState {
-    /// Whether its `open` has truncated the file. An `ftruncate` to 0 may be a whole change.
-    pub(crate) has_truncating_open: bool,
     /// Whether the replaced version is needed even after the descriptor's release.
     is_required: bool,
     /// The contents of the last copy, and its [`PendingCopy::first_attempt`].
@@ -193,33 +192,33 @@ impl OpenFile {
         self.copy_before_commit().await;
     }
 
-    /// Precedes a `close` by `caller`, a thread of process `pid`. If that ends a rewrite that may be
-    /// unfinished, it copies the stored version. If only a late release would show that, it returns
-    /// the copy.
-    pub(crate) async fn prepare_close(&self, caller: ThreadId, pid: u32) -> Option<PendingCopy> {
-        let (is_user, ends_rewrite) = self.session.inspect_state(|state| {
-            let is_user = state.is_descriptor_used_by(self.handle, pid);
-            (is_user, is_user && state.is_rewritten_through(self.handle))
-        });
-        if !(ends_rewrite || (is_user && self.copy_state.lock().last_copy.is_some())) {
+    /// Precedes a `close` by `caller`, a thread of process `pid`, that may end this descriptor's rewrite.
+    /// If that may be unfinished, it copies the stored version. If only a late release would show that,
+    /// it returns the copy.
+    async fn prepare_rewrite_end(&self, caller: ThreadId, pid: u32) -> Option<PendingCopy> {
+        let Self { session, handle, .. } = self;
+        if !session.inspect_state(|state| state.is_descriptor_used_by(*handle, pid)) {
             return None;
         }
         let cause = match caller {
             ThreadId::UNMAPPED => CloseCause::Unknown,
             _ => self.write_back.kernel.find_close_cause(caller),
         };
-        let is_empty = self.session.get_size() == 0;
-        let is_suspect = {
+        if cause == CloseCause::Signal {
+            session.record_kill(*handle, pid);
+        }
+        let is_required = {
             let state = &mut *self.copy_state.lock();
             state.is_required |= !matches!(cause, CloseCause::Call | CloseCause::Exit);
-            // A redirection closes the original descriptor before its first write.
-            state.is_required || (state.has_truncating_open && is_empty)
+            state.is_required
         };
-        // The `close` of a killed process publishes nothing.
-        if !ends_rewrite || cause == CloseCause::Signal {
+        if !session.inspect_state(|state| state.is_rewritten_through(*handle)) {
             return None;
         }
-        if !is_suspect {
+        // A redirection closes the original descriptor before its first write.
+        let is_redirection =
+            session.get_size() == 0 && session.inspect_state(|state| state.has_rewrite_from_open());
+        if !(is_required || is_redirection) {
             return self.plan_copy();
         }
         self.copy_before_commit().await;
@@ -232,5 +231,31 @@ impl OpenFile {
         if !state.is_required {
             state.cancellation.cancel();
         }
+    }
+}
+
+impl Volume {
+    /// Precedes a `close` of `closed` by `caller`, which `may_be_user` of it. Returns any copy that
+    /// must follow the `close`.
+    pub(crate) async fn prepare_close(
+        &self,
+        closed: &Arc<OpenFile>,
+        caller: ThreadId,
+        may_be_user: bool,
+    ) -> Option<PendingCopy> {
+        let (takes_part, locked_rewriter) = closed.session.inspect_state(|state| {
+            (
+                state.is_rewritten_through(closed.handle),
+                state.find_rewriter().filter(|_| state.has_locks()),
+            )
+        });
+        let has_copy = closed.copy_state.lock().last_copy.is_some();
+        let writer = match locked_rewriter {
+            _ if may_be_user && (takes_part || has_copy) => closed.clone(),
+            // The `close` of any descriptor removes its process's `fcntl` locks, which ends the rewrite.
+            Some(handle) => self.open_files.get_handle(handle).ok()?,
+            None => return None,
+        };
+        Box::pin(writer.prepare_rewrite_end(caller, self.kernel.get_process_id(caller).pid)).await
     }
 }

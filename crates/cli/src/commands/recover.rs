@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tokio_util::io::StreamReader;
 use truckee_client::{Client, Edit, Error, File, MAX_EDIT_BYTES, PinnedReader, StreamPosition};
-use truckee_directory::{Attributes, FileKind, mark_modified};
+use truckee_directory::{Attributes, FileKind, mark_modified, mark_rewritten};
 use truckee_mount::{BaseComparison, ExtentSource, UnsavedChanges};
 
 use crate::directories::build_directories;
@@ -222,6 +222,8 @@ impl Arguments {
         }
         let directories = build_directories(client);
         let settings = mark_modified(Edit::new().if_version(status.version));
+        let is_rewrite = !self.append && recovery.changes.is_whole_file();
+        let settings = if is_rewrite { mark_rewritten(settings) } else { settings };
         let mut unsaved_extents = recovery.list_extents();
         unsaved_extents.retain(is_unsaved);
         let commit_changes = async |is_streamed| {

@@ -1,6 +1,6 @@
 //! What each process last read or saved under each name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroUsize;
 use std::sync::{Arc, Weak};
 
@@ -23,6 +23,9 @@ const MAX_REMOVAL_COUNT: NonZeroUsize = NonZeroUsize::new(1 << 14).unwrap();
 const MAX_PLACEMENT_COUNT: NonZeroUsize = NonZeroUsize::new(MAX_RECORD_COUNT).unwrap();
 /// The most recent failed backup renames, and files with an unmapped writer, that are remembered.
 pub(crate) const MAX_PENDING_SAVE_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
+/// The most recently written files, and the last commits of each, that a read can be moved past.
+const MAX_CHAIN_COUNT: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+const MAX_CHAIN_LENGTH: usize = 256;
 /// The most recently read bases of one file that follow this mount's changes.
 const MAX_BASES_PER_FILE: usize = 16;
 
@@ -44,6 +47,8 @@ pub(crate) struct BaseTable {
     record_count: usize,
     is_evicting: bool,
     by_file: BTreeMap<FileId, Vec<Weak<Base>>>,
+    /// The parents of this mount's last consecutive commits to each file, and the result of the last.
+    commit_chains: LruCache<FileId, (VecDeque<ContentId>, Contents)>,
     removals: LruCache<EntryKey, Removal>,
     /// The base of each failed backup rename, by its process and destination.
     failed_backups: LruCache<(ProcessId, EntryKey), SaveBase>,
@@ -63,6 +68,7 @@ impl BaseTable {
             record_count: 0,
             is_evicting: false,
             by_file: BTreeMap::new(),
+            commit_chains: LruCache::sparse(MAX_CHAIN_COUNT),
             removals: LruCache::sparse(MAX_REMOVAL_COUNT),
             failed_backups: LruCache::sparse(MAX_PENDING_SAVE_COUNT),
             backups: BackupTable::new(),
@@ -259,9 +265,20 @@ impl BaseTable {
     }
 
     /// Records that this mount has changed a file from `parent` to `contents`.
-    pub(crate) fn record_commit(&self, parent: ContentId, contents: Contents) {
+    pub(crate) fn record_commit(&mut self, parent: ContentId, contents: Contents) {
+        let (parents, latest) =
+            self.commit_chains.get_or_insert_mut(contents.file_id, || (VecDeque::new(), contents));
+        parents.truncate(if latest.content_id == parent { MAX_CHAIN_LENGTH - 1 } else { 0 });
+        parents.push_front(parent);
+        *latest = contents;
         let bases = self.list_bases((contents.file_id, parent));
         bases.for_each(|base| base.state.lock().contents = contents);
+    }
+
+    /// Returns the result of this mount's last commit, if only its own commits lead there from `contents`.
+    pub(super) fn find_successor(&self, contents: Contents) -> Option<Contents> {
+        let (parents, latest) = self.commit_chains.peek(&contents.file_id)?;
+        parents.contains(&contents.content_id).then_some(*latest)
     }
 
     /// Records that this mount has removed or replaced `contents` under `entry`.

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use fuser::LockOwner;
 use parking_lot::Mutex;
-use truckee_client::{ContentId, FileId, FileStatus};
+use truckee_client::{ContentId, File, FileId, FileStatus, VersionView};
 
 use super::path::BasePath;
 use super::record::{Base, Contents, Origin, SaveKind};
+use super::table::BaseTable;
 use crate::errno::Result;
 use crate::kernel::{ProcessId, ThreadId};
 use crate::nodes::Node;
@@ -55,6 +56,7 @@ pub(crate) struct SaveVerdict {
 pub(crate) struct BaseTracker {
     write_back: Arc<WriteBack>,
     pub(crate) process: ProcessId,
+    file: File,
     file_id: FileId,
     path: BasePath,
     display_path: String,
@@ -83,8 +85,20 @@ impl BaseTracker {
             }
         }
         if length > 0 && offset.saturating_add(length as u64) >= size {
-            self.write_back.bases.lock().record_end_read(self.process, &self.path, contents);
+            let table = &mut self.write_back.bases.lock();
+            let contents = self.follow_own_commits(table, contents);
+            table.record_end_read(self.process, &self.path, contents);
         }
+    }
+
+    /// Returns what this mount's commits have made of `contents` since a read has returned them.
+    fn follow_own_commits(&self, table: &BaseTable, contents: Contents) -> Contents {
+        // Another client may have restored those contents, as by a truncation to 0.
+        let is_newest = |view: VersionView| view.get_status().content_id == contents.content_id;
+        table
+            .find_successor(contents)
+            .filter(|_| !self.file.get_newest_view().is_some_and(is_newest))
+            .unwrap_or(contents)
     }
 
     /// Records that the process may have seen a part of `contents` in the page cache. It may not have,
@@ -98,6 +112,7 @@ impl BaseTracker {
     /// Records that `reader` has seen `contents`, or a part of them unless `is_whole`.
     pub(crate) fn record_contents(&self, reader: ProcessId, contents: Contents, is_whole: bool) {
         let table = &mut self.write_back.bases.lock();
+        let contents = self.follow_own_commits(table, contents);
         let base = match table.is_reassigned(&self.path.entry, self.file_id, self.placement_count) {
             false => table.share_base(&self.path, contents),
             true if table.find_base(reader, &self.path).is_some() => return,
@@ -169,6 +184,11 @@ impl BaseTracker {
         verdict.is_blind = table.is_blind_save(self.process, &self.path, Some(contents));
         table.record_save(self.process, &self.path, contents, !state.is_scripted);
         Ok(verdict)
+    }
+
+    /// Returns whether the file is the journal, log or index of a database that the process has locked.
+    pub(crate) fn is_database_journal(&self) -> bool {
+        self.write_back.is_ordered_by_lock(self.process, &self.display_path, SaveKind::Replacement)
     }
 
     /// Records that the descriptor has created its file.
@@ -245,6 +265,7 @@ impl Volume {
         BaseTracker {
             write_back: self.write_back.clone(),
             process,
+            file: node.file.clone(),
             file_id,
             placement_count: table.placement_count,
             opened_base: table.share_base(&path, Contents::new(file_id, status)),

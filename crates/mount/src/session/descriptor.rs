@@ -10,9 +10,10 @@ use rangemap::RangeSet;
 use tokio::time::Instant;
 use truckee_client::{ContentId, FileStatus, PinnedReader, Version, VersionView};
 
+use super::Session;
 use super::state::State;
 use crate::errno::{Failure, Result};
-use crate::kernel::{Kernel, ProcessId, ThreadId};
+use crate::kernel::{Kernel, ProcessId, ThreadId, list_ancestor_pids};
 use crate::nodes::Node;
 
 /// The separate ranges that a descriptor remembers. A further one is joined to its nearest neighbour.
@@ -69,6 +70,9 @@ pub(crate) struct Descriptor {
     /// Whether its `O_TRUNC` found the file empty and is not acknowledged yet. Its first change then
     /// starts the rewrite.
     pub(super) has_deferred_rewrite: bool,
+    /// Whether its last rewrite began with its `O_TRUNC`. A database empties its log with `ftruncate`,
+    /// and relies on that at once.
+    pub(super) has_truncating_open: bool,
     /// Whether it has created or replaced the contents, and this mount had not read the old ones.
     pub(super) is_blind_writer: bool,
     pub(super) is_closed_by_opener: bool,
@@ -104,6 +108,7 @@ impl Descriptor {
             holds_lease: false,
             has_locked: false,
             has_deferred_rewrite: false,
+            has_truncating_open: false,
             is_blind_writer: false,
             is_closed_by_opener: false,
             close_time: None,
@@ -203,9 +208,46 @@ impl State {
         self.get_descriptor(handle).is_ok_and(|descriptor| descriptor.is_used_by(pid))
     }
 
+    /// Returns the descriptor that has begun the unfinished rewrite.
+    pub(crate) fn find_rewriter(&self) -> Option<FileHandle> {
+        self.queue.find_rewrite()?.rewriter
+    }
+
+    /// Returns whether an `O_TRUNC` has begun the unfinished rewrite.
+    pub(crate) fn has_rewrite_from_open(&self) -> bool {
+        let rewriter = self.find_rewriter().and_then(|handle| self.descriptors.get(&handle));
+        rewriter.is_some_and(|rewriter| rewriter.has_truncating_open)
+    }
+
+    /// Returns whether there is a rewrite, and none of `holders` or their descendants takes part in it.
+    /// Each holder is the descriptor and the PID of a lock.
+    pub(super) fn has_unrelated_rewrite(&self, holders: &[(FileHandle, u32)]) -> bool {
+        let Some(batch) = self.queue.find_rewrite() else { return false };
+        let kernel = &*self.write_back.kernel;
+        let mut writers = self.descriptors.iter().filter(|it| batch.writers.contains_key(it.0));
+        !writers.any(|(handle, writer)| {
+            let ancestors: Vec<_> = list_ancestor_pids(kernel, writer.process.pid).collect();
+            holders.iter().any(|(lock_handle, pid)| {
+                lock_handle == handle || writer.is_used_by(*pid) || ancestors.contains(pid)
+            })
+        })
+    }
+
     /// Returns whether `handle` takes part in an unfinished rewrite.
     pub(crate) fn is_rewritten_through(&self, handle: FileHandle) -> bool {
         self.queue.find_rewrite().is_some_and(|batch| batch.writers.contains_key(&handle))
+    }
+}
+
+impl Session {
+    /// Precedes a truncation to 0 through `handle`, by its `O_TRUNC` if `is_open`.
+    pub(crate) fn record_truncation(&self, handle: FileHandle, is_open: bool) {
+        let state = &mut *self.state.lock();
+        if (is_open || !state.has_rewrite())
+            && let Ok(descriptor) = state.edit_descriptor(handle)
+        {
+            descriptor.has_truncating_open = is_open;
+        }
     }
 }
 

@@ -86,12 +86,14 @@ impl State {
         Err(failure)
     }
 
-    /// Drops a rewrite that process `pid` has taken part in through `handle`, unless the file was empty.
+    /// Drops a rewrite that process `pid` has taken part in through `handle`, unless the file was empty or
+    /// an `ftruncate` has begun it.
     pub(super) fn drop_killed_rewrite(&mut self, handle: FileHandle, pid: u32) {
         let previous = self.queue.batches.iter().rev().nth(1);
         if previous.map_or(self.base.size, |batch| batch.changes.get_size()) > 0
-            && self.queue.find_rewrite().is_some_and(|batch| batch.writers.contains_key(&handle))
-            && self.get_descriptor(handle).is_ok_and(|descriptor| descriptor.is_used_by(pid))
+            && self.has_rewrite_from_open()
+            && self.is_rewritten_through(handle)
+            && self.is_descriptor_used_by(handle, pid)
         {
             let reason =
                 format!("process {pid} was killed before it had finished the new contents");
@@ -122,6 +124,20 @@ impl Session {
         state.report_drop(failure).and(result).and(state.check_writer(handle))
     }
 
+    /// Records that process `pid`, which may have written `handle`, was killed. Returns `false` if an opener
+    /// still has the descriptor, and so decides what its child has left.
+    pub(crate) fn record_kill(self: &Arc<Self>, handle: FileHandle, pid: u32) -> bool {
+        let has_other_opener = self.inspect_state(|state| {
+            state.get_descriptor(handle).is_ok_and(|descriptor| {
+                descriptor.process.pid != pid && !descriptor.is_closed_by_opener
+            })
+        });
+        if !has_other_opener {
+            self.send_event(Event::Killed(handle, pid));
+        }
+        !has_other_opener
+    }
+
     /// Commits what a `close` of `handle` by `caller` acknowledges. `pid` is that of a process that may
     /// have opened or written it.
     pub(super) async fn acknowledge_close(
@@ -133,18 +149,9 @@ impl Session {
         if let Some(killed_pid) = pid
             && self.inspect_state(State::has_rewrite)
             && *cause == CloseCause::Signal
+            && !self.record_kill(handle, killed_pid)
         {
-            // An opener that still has the descriptor decides what a killed child has left.
-            let has_other_opener = self.inspect_state(|state| {
-                state.get_descriptor(handle).is_ok_and(|descriptor| {
-                    descriptor.process.pid != killed_pid && !descriptor.is_closed_by_opener
-                })
-            });
-            if has_other_opener {
-                pid = None;
-            } else {
-                self.send_event(Event::Killed(handle, killed_pid));
-            }
+            pid = None;
         }
         let result = self.flush_changes(FlushScope::Descriptor { handle, pid }).await;
         self.wait_for_saves().await;

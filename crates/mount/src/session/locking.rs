@@ -147,7 +147,10 @@ impl Session {
         }
         let ends_exclusion = downgraded.is_some()
             && !self.inspect_state(|state| state.locks.needs_lease(LeaseMode::Exclusive));
-        let result = if ends_exclusion { self.commit_locked_changes().await } else { Ok(()) };
+        let result = match ends_exclusion {
+            true => self.commit_locked_changes(&[(handle, request.pid)]).await,
+            false => Ok(()),
+        };
         self.release_unused_leases().await;
         // This publishes the range. The lock holds even if that fails, and a renewal repeats it.
         _ = self.verify_leases().await;
@@ -182,11 +185,14 @@ impl Session {
     }
 
     /// Follows the end of the last lock that needs the exclusive lease. Commits the changes, so that
-    /// the next holder on any client sees them.
-    async fn commit_locked_changes(self: &Arc<Self>) -> Result<()> {
-        // A rewrite that began outside the lock keeps the lease, and stays incomplete.
-        let has_holder =
-            self.inspect_state(|state| state.descriptors.values().any(|writer| writer.holds_lease));
+    /// the next holder on any client sees them. `holders` has the descriptor and the PID of each lock.
+    async fn commit_locked_changes(self: &Arc<Self>, holders: &[(FileHandle, u32)]) -> Result<()> {
+        // A rewrite that began outside the lock, or in an unrelated process, keeps the lease, and stays
+        // incomplete.
+        let has_holder = self.inspect_state(|state| {
+            state.descriptors.values().any(|writer| writer.holds_lease)
+                || state.has_unrelated_rewrite(holders)
+        });
         self.flush_changes(if has_holder { FlushScope::Ready } else { FlushScope::All }).await
     }
 
@@ -288,12 +294,20 @@ impl Session {
         if self.inspect_state(|state| state.locks.plan_removal(removal).is_empty()) {
             return Ok(());
         }
+        let is_removed = |held: &HeldLock| match removal {
+            LockRemoval::Range(it) => (it.kind, it.owner) == (held.lock.kind, held.lock.owner),
+            LockRemoval::Descriptor(handle) => held.handle == handle,
+        };
+        let holders: Vec<_> = self.inspect_state(|state| {
+            let locks = state.locks.list_locks().filter(is_removed);
+            locks.map(|held| (held.handle, held.lock.pid)).collect()
+        });
         self.write_back_mappings().await;
         let _unlock_guard = self.unlock_mutex.lock().await;
         let is_last = self.send_request(|reply| Event::Unlock(removal, reply)).await;
         self.locks_changed.notify_waiters();
         let result = match is_last {
-            Ok(true) => self.commit_locked_changes().await,
+            Ok(true) => self.commit_locked_changes(&holders).await,
             result => result.map(drop),
         };
         self.release_unused_leases().await;

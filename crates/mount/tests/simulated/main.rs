@@ -4,6 +4,7 @@ mod acknowledgement;
 mod buffered_state;
 mod deadlines;
 mod drops;
+mod killed_writers;
 mod large_writes;
 mod links;
 mod lock_ends;

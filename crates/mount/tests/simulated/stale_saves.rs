@@ -453,3 +453,22 @@ fn rotator_discards_a_log_whose_end_it_has_read_or_by_its_next_rotation() {
         }
     });
 }
+
+#[test]
+fn local_append_that_overtakes_a_read_causes_no_conflict() {
+    run_on_two_mounts(async |local, _| {
+        let appender = Process::new(local.volume, 3);
+        appender.write_file("f", "base").await.unwrap();
+        for index in 0..8 {
+            let reader = local.open_file("f", O_RDONLY).await.unwrap();
+            let mut read = pin!(reader.read_bytes(0, 100));
+            // The read is suspended at a later step in each iteration.
+            let is_pending = timeout(ROUND_TRIP / 4 * index, &mut read).await.is_err();
+            appender.write_at("f", O_WRONLY | O_APPEND, 0, "+").await.unwrap();
+            if is_pending {
+                read.await.unwrap();
+            }
+            assert_eq!(local.write_file("f", "saved").await, Ok(()), "index {index}");
+        }
+    });
+}

@@ -20,7 +20,7 @@ pub const ROUND_TRIP: Duration = Duration::from_millis(20);
 const CALLER: ThreadId = ThreadId(1);
 
 /// A kernel that has no caches, and whose processes have one thread each.
-struct EmptyKernel;
+pub struct EmptyKernel;
 
 impl Kernel for EmptyKernel {
     fn invalidate_attributes(&self, _: INodeNo) -> io::Result<()> {

@@ -1,0 +1,104 @@
+//! What remains of a rewrite whose process is killed, and whose unlock ends one.
+
+use std::io;
+use std::sync::Arc;
+
+use fuser::{INodeNo, LockOwner, LockType};
+use futures::future::BoxFuture;
+use libc::{O_CREAT, O_RDWR, O_TRUNC, O_WRONLY};
+use truckee_mount::{CloseCause, Kernel, LockKind, LockRequest, ProcessId, ThreadId};
+
+use crate::page_cache::run_with_page_cache;
+use crate::process::Process;
+use crate::support::EmptyKernel;
+use crate::trash::read_trash;
+
+/// A kernel in which each `close` is that of a killed process.
+struct KillingKernel;
+
+impl Kernel for KillingKernel {
+    fn invalidate_attributes(&self, number: INodeNo) -> io::Result<()> {
+        EmptyKernel.invalidate_attributes(number)
+    }
+
+    fn extend_size(
+        &self,
+        number: INodeNo,
+        size: u64,
+        byte: u8,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        EmptyKernel.extend_size(number, size, byte)
+    }
+
+    fn refresh_size(&self, number: INodeNo) -> BoxFuture<'static, io::Result<Option<u64>>> {
+        EmptyKernel.refresh_size(number)
+    }
+
+    fn invalidate_pages(&self, number: INodeNo) -> BoxFuture<'static, io::Result<()>> {
+        EmptyKernel.invalidate_pages(number)
+    }
+
+    fn get_process_id(&self, thread_id: ThreadId) -> ProcessId {
+        EmptyKernel.get_process_id(thread_id)
+    }
+
+    fn find_close_cause(&self, _: ThreadId) -> CloseCause {
+        CloseCause::Signal
+    }
+}
+
+#[test]
+fn kill_does_not_undo_an_ftruncate() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        let log = Process::new(&volume, 1).open_file("file", O_RDWR).await.unwrap();
+        log.set_size(0).await.and(log.write_bytes(0, "record").await).unwrap();
+        log.close_file().await.unwrap();
+        assert_eq!(mounts.read_remotely("file").await, "record");
+        assert_eq!(read_trash(mounts, "file").await, ["old"]);
+    });
+}
+
+#[test]
+fn killed_save_under_an_fcntl_lock_keeps_the_old_contents() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        let saver = Process::new(&volume, 1);
+        let locked = saver.open_file("file", O_RDWR).await.unwrap();
+        let lock = LockRequest::for_whole_file(LockKind::Posix, LockOwner(0), LockType::Write, 1);
+        volume.set_lock(locked.handle, lock, true, Default::default()).await.unwrap();
+        let output = saver.open_file("file", O_WRONLY | O_TRUNC).await.unwrap();
+        output.write_bytes(0, "prefix").await.unwrap();
+        _ = (locked.close_file().await, output.close_file().await);
+        assert_eq!(mounts.read_remotely("file").await, "old");
+    });
+}
+
+#[test]
+fn truncation_of_a_locked_databases_journal_is_visible_at_once() {
+    run_with_page_cache(async |mounts| {
+        mounts.create_file("file-journal", "undo records").await;
+        let process = Process::new(&mounts.local, 1);
+        process.open_file("file", O_RDWR).await.unwrap().lock_file().await;
+        let journal = process.open_file("file-journal", O_RDWR | O_CREAT).await.unwrap();
+        journal.set_size(0).await.unwrap();
+        assert_eq!(mounts.read_remotely("file-journal").await, "");
+    });
+}
+
+#[test]
+fn unlock_ends_only_its_holders_rewrite() {
+    run_with_page_cache(async |mounts| {
+        for (saver_pid, expected) in [(2, "old"), (1, "1")] {
+            let lock = Process::new(&mounts.local, 1).open_file("file", O_RDWR).await.unwrap();
+            lock.lock_file().await;
+            let saver = Process::new(&mounts.local, saver_pid);
+            let output = saver.open_file("file", O_WRONLY | O_TRUNC).await.unwrap();
+            output.write_bytes(0, &saver_pid.to_string()).await.unwrap();
+            lock.unlock_file().await;
+            assert_eq!(mounts.read_remotely("file").await, expected);
+            output.close_file().await.and(lock.close_file().await).unwrap();
+            assert_eq!(mounts.read_remotely("file").await, saver_pid.to_string());
+        }
+    });
+}
