@@ -19,13 +19,13 @@ lookup.
 **What failed:** Never refusing a save over an empty file would restore what a colleague has deliberately cleared. Exempting every lock holder would
 switch the check off for editors that keep any file locked. Letting all appends follow would put them into backups that vim then deletes.
 
-One case stays open. A read in a working directory that another client has renamed is recorded under the old path too, so a save to that path is refused until the
-process reads it. No request says whether a path was relative. Checking the ancestors at `open` would drop the record whenever the directory is replaced between the walk
-and that check, which trades this error for a lost save, so that was not built.
+A read in a working directory that another client had renamed counted for the old path too. No request says whether a path was relative, and dropping that record
+would lose the base of an absolute walk that the rename has overtaken. So such an `open` fails once with `ESTALE`, and Linux repeats the walk: only a relative one reaches the same
+directory again. Callers outside the PID namespace keep the false refusal, because two of their opens cannot be told from one that is repeated.
 
-**Cost:** Undoing a backup rename takes one more commit. Each append after a rotation by a reader looks up the name and lists its extensions.
+**Cost:** An `open` also looks up its ancestors in its round, from cache leases where it has them. Undoing a backup rename takes one more commit. Each append after a rotation by a reader looks up the name and lists its extensions.
 
 **Test:** `stale_saves` in `crates/mount/tests/simulated`.
-`saves::read_in_a_renamed_directory_is_no_base_for_its_old_path` in `crates/cli/tests/mount` is expected to fail.
+`saves::read_in_a_renamed_directory_is_no_base_for_its_old_path` in `crates/cli/tests/mount` and `moved_directories` in the simulated tests cover the working directory.
 
 A tester found that appends followed a temporary backup named by a process ID. Suffixes of 3 to 7 digits no longer count as a rotation. Appends also kept succeeding after the backup's removal, because the mount remembered the rotation. It now checks each time (`stale_saves::appends_fail_once_the_rotated_file_is_removed`). [Another fix](new-backup-removal-discards-appends.md) keeps the appends before that removal.

@@ -4,7 +4,7 @@
 
 **Symptom:** After another client's `delete`, `fstat` gave the size 0 and `sendfile` copied nothing, with no error.
 
-**Cause:** The empty attributes that keep a dangling link removable also answered for open descriptors.
+**Cause:** The empty attributes that kept a dangling link removable also answered for open descriptors.
 
 **Fix:** `fstat` fails with `ESTALE`, and a lookup of a link gets another inode, so the open one keeps its size.
 

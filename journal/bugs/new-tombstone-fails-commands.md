@@ -15,6 +15,3 @@ commands tolerated only the second.
 **Cost.** None.
 
 **Test.** `tombstone_fails_no_command_on_its_parent` in `crates/cli/tests/command_results.rs`.
-
-**Still open.** A mount's lookup needs a handle of the file, so such an entry gives `ESTALE` there. Nothing was tried yet. The expected
-failure is `tombstones::entry_of_a_tombstoned_file_can_be_removed` in `crates/cli/tests/mount`.

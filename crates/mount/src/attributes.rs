@@ -10,7 +10,6 @@ use truckee_client::{File, FileStatus, MAX_FILE_BYTES, Version};
 use truckee_directory::{Attributes, FileKind};
 
 use crate::attribute_change::{AttributeChange, SET_GROUP_ID, TimeChange};
-use crate::directory_link::build_target_name;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::nodes::Node;
@@ -96,10 +95,8 @@ impl Volume {
             blksize: PREFERRED_IO_BYTES,
             flags: 0,
         };
-        if !node.is_directory_link() {
-            return file_attr;
-        }
-        let size = build_target_name(&node.get_location().entry.1).len() as u64;
+        let Some(target) = node.find_virtual_target() else { return file_attr };
+        let size = target.len() as u64;
         FileAttr { kind: FileType::Symlink, perm: 0o777, size, blocks: 0, ..file_attr }
     }
 
@@ -144,7 +141,7 @@ impl Volume {
             }
         };
         // The kernel would adopt the size 0, and `sendfile` would report the end of the file.
-        if snapshot.is_deleted && !self.list_access_modes(&node).is_empty() {
+        if snapshot.is_deleted && node.kind != FileKind::Directory {
             return Err(Errno::ESTALE.into());
         }
         let file_attr = self.build_file_attr(&node, snapshot);
@@ -224,7 +221,7 @@ impl Volume {
         change: AttributeChange,
     ) -> Result<Arc<Session>> {
         let open_file =
-            self.register_open_file(node.clone(), OpenAccMode::O_WRONLY, caller).await?;
+            self.register_open_file(node.clone(), OpenAccMode::O_WRONLY, caller, None).await?;
         let truncate = async {
             self.check_unpinned(node)?;
             open_file.apply_change(caller, Change::Claim(None)).await?;

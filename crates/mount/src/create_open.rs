@@ -40,8 +40,9 @@ impl Volume {
                 .await
             {
                 Ok((node, file_attr, lease)) => {
-                    let open_file =
-                        self.register_open_file(node, flags.acc_mode(), creation.caller).await?;
+                    let open_file = self
+                        .register_open_file(node, flags.acc_mode(), creation.caller, None)
+                        .await?;
                     open_file.session.record_creation(lease);
                     open_file.base.record_creation();
                     if open_file.node.state.lock().attributes.is_blind_write {

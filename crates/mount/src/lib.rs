@@ -29,6 +29,7 @@ mod name_check;
 mod namespace;
 mod nodes;
 mod open_file;
+mod open_retry;
 mod read_pass;
 mod read_run;
 mod recovery;

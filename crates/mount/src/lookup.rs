@@ -7,7 +7,7 @@ use fuser::{Errno, FileAttr, INodeNo};
 use truckee_directory::{Directory, Entry, Error, FileKind, MAX_NAME_BYTES};
 
 use crate::attributes::Snapshot;
-use crate::directory_link::{build_target_name, is_directory_link, parse_target_name};
+use crate::directory_link::{is_directory_link, parse_target_name};
 use crate::errno::{Failure, Result};
 use crate::kernel::ThreadId;
 use crate::nodes::{Content, Location, Node};
@@ -20,21 +20,29 @@ type FetchedEntry = (Entry, Content, Snapshot);
 
 impl Volume {
     /// Counts one lookup of `name` in `parent`, which has found `entry`. The `ino` of the result is the
-    /// node's number.
+    /// node's number. With `may_alias`, a file gets another node under each other entry, because
+    /// Linux would skip a rename between a file's owning entry and its link.
     pub(crate) fn register_node(
         &self,
         (parent, name): (&Node, &[u8]),
         (entry, content, snapshot): FetchedEntry,
+        may_alias: bool,
     ) -> (Arc<Node>, FileAttr) {
         let (key, location) = (parent.build_child_key(&entry), parent.locate_child(name));
-        let key = if name == entry.name { key } else { key.to_link_target() };
+        let key = match content.kind {
+            FileKind::Symlink if snapshot.is_deleted => key.to_deleted(),
+            _ if name == entry.name => key,
+            _ => key.to_link_target(),
+        };
         let mut nodes = self.nodes.lock();
         if let Some(node) = nodes.find_node(&key)
             && self.needs_new_node(&node, (&location, entry.is_owner), snapshot)
         {
             nodes.detach_node(&node);
         }
-        let node = nodes.register_lookup(key, content, &location);
+        let is_alias =
+            may_alias && nodes.find_node(&key).is_some_and(|node| node.has_other_entry(&location));
+        let node = nodes.register_lookup(key, content, &location, is_alias);
         node.record_location(location, entry.is_owner);
         let file_attr = FileAttr { ino: node.number, ..self.build_file_attr(&node, snapshot) };
         (node, file_attr)
@@ -54,13 +62,20 @@ impl Volume {
         let has_unpinned_readers = self.options.pins_open_files
             && node.get_pin().is_none()
             && modes.iter().all(|(.., can_write)| !can_write);
-        // Linux would skip a rename between a file's owning entry and its link.
-        let is_other_entry =
-            node.kind != FileKind::Directory && node.get_location().entry != location.entry;
         (node.is_renamed_to(location, is_owner) && (is_owner || !may_be_mapped))
-            || (is_other_entry && modes.is_empty())
-            || (!modes.is_empty() && (has_unpinned_readers || snapshot.is_deleted))
+            || (!modes.is_empty() && has_unpinned_readers)
             || self.has_old_pages(node, snapshot)
+    }
+
+    /// Gives the file of `entry` a new node if it is closed and has another entry. That stands in for an
+    /// alias, which needs the caller's thread ID.
+    fn detach_closed_node(&self, parent: &Node, entry: &Entry) {
+        if let Some(node) = self.find_entry_node(parent, entry)
+            && node.has_other_entry(&parent.locate_child(&entry.name))
+            && self.list_access_modes(&node).is_empty()
+        {
+            self.nodes.lock().detach_node(&node);
+        }
     }
 
     /// The kernel keeps one size and one page cache for an inode, so each version in use needs its own.
@@ -71,15 +86,31 @@ impl Volume {
     }
 
     /// Reads the entry `name` and the status of its file, in at most one round trip if the entry is
-    /// cached.
+    /// cached. A deleted file appears as a dangling symbolic link, which can be listed and removed.
     async fn fetch_entry(&self, directory: &Directory, name: &[u8]) -> Result<FetchedEntry, Error> {
         let fetch_content = |entry: Entry| async move {
             let content = match entry.kind {
-                FileKind::Directory => directory.open_directory(&entry).await?.into(),
-                kind => Content { kind, file: directory.open_file(&entry).await?, directory: None },
+                FileKind::Directory => directory.open_directory(&entry).await.map(Content::from),
+                kind => (directory.open_file(&entry).await).map(|file| Content {
+                    kind,
+                    file,
+                    directory: None,
+                }),
             };
-            let snapshot = self.fetch_snapshot(&content.file.to_cached()).await?;
-            Ok((entry, content, snapshot))
+            match content {
+                // A tombstone has no placement, and so no handle.
+                Err(error) if error.is_deleted() => {}
+                content => {
+                    let content = content?;
+                    let snapshot = self.fetch_snapshot(&content.file.to_cached()).await?;
+                    if !snapshot.is_deleted || entry.kind == FileKind::Directory {
+                        return Ok((entry, content, snapshot));
+                    }
+                }
+            }
+            let (kind, file) = (FileKind::Symlink, directory.get_file().clone());
+            let snapshot = Snapshot { is_deleted: true, ..Snapshot::default() };
+            Ok((entry, Content { kind, file, directory: None }, snapshot))
         };
         directory.follow_entry(name, fetch_content).await
     }
@@ -137,10 +168,15 @@ impl Volume {
         if needs_lease {
             parent.record_lease_outcome();
         }
-        let fetched_entry = result?;
+        // A failed walk is not repeated again.
+        let fetched_entry = result.inspect_err(|_| _ = self.refused_opens.lock().pop(&caller.0))?;
         // A working directory may be in a tree that went to the trash with all its entries.
         directory.check_active().await?;
-        let (node, file_attr) = self.register_node((&parent, name), fetched_entry);
+        let may_alias = self.can_repeat_open(caller, parent.number, fetched_entry.0.file_id);
+        if caller == ThreadId::UNMAPPED {
+            self.detach_closed_node(&parent, &fetched_entry.0);
+        }
+        let (node, file_attr) = self.register_node((&parent, name), fetched_entry, may_alias);
         node.record_lease_outcome();
         node.state.lock().is_lookup_cached = is_cached;
         self.recent_paths.lock().record_lookup(caller, parent.number, node.number);
@@ -188,8 +224,8 @@ impl Volume {
     /// Returns the target of the symbolic link `number`.
     pub async fn read_link(&self, number: INodeNo) -> Result<Bytes> {
         let node = self.get_node(number)?;
-        if node.is_directory_link() {
-            return Ok(build_target_name(&node.get_location().entry.1).into());
+        if let Some(target) = node.find_virtual_target() {
+            return Ok(target.into());
         }
         let result = node.file.to_cached().read(0, MAX_LINK_TARGET_BYTES).await?;
         if result.size > MAX_LINK_TARGET_BYTES {

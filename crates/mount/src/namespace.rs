@@ -67,7 +67,7 @@ impl Volume {
         let contents = Contents::new(entry.file_id, &status);
         self.record_insertion(&parent.locate_child(name), saver, contents, is_save);
         let created = (entry, Content { kind, file, directory: None }, (&status).into());
-        let (node, file_attr) = self.register_node((&parent, name), created);
+        let (node, file_attr) = self.register_node((&parent, name), created, false);
         Ok((node, file_attr, lease))
     }
 
@@ -80,7 +80,7 @@ impl Volume {
         self.write_back.bases.lock().record_placement(entry.file_id);
         let view = directory.get_file().get_newest_view().ok_or(Errno::ESTALE)?;
         let created = (entry, directory.into(), view.get_status().into());
-        Ok(self.register_node((&parent, name), created).1)
+        Ok(self.register_node((&parent, name), created, false).1)
     }
 
     /// Records that this mount has removed or replaced `entry` of `parent`.
@@ -108,8 +108,13 @@ impl Volume {
             true => directory.remove_directory(name).await?,
             false => match directory.remove_file(name, precondition).await {
                 Err(Error::IsDirectory(_)) => {
+                    let is_shown_as_link = |entry: &Entry| {
+                        let deleted_key = parent.build_child_key(entry).to_deleted();
+                        is_directory_link(entry)
+                            || self.nodes.lock().find_node(&deleted_key).is_some()
+                    };
                     let link = Some(directory.get_entry(name).await?)
-                        .filter(is_directory_link)
+                        .filter(is_shown_as_link)
                         .ok_or(Errno::EISDIR)?;
                     directory.remove_directory_if(name, Precondition::File(link.file_id)).await?
                 }

@@ -10,9 +10,12 @@ use truckee_client::{File, FileId, PinnedReader, Version};
 use truckee_directory::{Attributes, Directory, Entry, FileKind, RenameId, escape_name};
 
 use crate::base_versions::Contents;
-use crate::directory_link::is_directory_link;
+use crate::directory_link::{build_target_name, is_directory_link};
 use crate::errno::Result;
 use crate::lease_renewal::Scan;
+
+/// The target of a deleted file's link is in this missing directory, so that no `open` creates it.
+const DELETED_TARGET_PREFIX: &[u8] = b".truckee-deleted/";
 
 /// A directory and a name in it.
 pub(crate) type EntryKey = (FileId, Vec<u8>);
@@ -29,6 +32,8 @@ pub(crate) struct NodeKey {
     link_hash: Option<u64>,
     /// Whether the inode is the symbolic link that stands for a directory link.
     is_directory_link: bool,
+    /// Whether the inode is the dangling symbolic link that stands for a deleted file.
+    is_deleted: bool,
 }
 
 fn compute_hash(value: impl Hash) -> u64 {
@@ -38,12 +43,17 @@ fn compute_hash(value: impl Hash) -> u64 {
 impl NodeKey {
     pub(crate) fn from_root(root: &Directory) -> Self {
         let (file_id, is_writable) = (root.get_file_id(), root.is_writable());
-        Self { file_id, is_writable, link_hash: None, is_directory_link: false }
+        Self { file_id, is_writable, link_hash: None, is_directory_link: false, is_deleted: false }
     }
 
     /// Returns the key of the directory that this directory link points at.
     pub(crate) fn to_link_target(self) -> Self {
         Self { is_directory_link: false, ..self }
+    }
+
+    /// Returns the key of the symbolic link that stands for this file after its deletion.
+    pub(crate) fn to_deleted(self) -> Self {
+        Self { is_writable: false, is_directory_link: false, is_deleted: true, ..self }
     }
 
     /// Returns an inode number that is the same on every mount. A file has one for every authority,
@@ -95,7 +105,10 @@ pub(crate) struct Node {
     /// `st_ino`, which all nodes of a regular file share.
     pub(crate) stat_number: INodeNo,
     key: NodeKey,
+    /// Whether it stands for a file under another of its entries. An `open` goes to the shared node instead.
+    pub(crate) is_alias: bool,
     pub(crate) kind: FileKind,
+    /// For a deleted file, which may have no handle, it is the parent directory.
     pub(crate) file: File,
     directory: Option<Directory>,
     pub(crate) state: Mutex<NodeState>,
@@ -111,8 +124,14 @@ impl Node {
         self.key.is_writable
     }
 
-    pub(crate) fn is_directory_link(&self) -> bool {
-        self.key.is_directory_link
+    /// Returns the target, if the node is a symbolic link that only the mount shows.
+    pub(crate) fn find_virtual_target(&self) -> Option<Vec<u8>> {
+        match self.key {
+            NodeKey { is_deleted: true, .. } => {
+                Some([DELETED_TARGET_PREFIX, &self.get_location().entry.1].concat())
+            }
+            key => key.is_directory_link.then(|| build_target_name(&self.get_location().entry.1)),
+        }
     }
 
     /// Returns the key of `entry`, which is in this directory.
@@ -127,6 +146,7 @@ impl Node {
             is_writable: entry.is_writable(),
             link_hash,
             is_directory_link,
+            is_deleted: false,
         }
     }
 
@@ -163,6 +183,11 @@ impl Node {
         let state = self.state.lock();
         state.entries[usize::from(is_owner)].as_ref().is_some_and(|old| *old != location.entry)
             || (self.kind == FileKind::Directory && self.get_location().parent != location.parent)
+    }
+
+    /// Returns whether the node is no directory, and was last found under another entry than `location`.
+    pub(crate) fn has_other_entry(&self, location: &Location) -> bool {
+        self.kind != FileKind::Directory && self.get_location().entry != location.entry
     }
 
     pub(crate) fn get_pin(&self) -> Option<Arc<PinnedReader>> {
@@ -210,6 +235,11 @@ impl NodeTable {
         self.by_key.get(key).cloned()
     }
 
+    /// Returns the node that the descriptors of the file of `node` share.
+    pub(crate) fn find_shared_node(&self, node: &Node) -> Option<Arc<Node>> {
+        self.find_node(&node.key)
+    }
+
     /// Returns the number that the node of `key` has or would get.
     fn compute_number(&self, key: &NodeKey) -> INodeNo {
         if let Some(node) = self.by_key.get(key) {
@@ -218,6 +248,10 @@ impl NodeTable {
         if self.by_number.is_empty() {
             return INodeNo::ROOT;
         }
+        self.find_free_number(key)
+    }
+
+    fn find_free_number(&self, key: &NodeKey) -> INodeNo {
         let mut numbers = (key.compute_stable_number().0..).map(INodeNo);
         numbers.find(|number| !self.by_number.contains_key(number)).expect("a number is free")
     }
@@ -231,24 +265,36 @@ impl NodeTable {
     }
 
     /// Counts one lookup of the node of `content`, which it creates if needed. The first node is the
-    /// root.
+    /// root. With `is_alias`, it creates one that no other lookup returns.
     pub(crate) fn register_lookup(
         &mut self,
         key: NodeKey,
         Content { kind, file, directory }: Content,
         location: &Arc<Location>,
+        is_alias: bool,
     ) -> Arc<Node> {
-        let number = self.compute_number(&key);
+        let number = if is_alias { self.find_free_number(&key) } else { self.compute_number(&key) };
         if let Some((node, lookup_count)) = self.by_number.get_mut(&number) {
             *lookup_count += 1;
             return node.clone();
         }
         let (stat_number, state) = (self.compute_stat_number(&key), Mutex::default());
         let location = Mutex::new(location.clone());
-        let node =
-            Arc::new(Node { number, stat_number, key, kind, file, directory, state, location });
+        let node = Arc::new(Node {
+            number,
+            stat_number,
+            key,
+            is_alias,
+            kind,
+            file,
+            directory,
+            state,
+            location,
+        });
         self.by_number.insert(number, (node.clone(), 1));
-        self.by_key.insert(key, node.clone());
+        if !is_alias {
+            self.by_key.insert(key, node.clone());
+        }
         node
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use fuser::{Errno, FileHandle, INodeNo, LockOwner, OpenAccMode, OpenFlags};
+use fuser::{Errno, FileHandle, LockOwner, OpenAccMode, OpenFlags};
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use tokio::time::{Instant, sleep};
@@ -137,6 +137,7 @@ impl Volume {
         node: Arc<Node>,
         access: OpenAccMode,
         caller: ThreadId,
+        max_depth: Option<usize>,
     ) -> Result<Arc<OpenFile>> {
         let can_write = access != OpenAccMode::O_RDONLY;
         if can_write && !node.is_writable() {
@@ -152,7 +153,7 @@ impl Volume {
             None => node.file.fetch_latest_view().await?,
         };
         let (status, process) = (view.get_status().clone(), self.kernel.get_process_id(caller));
-        let base = self.track_base(&node, (caller, process), &status);
+        let base = self.track_base(&node, (caller, process), &status, max_depth);
         if can_write {
             // Otherwise the first commit would attribute a later plain rename to an old backup rename.
             node.check_name(&status, true).await?;
@@ -235,31 +236,20 @@ impl Volume {
         Ok(slot.upgrade().unwrap_or(pin))
     }
 
-    /// Opens the regular file `number`.
-    pub async fn open_file(
+    /// Opens `node`, whose lookup is current. `max_depth` is as for [`Self::track_base`].
+    pub(crate) async fn open_node(
         &self,
-        number: INodeNo,
-        flags: OpenFlags,
+        node: &Arc<Node>,
+        (flags, access): (OpenFlags, OpenAccMode),
         caller: ThreadId,
+        max_depth: Option<usize>,
     ) -> Result<FileHandle> {
-        let node = self.get_node(number)?;
-        Box::pin(self.validate_lookup(&node)).await?;
-        let access = match flags.acc_mode() {
-            OpenAccMode::O_RDONLY if has_flag(flags, OFlags::TRUNC) => OpenAccMode::O_RDWR,
-            access => access,
-        };
-        if let Some(session) = self.write_back.find_session(node.get_file_id())
-            && let Some(target) = Box::pin(session.redirect_open(&node, access, caller)).await
-            && self.nodes.lock().attach_node(&target)
-        {
-            return Err(Errno::ESTALE.into());
-        }
-        let open_file = self.register_open_file(node.clone(), access, caller).await?;
+        let open_file = self.register_open_file(node.clone(), access, caller, max_depth).await?;
         let finish_open = async {
             if open_file.can_write {
-                self.check_unpinned(&node)?;
+                self.check_unpinned(node)?;
             }
-            open_file.session.refresh_pages(number).await;
+            open_file.session.refresh_pages(node.number).await;
             if has_flag(flags, OFlags::TRUNC) {
                 open_file.begin_rewrite(caller).await?;
             }

@@ -8,7 +8,7 @@ use truckee_directory::{Directory, Entry, Error, FileKind, Precondition, find_re
 
 use crate::attribute_change::AttributeChange;
 use crate::base_versions::{Contents, SaveBase, SaveKind};
-use crate::directory_link::is_directory_link;
+use crate::directory_link::{is_directory_link, parse_target_name};
 use crate::errno::Result;
 use crate::kernel::{ProcessId, ThreadId};
 use crate::name_check::is_rotation_suffix;
@@ -188,6 +188,12 @@ impl Rename<'_> {
         let cached = [directory, destination].map(Directory::to_cached);
         let (source, target) =
             tokio::try_join!(biased; cached[0].get_entry(name), cached[1].find_entry(new_name))?;
+        // A directory link's target would hide the entry.
+        if let Some(link_name) = parse_target_name(new_name)
+            && cached[1].find_entry(link_name).await?.is_some_and(|link| is_directory_link(&link))
+        {
+            return Err(Errno::EBUSY.into());
+        }
         // Otherwise a crash could leave the new name with an incomplete file.
         volume.write_back.flush_for_rename(source.file_id, self.caller.pid).await?;
         // Replacing a link to the same file is no save.
@@ -196,12 +202,15 @@ impl Rename<'_> {
                 true => Precondition::File(source.file_id),
                 false => Precondition::Absent,
             };
-            return match Box::pin(directory.rename_entry(name, destination, new_name, precondition))
-                .await
+            match Box::pin(directory.rename_entry(name, destination, new_name, precondition)).await
             {
-                Err(Error::EntryChanged(_)) => Ok(false),
-                result => Ok(result.map(|()| true)?),
-            };
+                Err(Error::EntryChanged(_)) => return Ok(false),
+                result => result?,
+            }
+            if let Some(node) = volume.find_entry_node(parent, &source) {
+                node.record_location(new_parent.locate_child(new_name), source.is_owner);
+            }
+            return Ok(true);
         }
         let location = parent.locate_child(name);
         let new_location = new_parent.locate_child(new_name);

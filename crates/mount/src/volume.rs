@@ -18,6 +18,7 @@ use crate::lease_renewal::{MAX_THREAD_COUNT, RecentPaths};
 use crate::listing::Listing;
 use crate::nodes::{EntryKey, Location, Node, NodeKey, NodeTable};
 use crate::open_file::OpenFile;
+use crate::open_retry::RefusedOpen;
 use crate::write_back::WriteBack;
 
 /// The open descriptors of one type.
@@ -73,6 +74,8 @@ pub struct Volume {
     pub(crate) recent_paths: Mutex<RecentPaths>,
     /// The regular file that each recent thread has last looked up, and under which name.
     pub(crate) file_lookups: Mutex<LruCache<u32, (INodeNo, Arc<Location>)>>,
+    /// The `open` that each recent thread is repeating.
+    pub(crate) refused_opens: Mutex<LruCache<u32, RefusedOpen>>,
     pub(crate) kernel: Arc<dyn Kernel>,
     /// The mounting user, who appears as the owner of files that have none.
     pub(crate) user_id: u32,
@@ -95,7 +98,7 @@ impl Volume {
             parent: INodeNo::ROOT,
             path: escape_name(mount_point.as_os_str().as_encoded_bytes()),
         };
-        nodes.register_lookup(NodeKey::from_root(&root), root.into(), &location.into());
+        nodes.register_lookup(NodeKey::from_root(&root), root.into(), &location.into(), false);
         let write_back =
             WriteBack::new(options.recovery_directory.clone(), directories.clone(), kernel.clone());
         Self {
@@ -107,6 +110,7 @@ impl Volume {
             write_back: Arc::new(write_back),
             recent_paths: Mutex::new(RecentPaths::new()),
             file_lookups: Mutex::new(LruCache::new(MAX_THREAD_COUNT)),
+            refused_opens: Mutex::new(LruCache::new(MAX_THREAD_COUNT)),
             kernel,
             user_id: rustix::process::geteuid().as_raw(),
             group_id: rustix::process::getegid().as_raw(),

@@ -57,3 +57,27 @@ fn symbolic_link_replaces_a_directory_link() {
         "new\nf"
     );
 }
+
+#[test]
+fn open_file_moves_onto_its_link() {
+    let (grid, root) = start_grid();
+    grid.run_with_input(&["put", "-", &format!("{root}/f")], b"data").expect_text();
+    grid.run(&["ln", &format!("{root}/f"), &format!("{root}/link")]).expect_text();
+    let mount = Mount::start_in_shared_namespace(&grid, &root);
+    let _files = ["link", "f"].map(|name| fs::File::open(mount.get_path(name)).unwrap());
+    fs::rename(mount.get_path("f"), mount.get_path("link")).unwrap();
+    assert!(!mount.get_path("f").exists());
+    assert_eq!(fs::read(mount.get_path("link")).unwrap(), b"data");
+}
+
+#[test]
+fn rename_does_not_take_the_target_name_of_a_directory_link() {
+    let (grid, root) = start_grid();
+    for name in ["shared", "other"] {
+        grid.run(&["mkdir", &format!("{root}/{name}")]).expect_text();
+    }
+    grid.run(&["ln", &format!("{root}/shared"), &format!("{root}/link")]).expect_text();
+    let mount = Mount::start(&grid, &root, &[]);
+    let result = fs::rename(mount.get_path("other"), mount.get_path(".truckee-link.link"));
+    assert_eq!(result.unwrap_err().kind(), std::io::ErrorKind::ResourceBusy);
+}

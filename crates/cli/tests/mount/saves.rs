@@ -300,12 +300,10 @@ fn script_is_refused_only_if_the_saving_process_itself_has_read_the_file() {
     }
 }
 
-/// A known bug: no request says whether a path was relative.
 #[test]
-#[should_panic(expected = "a file that was never read is refused")]
 fn read_in_a_renamed_directory_is_no_base_for_its_old_path() {
     let (grid, root) = start_grid();
-    let [local, remote] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let [local, remote] = [(); 2].map(|()| Mount::start_in_shared_namespace(&grid, &root));
     run_script(&remote.get_path(""), "mkdir shot; printf old > shot/f");
     let directory = File::open(local.get_path("shot")).unwrap();
     run_script(&remote.get_path(""), "mv shot old; mkdir shot; printf template > shot/f");

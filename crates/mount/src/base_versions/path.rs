@@ -1,10 +1,12 @@
 //! Names a file relative to each of its ancestors, so that a base still applies after another client
 //! has replaced a directory on the path.
 
+use std::sync::Arc;
+
 use fuser::INodeNo;
 use truckee_client::{FileId, Version};
 
-use crate::nodes::{EntryKey, Location};
+use crate::nodes::{EntryKey, Location, Node};
 use crate::volume::Volume;
 
 const MAX_ANCESTOR_COUNT: usize = 64;
@@ -33,19 +35,24 @@ impl BasePath {
 }
 
 impl Volume {
+    /// Returns the directories above `location` and below the root, the nearest first.
+    pub(crate) fn list_ancestors(&self, location: &Location) -> Vec<Arc<Node>> {
+        let find_node = |number| self.get_node(number).ok().filter(|_| number != INodeNo::ROOT);
+        let find_parent = |node: &Arc<Node>| find_node(node.get_location().parent);
+        std::iter::successors(find_node(location.parent), find_parent)
+            .take(MAX_ANCESTOR_COUNT)
+            .collect()
+    }
+
     pub(crate) fn build_base_path(&self, location: &Location) -> BasePath {
-        let (mut ancestors, mut number) = (Vec::<AncestorPath>::new(), location.parent);
-        while number != INodeNo::ROOT
-            && ancestors.len() < MAX_ANCESTOR_COUNT
-            && let Ok(directory) = self.get_node(number)
-        {
-            let Location { entry: (ancestor_id, name), parent, .. } = &*directory.get_location();
+        let mut ancestors = Vec::<AncestorPath>::new();
+        for directory in self.list_ancestors(location) {
+            let (ancestor_id, name) = &directory.get_location().entry;
             let below = ancestors.last().map_or(&location.entry, |path| &path.key);
             ancestors.push(AncestorPath {
                 key: (*ancestor_id, [name, &b"/"[..], &below.1].concat()),
                 child_id: directory.get_file_id(),
             });
-            number = *parent;
         }
         let directory_version = location.directory_version;
         BasePath { entry: location.entry.clone(), directory_version, ancestors }

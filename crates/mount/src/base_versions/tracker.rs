@@ -11,7 +11,7 @@ use super::record::{Base, Contents, Origin, SaveKind};
 use super::table::BaseTable;
 use crate::errno::Result;
 use crate::kernel::{ProcessId, ThreadId};
-use crate::nodes::Node;
+use crate::nodes::{Location, Node};
 use crate::volume::Volume;
 use crate::write_back::WriteBack;
 
@@ -247,20 +247,29 @@ fn identify_unmapped_process(owner: LockOwner) -> ProcessId {
 }
 
 impl Volume {
-    /// Returns the tracker for a descriptor of `node` that `thread` of `process` opens at `status`.
+    /// Returns the entry through which `thread` opens `node`. Since the lookup of that call, a rename
+    /// or another lookup may have changed the node's location.
+    pub(crate) fn find_opened_location(&self, node: &Node, thread: ThreadId) -> Arc<Location> {
+        match self.file_lookups.lock().peek(&thread.0) {
+            Some((number, location)) if *number == node.number => location.clone(),
+            _ => node.get_location(),
+        }
+    }
+
+    /// Returns the tracker for a descriptor of `node` that `thread` of `process` opens at `status`. Its
+    /// base applies to no path that names more than `max_depth` directories above the file.
     pub(crate) fn track_base(
         &self,
         node: &Node,
         (thread, process): (ThreadId, ProcessId),
         status: &FileStatus,
+        max_depth: Option<usize>,
     ) -> BaseTracker {
-        // Since the lookup of this call, a rename or another lookup may have changed the node's location.
-        let location = match self.file_lookups.lock().pop(&thread.0) {
-            Some((number, location)) if number == node.number => location,
-            _ => node.get_location(),
-        };
+        let location = self.find_opened_location(node, thread);
+        self.file_lookups.lock().pop(&thread.0);
         self.evict_bases();
-        let (path, file_id) = (self.build_base_path(&location), node.get_file_id());
+        let (mut path, file_id) = (self.build_base_path(&location), node.get_file_id());
+        path.ancestors.truncate(max_depth.unwrap_or(usize::MAX));
         let table = &mut self.write_back.bases.lock();
         BaseTracker {
             write_back: self.write_back.clone(),

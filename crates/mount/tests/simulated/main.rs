@@ -11,6 +11,7 @@ mod lock_ends;
 mod locks;
 mod lost_locks;
 mod mapped_pages;
+mod moved_directories;
 mod page_cache;
 mod paths;
 mod process;

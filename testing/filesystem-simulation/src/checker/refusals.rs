@@ -99,6 +99,10 @@ impl Model {
                     || depends_on_contents
                         && (descriptor.may_conflict || has_unknown_base || is_backup)
             }
+            // The entry is a link to a freed file.
+            Call::LookUp(location) => {
+                self.find_entry(location).is_some_and(|entry| self.is_purged(entry.object))
+            }
             Call::Restore(object, _) => {
                 self.objects.contains_key(&object) && self.is_purged(object)
             }

@@ -76,7 +76,11 @@ impl SystemCalls {
             }
             let target = volume.read_link(attributes.ino).await;
             volume.forget_lookups(attributes.ino, 1);
-            match volume.look_up_entry(parent, &target?, self.caller).await {
+            let target = target?;
+            if target.starts_with(b".truckee-deleted/") {
+                return Err(fuser::Errno::ESTALE.into());
+            }
+            match volume.look_up_entry(parent, &target, self.caller).await {
                 // The link was replaced between the two lookups, which are one call in the model.
                 Err(Failure(fuser::Errno::ENOENT)) => {}
                 result => return result,
