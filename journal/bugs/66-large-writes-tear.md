@@ -1,23 +1,27 @@
-# Large appends interleaved, and a crash tears a very large write (partly fixed)
+# Large appends interleaved, and a crash tore a very large write
 
 **Found by.** The model tester `known`.
 
 **Symptom.** Appends of 3 MiB from two mounts were mixed in pieces of 1 MiB. A crash of the mount left the start of a write of
 over 48 MiB.
 
-**Cause.** Linux splits a call into requests of 1 MiB, and each append request was committed by itself without a lease.
+**Cause.** Linux splits a call into requests of 1 MiB, and marks none as the last. Each append request was committed by itself without
+a lease, and a series of other requests was cut at 48 MiB or after 5 s.
 
-**Fix.** An append request of over 1,020 KiB takes the exclusive lease, and keeps it until a shorter request, a release, or a
-pause of a second. A series that has lasted half of the busy timeout releases it and pauses for 0.4 s, so that other appenders do
-not fail. Unlike the prototype in `mount-atomic-writes.md`, it leaves small appends alone.
+**Fix.** Linux holds the inode's lock for a whole call. A thread of the mount takes that lock, by removing an extended attribute through
+the mount point, and so learns a moment at which no call is in progress. A background commit now ends only there or at a short request. An
+append request of over 1,020 KiB takes the exclusive lease until then. A small append that leases have refused for a second joins their queue.
 
-**What failed.** The end of a call of whole MiB cannot be seen. So a limit on the lease must sometimes cut a call, and without one
-`dd bs=1M oflag=append` would exclude all other mounts. Each request is also committed before its reply, because it may be the
-last. For the same reason the write of over 48 MiB stays open: holding it back would send every long copy through the local disk,
-and would break the promise that writes reach the grid within seconds.
-A first version also took the lease for requests of exactly 1 MiB. A model tester showed that four such appenders then failed each other with `EBUSY`,
-so they take none, and a large append from a page-aligned buffer can still interleave.
+**What failed.** A first version guessed the end of a call from pauses, a time limit and the buffer's alignment. It cut slow calls, and
+with aligned buffers four appenders failed each other with `EBUSY`.
 
-**Cost.** A large append takes a lease, which blocks other writers for 12 s if its mount dies.
+**What remains, and why.** A crash can leave the start of an append or `O_SYNC` write of over 1 MiB. Its success is an acknowledgement, and
+the first request of a 2 MiB call equals the only request of a 1 MiB call. The lock tells them apart only after the reply. Without a commit
+before that reply a crash loses the acknowledged call, and with one it tears the other. A large write is also cut if another thread syncs the
+file meanwhile, or writes elsewhere in it once 48 MiB wait: a version can hold only one streamed range.
 
-**Test.** `large_writes.rs` in `crates/mount/tests/simulated`, with two expected failures.
+**Cost.** Each append of over 1,020 KiB takes and releases the lease, and starts a thread. One that lasts longer than `--busy-timeout` fails
+other machines' writes with `EBUSY`, and one whose mount dies blocks them for 12 s. A single write of over about 192 MiB passes through the local disk.
+
+**Test.** `large_writes.rs` in `crates/mount/tests/simulated`, where `large_append_is_committed_whole` is an expected failure.
+`atomicity::one_large_write_becomes_one_version` and `appends_from_page_aligned_buffers_do_not_interleave` in `crates/cli/tests/mount`.

@@ -14,11 +14,14 @@ append does not have.
 non-blocking one. The probe's names are in a hidden directory that is cached at the start. Behind a blocked truncation a lock
 fails with `EAGAIN`, or waits interruptibly. A new file is exempt only under its lease, or if it was created after the loss.
 
-**What failed.** The busy timeouts of appends to one file still add up, because Linux holds the later calls back. Failing a
-request that directly follows a timeout was rejected: a program's own retry looks the same, and would no longer wait.
+Linux holds back the later appends and truncations of an inode, so their busy timeouts added up. While one waits, the mount now joins the
+queue of the inode's lock five times in a timeout. A call that gets the lock first counts from the time of that marker.
+
+**What failed.** Failing a request that directly follows a timeout was rejected: a call that has just arrived looks the same, and would
+no longer wait.
 
 **Cost.** `EDEADLK` between mounts takes over 2 s.
 
-**Test.** `waits.rs` in `crates/cli/tests/mount`, with one expected failure;
+**Test.** `waits.rs` in `crates/cli/tests/mount`;
 `deadlines::blocking_upgrade_outlasts_one_that_must_not_block`;
 `lost_locks::append_to_a_file_that_was_created_before_the_loss_is_refused`.

@@ -5,6 +5,7 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,17 +19,20 @@ use fuser::{
 };
 use futures::FutureExt;
 use parking_lot::Mutex;
+use rustix::fs::OFlags;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 use truckee_directory::{FileKind, MAX_NAME_BYTES};
 
 use crate::errno::{Failure, Result};
+use crate::inode_queue::InodeCall;
 use crate::interrupt::run_until_killed;
 use crate::kernel::{MAX_REQUEST_BYTES, ThreadId};
 use crate::listing::ListedEntry;
 use crate::lock_table::{LockKind, LockRequest};
 use crate::namespace::Creation;
-use crate::size_probe::SizeProbe;
+use crate::open_file::has_flag;
+use crate::size_probe::{RemovalReply, SizeProbe};
 use crate::volume::Volume;
 
 const MAX_BACKGROUND_REQUESTS: u16 = 64;
@@ -243,7 +247,9 @@ impl Filesystem for Dispatcher {
     ) {
         let caller = get_caller(request);
         self.run_interruptible(request, async move |volume, _| {
-            send_attributes(reply, volume.set_attributes(number, change, handle, caller).await);
+            let call = InodeCall { number, caller, handle, is_exclusive: change.size.is_some() };
+            let change = Box::pin(volume.set_attributes(number, change, handle, caller));
+            send_attributes(reply, volume.write_back.run_inode_call(call, change).await);
         });
     }
 
@@ -405,7 +411,7 @@ impl Filesystem for Dispatcher {
     fn write(
         &self,
         request: &Request,
-        _: INodeNo,
+        number: INodeNo,
         handle: FileHandle,
         offset: u64,
         data: &[u8],
@@ -420,7 +426,20 @@ impl Filesystem for Dispatcher {
         }
         let (length, data) = (data.len() as u32, Bytes::copy_from_slice(data));
         self.run_interruptible(request, async move |volume, _| {
-            match volume.write_file(handle, offset, data, (flags, write_flags), caller).await {
+            let write = pin!(volume.write_file(handle, offset, data, (flags, write_flags), caller));
+            let result = if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+                write.await
+            } else {
+                let end = offset.saturating_add(length.into());
+                let is_exclusive = has_flag(flags, OFlags::APPEND)
+                    || volume
+                        .open_files
+                        .get_handle(handle)
+                        .is_ok_and(|it| end > it.session.get_size());
+                let call = InodeCall { number, caller, handle: Some(handle), is_exclusive };
+                volume.write_back.run_inode_call(call, write).await
+            };
+            match result {
                 Ok(()) => reply.written(length),
                 Err(Failure(errno)) => reply.error(errno),
             }
@@ -516,6 +535,10 @@ impl Filesystem for Dispatcher {
         self.set_lock(request, handle, lock, waits, reply);
     }
 
+    fn removexattr(&self, request: &Request, _: INodeNo, _: &OsStr, reply: ReplyEmpty) {
+        self.size_probe.serve_removal(get_caller(request), RemovalReply(Some(reply)));
+    }
+
     fn opendir(&self, _: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         send_handle(reply, self.volume.open_listing(number), FopenFlags::empty());
     }
@@ -587,7 +610,7 @@ impl Filesystem for Dispatcher {
     fn fallocate(
         &self,
         request: &Request,
-        _: INodeNo,
+        number: INodeNo,
         handle: FileHandle,
         offset: u64,
         length: u64,
@@ -596,7 +619,9 @@ impl Filesystem for Dispatcher {
     ) {
         let caller = get_caller(request);
         self.run_interruptible(request, async move |volume, _| {
-            send_status(reply, volume.allocate_range(handle, offset, length, mode, caller).await);
+            let call = InodeCall { number, caller, handle: Some(handle), is_exclusive: true };
+            let change = Box::pin(volume.allocate_range(handle, offset, length, mode, caller));
+            send_status(reply, volume.write_back.run_inode_call(call, change).await);
         });
     }
 

@@ -16,6 +16,15 @@ const MIN_WAIT_DURATION: Duration = Duration::from_secs(1);
 
 tokio::task_local! {
     static INTERRUPT: CancellationToken;
+    static ARRIVAL_TIME: Option<Instant>;
+}
+
+/// Runs `request`, whose call was already waiting at `time` if that is given.
+pub(crate) fn run_with_arrival_time<F: Future>(
+    time: Option<Instant>,
+    request: F,
+) -> impl Future<Output = F::Output> {
+    ARRIVAL_TIME.scope(time, request)
 }
 
 /// Runs `request`, a call of a [`Volume`](crate::Volume). Once `interrupt` is cancelled, a change that
@@ -59,7 +68,8 @@ pub(crate) struct Arrival {
 
 impl Arrival {
     pub(crate) fn from_current_request() -> Self {
-        Self { time: Instant::now(), interrupt: INTERRUPT.try_with(Clone::clone).ok() }
+        let time = ARRIVAL_TIME.try_with(Clone::clone).ok().flatten().unwrap_or_else(Instant::now);
+        Self { time, interrupt: INTERRUPT.try_with(Clone::clone).ok() }
     }
 
     pub(crate) fn is_interrupted(&self) -> bool {

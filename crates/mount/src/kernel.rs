@@ -55,6 +55,9 @@ pub enum CloseCause {
     Unknown,
 }
 
+/// Holds the kernel's lock of an inode until it is dropped.
+pub type InodeGuard = Box<dyn Send>;
+
 /// The kernel's caches and process table. A simulation supplies its own.
 pub trait Kernel: Send + Sync {
     /// Drops the cached attributes of inode `number`, and makes the kernel ignore the attributes
@@ -73,6 +76,12 @@ pub trait Kernel: Send + Sync {
     /// Makes the kernel request the size of inode `number`, and returns the size that it keeps
     /// afterwards, if any. It ignores the reply if another has overtaken it.
     fn refresh_size(&self, number: INodeNo) -> BoxFuture<'static, io::Result<Option<u64>>>;
+
+    /// Takes the lock of inode `number`, which each `write` call and truncation holds from its first
+    /// request to its last. Waiters get it in the order of their arrival.
+    fn lock_inode(&self, _number: INodeNo) -> BoxFuture<'static, io::Result<InodeGuard>> {
+        Box::pin(async { Ok(Box::new(()) as InodeGuard) })
+    }
 
     /// Writes back and drops the cached pages of inode `number`, and drops its attributes. It
     /// completes only after the reads and writes of those pages have been answered.

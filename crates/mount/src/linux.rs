@@ -11,7 +11,7 @@ use procfs::process::StatFlags;
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use tokio::task::spawn_blocking;
 
-use crate::kernel::{CloseCause, Kernel, ProcessId, ThreadId};
+use crate::kernel::{CloseCause, InodeGuard, Kernel, ProcessId, ThreadId};
 use crate::size_probe::SizeProbe;
 
 /// The index of the thread's flags among the fields of `/proc/TID/stat` that follow its name.
@@ -72,6 +72,10 @@ impl Kernel for LinuxKernel {
 
     fn refresh_size(&self, number: INodeNo) -> BoxFuture<'static, io::Result<Option<u64>>> {
         self.size_probe.clone().refresh_size(number).map(|size| size.map(Some)).boxed()
+    }
+
+    fn lock_inode(&self, number: INodeNo) -> BoxFuture<'static, io::Result<InodeGuard>> {
+        self.size_probe.clone().lock_inode(number).boxed()
     }
 
     fn invalidate_pages(&self, number: INodeNo) -> BoxFuture<'static, io::Result<()>> {

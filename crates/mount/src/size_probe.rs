@@ -5,30 +5,51 @@
 //!
 //! A first lookup waits for its directory's lock, which a rename can hold for seconds. So the names are
 //! in a directory of their own, which the kernel caches from the start of the mount.
+//!
+//! Such a thread can also take the inode's lock, by removing an extended attribute. Linux holds that
+//! lock until the mount replies.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use fuser::{FileAttr, INodeNo};
+use fuser::{Errno, FileAttr, INodeNo, ReplyEmpty};
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, StatxFlags, lremovexattr, statx};
 use tokio::sync::oneshot;
 
 use crate::attributes::Snapshot;
 use crate::errno::Result;
-use crate::kernel::ThreadId;
+use crate::kernel::{InodeGuard, ThreadId};
 use crate::volume::Volume;
 
 const DIRECTORY_NAME: &str = ".truckee-inodes";
 /// It is above the number of every node.
 const DIRECTORY_NUMBER: INodeNo = INodeNo(i64::MAX as u64);
+/// Linux checks no permission for a name in this namespace.
+const ATTRIBUTE_NAME: &str = "system.truckee";
+
+/// The reply to a request to remove an extended attribute. Dropping it unlocks the inode.
+pub(crate) struct RemovalReply(pub(crate) Option<ReplyEmpty>);
+
+impl Drop for RemovalReply {
+    fn drop(&mut self) {
+        if let Some(reply) = self.0.take() {
+            reply.error(Errno::EOPNOTSUPP);
+        }
+    }
+}
+
+struct Probe {
+    target: INodeNo,
+    guard_sender: Option<oneshot::Sender<InodeGuard>>,
+}
 
 pub(crate) struct SizeProbe {
     mount_point: PathBuf,
-    /// The inode that each running thread looks up.
-    targets: Mutex<BTreeMap<u32, INodeNo>>,
+    /// The task of each running thread.
+    probes: Mutex<BTreeMap<u32, Probe>>,
 }
 
 /// Gives the calling thread an empty table of descriptors, and returns its ID.
@@ -47,23 +68,54 @@ fn detach_thread() -> io::Result<u32> {
 
 impl SizeProbe {
     pub(crate) fn new(mount_point: PathBuf) -> Self {
-        Self { mount_point, targets: Mutex::default() }
+        Self { mount_point, probes: Mutex::default() }
     }
 
     /// Returns the inode that `caller` looks up, if it is a probing thread.
     pub(crate) fn find_target(&self, caller: ThreadId) -> Option<INodeNo> {
-        self.targets.lock().get(&caller.0).copied()
+        Some(self.probes.lock().get(&caller.0)?.target)
     }
 
-    fn look_up_size(&self, number: INodeNo) -> io::Result<u64> {
-        let thread_id = detach_thread()?;
-        let mut path = self.mount_point.join(DIRECTORY_NAME);
-        path.extend((number != DIRECTORY_NUMBER).then(|| number.0.to_string()));
-        self.targets.lock().insert(thread_id, number);
-        let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
-        let status = statx(CWD, path, flags, StatxFlags::SIZE);
-        self.targets.lock().remove(&thread_id);
-        Ok(status?.stx_size)
+    /// Starts a thread that runs `call` on the path of the target of `probe`.
+    fn run_probe<T: Send + 'static>(
+        self: Arc<Self>,
+        probe: Probe,
+        call: fn(&Path) -> rustix::io::Result<T>,
+    ) -> impl Future<Output = io::Result<T>> {
+        let (sender, receiver) = oneshot::channel();
+        let run_call = move || {
+            let (thread_id, number) = (detach_thread()?, probe.target);
+            let mut path = self.mount_point.join(DIRECTORY_NAME);
+            path.extend((number != DIRECTORY_NUMBER).then(|| number.0.to_string()));
+            self.probes.lock().insert(thread_id, probe);
+            let result = call(&path);
+            self.probes.lock().remove(&thread_id);
+            Ok(result?)
+        };
+        let thread = std::thread::Builder::new().spawn(move || _ = sender.send(run_call()));
+        async move {
+            thread?;
+            receiver.await.map_err(io::Error::other)?
+        }
+    }
+
+    /// Returns once no call holds the lock of inode `number`, and holds it instead.
+    pub(crate) async fn lock_inode(self: Arc<Self>, number: INodeNo) -> io::Result<InodeGuard> {
+        let (sender, receiver) = oneshot::channel();
+        let probe = Probe { target: number, guard_sender: Some(sender) };
+        let removal = self.run_probe(probe, |path| lremovexattr(path, ATTRIBUTE_NAME));
+        match receiver.await {
+            Ok(guard) => Ok(guard),
+            Err(error) => removal.await.and(Err(io::Error::other(error))),
+        }
+    }
+
+    /// Serves a request by `caller` to remove an extended attribute, of which the mount has none.
+    pub(crate) fn serve_removal(&self, caller: ThreadId, reply: RemovalReply) {
+        let sender = self.probes.lock().get_mut(&caller.0).and_then(|it| it.guard_sender.take());
+        if let Some(sender) = sender {
+            _ = sender.send(Box::new(reply));
+        }
     }
 
     /// Makes the kernel cache the directory. If that fails, the first probe does.
@@ -73,9 +125,11 @@ impl SizeProbe {
 
     /// Looks up inode `number`, and returns the size that the kernel has afterwards.
     pub(crate) async fn refresh_size(self: Arc<Self>, number: INodeNo) -> io::Result<u64> {
-        let (sender, receiver) = oneshot::channel();
-        std::thread::Builder::new().spawn(move || _ = sender.send(self.look_up_size(number)))?;
-        receiver.await.map_err(io::Error::other)?
+        let get_size = |path: &Path| {
+            let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
+            Ok(statx(CWD, path, flags, StatxFlags::SIZE)?.stx_size)
+        };
+        self.run_probe(Probe { target: number, guard_sender: None }, get_size).await
     }
 }
 
@@ -98,7 +152,10 @@ impl Volume {
             (state.attributes, state.recent_sizes.front().copied().unwrap_or(0))
         };
         let snapshot = match self.write_back.find_session(node.get_file_id()) {
-            Some(session) => session.build_snapshot(attributes),
+            Some(session) => {
+                let snapshot = session.build_snapshot(attributes);
+                Snapshot { size: session.get_kernel_size(number, snapshot.size), ..snapshot }
+            }
             None => Snapshot { size, attributes, ..Snapshot::default() },
         };
         Ok(self.build_file_attr(&node, snapshot))

@@ -17,6 +17,7 @@ use truckee_directory::Directories;
 
 use crate::base_versions::BaseTable;
 use crate::errno::Result;
+use crate::inode_queue::InodeQueues;
 use crate::interrupt::Arrival;
 use crate::kernel::{Kernel, ProcessId};
 use crate::lock_waits::LockWaits;
@@ -42,6 +43,7 @@ pub(crate) struct WriteBack {
     pub(crate) bases: Arc<Mutex<BaseTable>>,
     pub(crate) directories: Directories,
     pub(crate) kernel: Arc<dyn Kernel>,
+    pub(crate) inode_queues: InodeQueues,
     pub(crate) lock_waits: LockWaits,
     pub(crate) locked_files: LockedFiles,
     pub(crate) mapping_write_backs: Semaphore,
@@ -68,6 +70,7 @@ impl WriteBack {
             bases: Arc::new(BaseTable::new().into()),
             directories,
             kernel,
+            inode_queues: InodeQueues::default(),
             lock_waits: LockWaits::default(),
             locked_files: LockedFiles::default(),
             mapping_write_backs: Semaphore::new(MAX_MAPPING_WRITE_BACK_COUNT),

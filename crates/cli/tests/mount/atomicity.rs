@@ -9,15 +9,13 @@ use std::time::Duration;
 use rustix::process::Signal;
 
 use crate::common::{Grid, generate_data, wait_until};
-use crate::harness::{Mount, close_file, measure_duration, read_range, start_grid};
+use crate::harness::{Mount, close_file, read_range, start_grid};
 use crate::shell::run_script;
 
 /// It exceeds the data that one batch keeps in memory.
 const LARGE_BYTES: usize = 52 << 20;
 /// It exceeds the delay of a background commit.
 const COMMIT_WAIT: Duration = Duration::from_millis(1500);
-/// How long a series of maximal requests delays a background commit.
-const PARTIAL_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 fn get_version(grid: &Grid, target: &str) -> u64 {
     grid.run(&["stat", "--json", target]).expect_json::<serde_json::Value>()["version"]
@@ -61,25 +59,37 @@ fn one_large_write_becomes_one_version() {
     let (mount, target) = (Mount::start(&grid, &root, &[]), format!("{root}/file"));
     fs::write(mount.get_path("file"), "old").unwrap();
     // The second length ends with a maximal request, and must still be durable at once.
-    for (length, flags) in [(1020 << 10, libc::O_SYNC), (1 << 20, libc::O_SYNC), (20 << 20, 0)] {
-        wait_until("the call ends within PARTIAL_WRITE_TIMEOUT", || {
-            let (old_version, data) = (get_version(&grid, &target), generate_data(length));
-            let file = File::options()
-                .write(true)
-                .custom_flags(flags)
-                .open(mount.get_path("file"))
-                .unwrap();
-            let (byte_count, duration) = measure_duration(|| file.write_at(&data, 1).unwrap());
-            assert_eq!(byte_count, length);
-            let _open_file = (flags == libc::O_SYNC).then_some(file);
-            let may_be_split = flags == 0 && duration >= PARTIAL_WRITE_TIMEOUT;
-            if length != 1 << 20 && !may_be_split {
-                assert_eq!(get_version(&grid, &target), old_version + 1, "length {length}");
-            }
-            grid.assert_contents(&target, &[b"o", &data[..]].concat());
-            !may_be_split
-        });
+    let sync_cases = [(1020 << 10, libc::O_SYNC), (1 << 20, libc::O_SYNC)];
+    for (length, flags) in sync_cases.into_iter().chain([(20 << 20, 0), (2 * LARGE_BYTES, 0)]) {
+        let (old_version, data) = (get_version(&grid, &target), generate_data(length));
+        let file =
+            File::options().write(true).custom_flags(flags).open(mount.get_path("file")).unwrap();
+        assert_eq!(file.write_at(&data, 1).unwrap(), length);
+        let _open_file = (flags == libc::O_SYNC).then_some(file);
+        if length != 1 << 20 {
+            assert_eq!(get_version(&grid, &target), old_version + 1, "length {length}");
+        }
+        grid.assert_contents(&target, &[b"o", &data[..]].concat());
     }
+}
+
+#[test]
+fn appends_from_page_aligned_buffers_do_not_interleave() {
+    const RECORD_BYTES: usize = 3 << 20;
+    let (grid, root) = start_grid();
+    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    fs::write(mounts[0].get_path("log"), "").unwrap();
+    std::thread::scope(|scope| {
+        for (value, mount) in (1..).zip(&mounts) {
+            let mut log = File::options().append(true).open(mount.get_path("log")).unwrap();
+            let mut record = memmap2::MmapMut::map_anon(RECORD_BYTES).unwrap();
+            record.fill(value);
+            scope.spawn(move || (0..4).for_each(|_| log.write_all(&record).unwrap()));
+        }
+    });
+    let data = fs::read(mounts[0].get_path("log")).unwrap();
+    assert_eq!(data.len(), 8 * RECORD_BYTES);
+    assert!(data.chunk_by(u8::eq).all(|run| run.len() % RECORD_BYTES == 0));
 }
 
 #[test]

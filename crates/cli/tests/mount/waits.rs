@@ -72,22 +72,29 @@ fn lock_waits_neither_for_a_rename_in_the_root_nor_for_a_truncation() {
     truncation.join().unwrap().unwrap();
 }
 
-/// Linux sends an append only once the previous one to the same inode has returned.
+/// Linux sends an append or a truncation only once the previous one to the same inode has returned.
 #[test]
-#[should_panic(expected = "the timeouts add up")]
-fn concurrent_appends_wait_for_one_busy_timeout() {
+fn concurrent_appends_and_truncations_wait_for_one_busy_timeout() {
+    const BUSY_TIMEOUT: Duration = Duration::from_secs(5);
     let (grid, root) = start_grid();
     let first = Mount::start(&grid, &root, &[]);
-    let second = Mount::start(&grid, &root, &["--busy-timeout", "2s"]);
+    let second = Mount::start(&grid, &root, &["--busy-timeout", "5s"]);
     let _holder = create_locked_file(&first, "log");
-    let files =
-        [(); 2].map(|()| File::options().append(true).open(second.get_path("log")).unwrap());
-    let ((), duration) = measure_duration(|| {
-        std::thread::scope(|scope| {
-            for mut file in files {
-                scope.spawn(move || assert_errno(file.write(b"x"), Errno::BUSY));
-            }
-        });
+    let open_log = || File::options().append(true).open(second.get_path("log")).unwrap();
+    std::thread::scope(|scope| {
+        // The last call arrives shortly before the first fails, and must still get its whole timeout.
+        for (index, delay_ms) in [0, 0, 0, 0, 3500].into_iter().enumerate() {
+            let mut file = open_log();
+            scope.spawn(move || {
+                std::thread::sleep(Duration::from_millis(delay_ms));
+                let (result, duration) = measure_duration(|| match index % 2 {
+                    0 => file.write(b"x").map(drop),
+                    _ => file.set_len(1),
+                });
+                assert_errno(result, Errno::BUSY);
+                assert!((BUSY_TIMEOUT..2 * BUSY_TIMEOUT).contains(&duration), "{duration:?}");
+                file
+            });
+        }
     });
-    assert!(duration < Duration::from_secs(4), "the timeouts add up");
 }

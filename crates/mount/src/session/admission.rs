@@ -7,7 +7,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fuser::{Errno, FileHandle};
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::Instant;
 use truckee_client::{Error, Lease, LeaseMode};
 
 use super::batch::{Batch, BatchKind};
@@ -33,9 +32,18 @@ pub(super) struct WaitingChange {
     pub(super) change: Change,
     pub(super) memory: Option<OwnedSemaphorePermit>,
     pub(super) arrival: Arrival,
+    /// Whether it is an append that other clients' leases have refused for long, and that now joins
+    /// their queue.
+    pub(super) is_starved: bool,
     /// Why the exclusive lease could not be acquired for it.
     pub(super) lease_error: Option<Error>,
     pub(super) reply: Reply<Result<ChangeOutcome>>,
+}
+
+impl WaitingChange {
+    fn waits_for_lease(&self) -> bool {
+        self.change.needs_lease() || self.change.is_maximal_append() || self.is_starved
+    }
 }
 
 enum Admission {
@@ -68,13 +76,6 @@ impl Change {
     /// Returns whether it is an append whose call may have further requests.
     fn is_maximal_append(&self) -> bool {
         matches!(self, Self::Write(it) if it.is_append && is_maximal_request(it.data.len() as u64))
-    }
-
-    /// Returns whether it is the first request of a call whose buffer is not aligned to a page. Only
-    /// such a call is likely to end with a short request, and so to release a lease in time.
-    fn starts_large_append(&self) -> bool {
-        self.is_maximal_append()
-            && matches!(self, Self::Write(request) if request.data.len() < MAX_REQUEST_BYTES)
     }
 
     /// Returns whether it needs the exclusive lease until its descriptor is closed.
@@ -141,7 +142,7 @@ impl State {
         if self.exclusive_lease.is_none() {
             if let Some(error) = &waiting.lease_error {
                 return Err(self.report_refusal("write", error.clone()));
-            } else if change.needs_lease() || change.starts_large_append() {
+            } else if waiting.waits_for_lease() {
                 return Ok(self.start_preparation(Job::AcquireLease(waiting.arrival.time)));
             } else if change.is_append() && self.queue.is_empty() {
                 return Ok(if self.commits.is_paused {
@@ -252,10 +253,8 @@ impl State {
         {
             self.drop_pages_in_background(inode);
         }
-        if change.starts_large_append()
-            || (change.is_maximal_append() && self.large_append.is_some())
-        {
-            self.extend_large_append(handle);
+        if !matches!(change, Change::Claim(_)) {
+            self.end_previous_calls(waiting.caller, change);
         }
         let descriptor = self.descriptors.get_mut(&handle).ok_or(Errno::EBADF)?;
         // The kernel updates only the size of the inode that is written.
@@ -274,9 +273,6 @@ impl State {
             Change::Rewrite => size > 0 || self.queue.find_rewrite().is_none(),
             _ => size == 0 && has_lease && change.needs_lease() && descriptor.has_deferred_rewrite,
         };
-        if !matches!(change, Change::Write(_) | Change::Attributes(_)) {
-            self.queue.end_partial_write();
-        }
         let batch = self.queue.open_batch(self.base.size, starts_rewrite || may_continue);
         batch.writers.insert(handle, descriptor.node.clone());
         batch.pids.insert(descriptor.process.pid);
@@ -331,11 +327,8 @@ impl State {
             Change::Truncate(0) | Change::Rewrite if starts_rewrite => {}
             _ => batch.pattern = WritePattern::Other,
         }
-        if may_continue {
-            batch.partial_write.get_or_insert_with(Instant::now);
-        }
-        if !may_continue || batch.changes.is_full() || self.write_back.is_memory_low() {
-            self.queue.end_partial_write();
+        if let Change::Write(request) = change {
+            self.track_split_call((handle, inode, waiting.caller), request, size);
         }
         Ok(())
     }
@@ -355,9 +348,7 @@ impl State {
         let is_busy = matches!(error, Error::Leased { .. });
         for waiting in &mut self.waiting_changes {
             let has_time_left = is_busy && waiting.arrival.time.elapsed() < busy_timeout;
-            if (waiting.change.needs_lease() || waiting.change.starts_large_append())
-                && !has_time_left
-            {
+            if waiting.waits_for_lease() && !has_time_left {
                 waiting.lease_error = Some(error.clone());
             }
         }
@@ -379,13 +370,20 @@ impl State {
         tracing::error!("cannot write {}: {conflict}", self.path);
     }
 
-    /// Starts to move the data of a rewrite to a local file, if it is large, or if memory is low and it
-    /// has `min_bytes`. Returns whether it did.
+    /// Starts to move the data of an incomplete batch to a local file. Returns whether it did.
+    ///
+    /// A rewrite moves if it is large, or if memory is low and it has `min_bytes`. A partial write is
+    /// usually about to end, so it moves only if memory is low and it is large, or `min_bytes` is 1.
     pub(super) fn start_spill(&mut self, min_bytes: usize) -> bool {
-        let Some(Batch { changes, .. }) = self.queue.find_rewrite() else { return false };
+        let last = self.queue.batches.back().filter(|batch| batch.is_incomplete());
+        let Some(Batch { changes, rewriter, .. }) = last else { return false };
         let is_under_pressure =
             changes.get_byte_count() >= min_bytes && self.write_back.is_memory_low();
-        let is_due = !self.is_preparing && (changes.is_memory_full() || is_under_pressure);
+        let is_due = !self.is_preparing
+            && match rewriter {
+                Some(_) => changes.is_memory_full() || is_under_pressure,
+                None => is_under_pressure && (changes.is_memory_full() || min_bytes == 1),
+            };
         if is_due {
             self.start_preparation(Job::Spill(changes.clone()));
         }
@@ -399,7 +397,7 @@ impl State {
     ) {
         self.is_preparing = false;
         let is_unchanged =
-            |batch: &&mut Batch| batch.rewriter.is_some() && Arc::ptr_eq(&batch.changes, original);
+            |batch: &&mut Batch| batch.is_incomplete() && Arc::ptr_eq(&batch.changes, original);
         let Some(batch) = self.queue.batches.back_mut().filter(is_unchanged) else { return };
         match result {
             Ok(spilled) => {
@@ -409,6 +407,9 @@ impl State {
             Err(error) => {
                 let (path, directory) = (&self.path, self.write_back.recovery_directory.display());
                 tracing::error!("cannot buffer the new contents of {path} in {directory}: {error}");
+                if self.queue.find_rewrite().is_none() {
+                    return self.queue.end_partial_write();
+                }
                 // Until a write needs the room, the data can stay in memory.
                 if !self.waiting_changes.is_empty() || self.write_back.is_memory_exhausted() {
                     let reason = "the local disk cannot buffer the new contents";

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use fuser::FileHandle;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
 use super::event::Reply;
+use super::split_calls::SplitCall;
 use super::upload::WritePattern;
 use crate::attribute_change::AttributeChange;
 use crate::changes::ChangeSet;
@@ -19,8 +19,6 @@ use crate::nodes::Node;
 const MAX_READY_COUNT: usize = 2;
 /// The buffered data that starts a background commit at once.
 const COMMIT_THRESHOLD_BYTES: usize = 8 << 20;
-/// How long a series of maximal requests can delay its background commit.
-const PARTIAL_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What a batch requires of its parent version. Each kind may include changes of the earlier ones.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,6 +53,8 @@ pub(super) struct Batch {
     pub(super) rewriter: Option<FileHandle>,
     /// When the series of maximal requests began with which the batch ends.
     pub(super) partial_write: Option<Instant>,
+    /// The calls of that series that may have further requests.
+    pub(super) split_calls: Vec<SplitCall>,
     pub(super) memory: Option<OwnedSemaphorePermit>,
     pub(super) waiters: Vec<Reply<Result<()>>>,
 }
@@ -156,19 +156,12 @@ impl BatchQueue {
         self.batches.back_mut().expect("the queue has a batch")
     }
 
-    pub(super) fn end_expired_partial_write(&mut self) {
-        let start_time = self.batches.back().and_then(|last| last.partial_write);
-        if start_time.is_some_and(|time| time.elapsed() > PARTIAL_WRITE_TIMEOUT) {
-            self.end_partial_write();
-        }
-    }
-
     /// Declares the partial write complete, and adds it to the previous batch if it fits.
     pub(super) fn end_partial_write(&mut self) {
         let Some(mut last) = self.batches.pop_back_if(|last| last.partial_write.is_some()) else {
             return;
         };
-        last.partial_write = None;
+        (last.partial_write, last.split_calls) = (None, Vec::new());
         match self.batches.back_mut() {
             Some(previous)
                 if !last.is_incomplete()

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::FileHandle;
+use fuser::{FileHandle, INodeNo};
 use tokio::sync::oneshot;
 use truckee_client::{Error, FileStatus, Lease, VersionView};
 
@@ -137,6 +137,8 @@ pub(super) enum Event {
     // The results of jobs.
     Tick,
     Resumed,
+    /// The mount holds the kernel's lock of the inode.
+    InodeLocked(INodeNo),
     LeaseAcquired(Result<Arc<Lease>, Error>),
     Compared {
         handle: FileHandle,

@@ -35,6 +35,7 @@ pub(super) enum Job {
     Spill(Arc<ChangeSet>),
     Save(Save),
     InvalidatePages(INodeNo),
+    LockInode(INodeNo),
 }
 
 /// Changes that cannot be committed.
@@ -142,6 +143,13 @@ impl Job {
                     Event::Saved(save.write_files(write_back.recovery_directory.clone()).await)
                 }
                 Self::InvalidatePages(inode) => return session.invalidate_inodes([inode]).await,
+                Self::LockInode(inode) => {
+                    let guard = write_back.kernel.lock_inode(inode).await;
+                    if let Err(error) = &guard {
+                        tracing::debug!("cannot wait for the writes to inode {inode}: {error}");
+                    }
+                    return session.send_event(Event::InodeLocked(inode));
+                }
             };
             session.send_event(event);
         });

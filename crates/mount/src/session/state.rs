@@ -18,7 +18,6 @@ use super::descriptor::{Descriptor, Revision};
 use super::drops::Drops;
 use super::event::Event;
 use super::job::Job;
-use super::large_append::LargeAppend;
 use super::locking::RELEASE_DELAY;
 use super::overwrites::Overwrites;
 use super::pages::CachedPages;
@@ -49,7 +48,10 @@ pub(crate) struct State {
     pub(super) waiting_changes: VecDeque<WaitingChange>,
     /// Whether they wait for a job: an acquisition, a comparison or a spill.
     pub(super) is_preparing: bool,
-    pub(super) large_append: Option<LargeAppend>,
+    /// The descriptor and inode of an append that may have further requests, and keeps the lease.
+    pub(super) large_append: Option<(FileHandle, INodeNo)>,
+    /// The inodes whose lock a job waits for.
+    pub(super) awaited_inodes: BTreeSet<INodeNo>,
     pub(super) queue: BatchQueue,
     pub(super) commits: CommitState,
     pub(super) drops: Drops,
@@ -97,6 +99,7 @@ impl State {
             waiting_changes: VecDeque::new(),
             is_preparing: false,
             large_append: None,
+            awaited_inodes: BTreeSet::new(),
             queue: BatchQueue::default(),
             commits: CommitState::default(),
             drops: Drops::default(),
@@ -134,7 +137,7 @@ impl State {
         }
         let needs_pin =
             || !self.has_lease() && self.descriptors.values().any(Descriptor::needs_pin);
-        let is_writing = !self.queue.is_empty() || self.is_preparing || self.large_append.is_some();
+        let is_writing = !self.queue.is_empty() || self.is_preparing;
         if !self.has_timer && (is_writing || needs_pin()) {
             self.has_timer = true;
             self.jobs.push(Job::Sleep);
@@ -270,6 +273,7 @@ impl State {
                 self.admit_changes();
                 self.start_commit(false);
             }
+            Event::InodeLocked(inode) => self.end_split_calls(inode),
             Event::LeaseAcquired(result) => self.finish_acquisition(result),
             Event::Compared { handle, current, is_unchanged } => {
                 self.finish_comparison(handle, current, is_unchanged);
@@ -285,10 +289,9 @@ impl State {
         if self.commits.is_delayed || (self.is_preparing && self.exclusive_lease.is_none()) {
             self.fail_waiting_changes(|arrival| arrival.is_interrupted().then_some(Errno::EINTR));
         }
-        self.queue.end_expired_partial_write();
-        self.end_idle_append();
+        self.limit_partial_write();
         self.queue.request_commit();
-        // No commit frees the memory of a rewrite, so many small ones could keep all of it.
+        // No commit frees the memory of an incomplete batch, so many small ones could keep all of it.
         self.start_spill(1);
         drop(self.take_unused_leases());
         if !self.has_lease() {

@@ -19,7 +19,9 @@ use crate::kernel::{ThreadId, is_maximal_request};
 /// How long the lease that came with a file's creation waits for a write or a lock.
 const CREATION_LEASE_DURATION: Duration = Duration::from_millis(50);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
-pub(super) const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// How long an append looks for a gap between other clients' leases, before it waits for a lease itself.
+const MAX_APPEND_POLL_DURATION: Duration = Duration::from_secs(1);
 
 impl Session {
     /// Returns how long a write waits for another client's lease before it fails with `EBUSY`.
@@ -95,7 +97,7 @@ impl Session {
         self: &Arc<Self>,
         (handle, caller): (FileHandle, ThreadId),
         change: Change,
-        arrival: Arrival,
+        (arrival, is_starved): (Arrival, bool),
     ) -> Result<ChangeOutcome> {
         let write_back = &self.write_back;
         let memory = match &change {
@@ -132,6 +134,7 @@ impl Session {
                 change,
                 memory,
                 arrival,
+                is_starved,
                 lease_error: None,
                 reply,
             })
@@ -167,15 +170,21 @@ impl Session {
         change: Change,
     ) -> Result<bool> {
         let arrival = Arrival::from_current_request();
+        let mut is_refused = false;
         loop {
-            match self.submit_change((handle, caller), change.clone(), arrival.clone()).await? {
+            let is_starved = is_refused && arrival.time.elapsed() > MAX_APPEND_POLL_DURATION;
+            let timing = (arrival.clone(), is_starved);
+            match self.submit_change((handle, caller), change.clone(), timing).await? {
                 ChangeOutcome::Buffered => return Ok(false),
                 ChangeOutcome::Committed => return Ok(true),
                 ChangeOutcome::Refused(Error::Leased { .. }) if arrival.is_interrupted() => {
                     return Err(Errno::EINTR.into());
                 }
                 ChangeOutcome::Refused(Error::Leased { .. })
-                    if self.wait_for_retry(arrival.time).await => {}
+                    if self.wait_for_retry(arrival.time).await =>
+                {
+                    is_refused = true
+                }
                 ChangeOutcome::Refused(error) => {
                     return Err(
                         self.inspect_state(|state| state.report_refusal("append to", error))

@@ -1,126 +1,153 @@
 //! Writes that the kernel splits into several requests, beside another mount.
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use futures::future::join_all;
 use libc::{O_APPEND, O_RDONLY, O_WRONLY};
 use tokio::join;
 use tokio::time::{Instant, sleep};
-use truckee_mount::MAX_REQUEST_BYTES;
+use truckee_mount::{MAX_REQUEST_BYTES, Volume};
 
-use crate::page_cache::{SECOND, TwoMounts, run_with_page_cache};
+use crate::page_cache::{PageCache, SECOND, TwoMounts, run_with_page_cache};
 use crate::support::Descriptor;
 
 const MIB: u64 = MAX_REQUEST_BYTES as u64;
 
-/// Sends the requests of one call that has `request_count` maximal ones, from an unaligned buffer.
-async fn append_record(file: &Descriptor<'_>, value: u8, request_count: usize) {
-    let data = Bytes::from(vec![value; MAX_REQUEST_BYTES]);
-    for index in 0..request_count {
-        file.write_bytes(0, data.slice(if index == 0 { 16 } else { 0 }..)).await.unwrap();
+/// Sends the requests of one call, which have `lengths` and are each followed by `pause`.
+async fn write_call(
+    (kernel, file): (&PageCache, &Descriptor<'_>),
+    (mut offset, value): (u64, u8),
+    lengths: &[u64],
+    pause: Duration,
+) {
+    let (_guard, data) = (kernel.inode_lock.lock().await, Bytes::from(vec![value; MIB as usize]));
+    for length in lengths {
+        file.write_bytes(offset, data.slice(..*length as usize)).await.unwrap();
+        offset += length;
+        sleep(pause).await;
     }
-    file.write_bytes(0, vec![value]).await.unwrap();
 }
 
-/// Returns a descriptor of the empty file `log` on each mount.
-async fn open_log(mounts: &TwoMounts) -> [Descriptor<'_>; 2] {
-    mounts.create_file("log", "").await;
-    let flags = O_WRONLY | O_APPEND;
-    [
-        mounts.open_file("log", flags).await,
-        Descriptor::open_file(&mounts.remote, "log", flags).await,
-    ]
+async fn open_log(volume: &Volume) -> Descriptor<'_> {
+    Descriptor::open_file(volume, "log", O_WRONLY | O_APPEND).await
 }
 
-/// Returns the bytes of `log`, without repetitions.
-async fn list_runs(mounts: &TwoMounts) -> Vec<u8> {
-    let file = Descriptor::open_file(&mounts.remote, "log", O_RDONLY).await;
-    let mut runs = Vec::new();
+/// Returns the value and the length of each run of equal bytes in `name`.
+async fn list_runs(mounts: &TwoMounts, name: &str) -> Vec<(u8, u64)> {
+    let file = Descriptor::open_file(&mounts.remote, name, O_RDONLY).await;
+    let mut runs: Vec<(u8, u64)> = Vec::new();
     for offset in (0..).step_by(MAX_REQUEST_BYTES) {
         let data = file.read_bytes(offset, MIB as u32).await;
         if data.is_empty() {
             break;
         }
-        runs.extend(data.chunk_by(u8::eq).map(|run| run[0]));
+        for run in data.chunk_by(u8::eq) {
+            match runs.last_mut().filter(|last| last.0 == run[0]) {
+                Some(last) => last.1 += run.len() as u64,
+                None => runs.push((run[0], run.len() as u64)),
+            }
+        }
     }
-    runs.dedup();
+    file.release_file().await;
     runs
 }
 
 #[test]
-fn large_appends_do_not_interleave() {
-    for request_count in [0, 3] {
-        run_with_page_cache(async |mounts| {
-            let [first, second] = open_log(mounts).await;
-            let append_later = async {
-                sleep(SECOND / 20).await;
-                append_record(&second, 2, request_count).await;
-            };
-            join!(append_record(&first, 1, 3), append_later);
-            assert_eq!(list_runs(mounts).await.len(), 2);
-        });
+fn large_append_is_not_interleaved() {
+    let [unaligned, aligned] = [[MIB - 16, MIB, MIB, 17], [MIB; 4]];
+    for (lengths, pause) in
+        [(unaligned, Duration::ZERO), (aligned, SECOND / 4), (unaligned, SECOND)]
+    {
+        for other_lengths in [&[1][..], &[MIB, MIB]] {
+            run_with_page_cache(async |mounts| {
+                mounts.create_file("log", "").await;
+                let (other_kernel, other_volume) = mounts.start_volume().await;
+                let (first, second) =
+                    (open_log(&mounts.local).await, open_log(&other_volume).await);
+                let append_later = async {
+                    sleep(SECOND / 20).await;
+                    write_call((&other_kernel, &second), (0, 2), other_lengths, Duration::ZERO)
+                        .await;
+                };
+                join!(write_call((&mounts.pages, &first), (0, 1), &lengths, pause), append_later);
+                let expected = [(1, lengths.iter().sum()), (2, other_lengths.iter().sum())];
+                assert_eq!(list_runs(mounts, "log").await, expected);
+                assert_eq!(mounts.open_with_library("log").await.list_leases().await.unwrap(), []);
+            });
+        }
     }
 }
 
 #[test]
 fn maximal_appends_keep_no_other_mount_out_for_long() {
     run_with_page_cache(async |mounts| {
-        let [first, second] = open_log(mounts).await;
-        let (data, start_time) = (Bytes::from(vec![1; MAX_REQUEST_BYTES - 16]), Instant::now());
-        let append_for_long = async {
-            while start_time.elapsed() < 7 * SECOND {
-                first.write_bytes(0, data.clone()).await.unwrap();
-                sleep(SECOND / 4).await;
+        mounts.create_file("log", "").await;
+        let end_time = Instant::now() + 7 * SECOND;
+        let append_repeatedly = async |length| {
+            let (kernel, volume) = mounts.start_volume().await;
+            let log = open_log(&volume).await;
+            while Instant::now() < end_time {
+                write_call((&kernel, &log), (0, 1), &[length], SECOND / 10).await;
             }
         };
-        let append_later = async {
-            sleep(SECOND / 2).await;
-            append_record(&second, 2, 0).await;
-        };
-        join!(append_for_long, append_later);
-        append_record(&second, 2, 0).await;
+        join_all([MIB, MIB, MIB - 16, MIB - 16, 1].map(append_repeatedly)).await;
     });
 }
 
+/// What another mount sees at a moment is what a crash of this one would leave.
 #[test]
-#[should_panic(expected = "the append is interleaved")]
-fn append_from_an_aligned_buffer_does_not_interleave() {
-    run_with_page_cache(async |mounts| {
-        let [first, second] = open_log(mounts).await;
-        let append_slowly = async {
-            for _ in 0..12 {
-                first.write_bytes(0, vec![1; MAX_REQUEST_BYTES]).await.unwrap();
-                sleep(SECOND / 4).await;
+fn large_or_slow_write_is_committed_whole() {
+    // The second call exceeds the mount's memory budget.
+    for (request_count, pause) in [(50, Duration::ZERO), (270, Duration::ZERO), (8, SECOND)] {
+        run_with_page_cache(async |mounts| {
+            let file = mounts.open_file("file", O_WRONLY).await;
+            let (observer, old_runs) =
+                (mounts.open_with_library("file").await, list_runs(mounts, "file").await);
+            let old_version = observer.get_status().await.unwrap().version;
+            let guard = mounts.pages.inode_lock.lock().await;
+            let data = Bytes::from(vec![1; MAX_REQUEST_BYTES]);
+            for index in 0..request_count {
+                file.write_bytes(index * MIB, data.clone()).await.unwrap();
+                // Another thread's write does not end the call.
+                if index == 1 {
+                    file.to_inherited(2).write_bytes(0, vec![1]).await.unwrap();
+                }
+                sleep(pause).await;
             }
-            append_record(&first, 1, 0).await;
-        };
-        let append_later = async {
-            sleep(SECOND / 2).await;
-            append_record(&second, 2, 0).await;
-        };
-        join!(append_slowly, append_later);
-        assert!(list_runs(mounts).await == [1, 2], "the append is interleaved");
-    });
+            sleep(2 * SECOND).await;
+            assert_eq!(list_runs(mounts, "file").await, old_runs, "part of the call is committed");
+            drop(guard);
+            sleep(5 * SECOND).await;
+            let status = observer.get_status().await.unwrap();
+            assert_eq!(
+                (status.version, status.size),
+                (old_version.get_next(), request_count * MIB)
+            );
+            assert_eq!(observer.read(status.size - 2, 2).await.unwrap().data[..], [1, 1]);
+        });
+    }
 }
 
-/// What another mount sees at that moment is what a crash of this one would leave.
 #[test]
-#[should_panic(expected = "part of the call is committed")]
-fn write_of_over_48_mib_is_committed_whole() {
+fn series_of_maximal_calls_is_committed_in_the_background() {
     run_with_page_cache(async |mounts| {
         let file = mounts.open_file("file", O_WRONLY).await;
-        let data = Bytes::from(vec![1; MAX_REQUEST_BYTES]);
-        for index in 0..50 {
-            file.write_bytes(index * MIB, data.clone()).await.unwrap();
+        for index in 0..8 {
+            write_call((&mounts.pages, &file), (index * MIB, 1), &[MIB], SECOND).await;
         }
-        sleep(2 * SECOND).await;
-        assert!(mounts.read_remotely("file").await == "old", "part of the call is committed");
+        assert!(list_runs(mounts, "file").await[0].1 >= 5 * MIB);
     });
 }
 
+/// A known bug: each request may be the last of its call, whose success is an acknowledgement.
 #[test]
-fn appends_of_exactly_one_mib_take_no_lease() {
+#[should_panic(expected = "part of the call is committed")]
+fn large_append_is_committed_whole() {
     run_with_page_cache(async |mounts| {
-        let [first, _] = open_log(mounts).await;
-        first.write_bytes(0, vec![1; MAX_REQUEST_BYTES]).await.unwrap();
-        assert_eq!(mounts.open_with_library("log").await.list_leases().await.unwrap(), []);
+        mounts.create_file("log", "").await;
+        let (log, _guard) = (open_log(&mounts.local).await, mounts.pages.inode_lock.lock().await);
+        log.write_bytes(0, vec![1; MAX_REQUEST_BYTES]).await.unwrap();
+        assert_eq!(list_runs(mounts, "log").await, [], "part of the call is committed");
     });
 }

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use truckee_client::File;
 use truckee_directory::Directories;
-use truckee_mount::{Kernel, LockKind, LockRequest, ProcessId, ThreadId, Volume};
+use truckee_mount::{InodeGuard, Kernel, LockKind, LockRequest, ProcessId, ThreadId, Volume};
 use truckee_testkit::run_simulation;
 
 use crate::support::{Descriptor, Fixture};
@@ -31,6 +31,8 @@ pub struct PageCache {
     volume: OnceLock<Weak<Volume>>,
     dirty_bytes: Mutex<BTreeMap<u64, (FileHandle, Bytes)>>,
     pub invalidation_count: AtomicUsize,
+    /// A test holds it for a call that has several requests.
+    pub inode_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl PageCache {
@@ -56,6 +58,10 @@ impl Kernel for PageCache {
 
     fn refresh_size(&self, _: INodeNo) -> BoxFuture<'static, io::Result<Option<u64>>> {
         ready(Ok(None)).boxed()
+    }
+
+    fn lock_inode(&self, _: INodeNo) -> BoxFuture<'static, io::Result<InodeGuard>> {
+        self.inode_lock.clone().lock_owned().map(|guard| Ok(Box::new(guard) as InodeGuard)).boxed()
     }
 
     fn invalidate_pages(&self, _: INodeNo) -> BoxFuture<'static, io::Result<()>> {
@@ -86,11 +92,17 @@ pub struct TwoMounts {
     pub remote: Volume,
 }
 
+async fn start_cached_volume(fixture: &Fixture) -> (Arc<PageCache>, Arc<Volume>) {
+    let pages = Arc::new(PageCache::default());
+    let volume = Arc::new(fixture.start_volume_with_kernel(pages.clone()).await);
+    pages.volume.get_or_init(|| Arc::downgrade(&volume));
+    (pages, volume)
+}
+
 pub fn run_with_page_cache(test: impl AsyncFnOnce(&TwoMounts)) {
     run_simulation(async {
-        let (fixture, pages) = (Fixture::start().await, Arc::new(PageCache::default()));
-        let local = Arc::new(fixture.start_volume_with_kernel(pages.clone()).await);
-        pages.volume.get_or_init(|| Arc::downgrade(&local));
+        let fixture = Fixture::start().await;
+        let (pages, local) = start_cached_volume(&fixture).await;
         let remote = fixture.start_volume().await;
         let mounts = TwoMounts { fixture, pages, local, remote };
         mounts.create_file("file", "old").await;
@@ -99,6 +111,11 @@ pub fn run_with_page_cache(test: impl AsyncFnOnce(&TwoMounts)) {
 }
 
 impl TwoMounts {
+    /// Starts a further mount that has a page cache.
+    pub async fn start_volume(&self) -> (Arc<PageCache>, Arc<Volume>) {
+        start_cached_volume(&self.fixture).await
+    }
+
     /// Creates `name` through the remote mount.
     pub async fn create_file(&self, name: &str, contents: &'static str) {
         let file = Descriptor::create_file(&self.remote, name, O_RDWR).await;
