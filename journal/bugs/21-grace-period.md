@@ -4,18 +4,17 @@
 
 **Symptom.** A waiter got a held lock when seven shares moved within one renewal interval. A write changed an NBD export's file 2 s after a restart.
 
-**Cause.** Only a restart started a grace period, and it stopped only acquisitions.
+**Cause.** Leases were only in memory. Only a restart started a grace period, and it stopped only acquisitions.
 
-**Fix.** One grace period of 3 s starts when a server restarts or a share joins. It stops acquisitions, and the promises and proposals of all but a
-recorded exclusive holder.
+**Fix.** A share records its unexpired leases and the last break in its control record before it answers. It honours them after a restart, and a joining
+share inherits them from the handover's reports. There is no grace period any more. A release now follows moves and is repeated until W shares have it.
 
-**What failed.** A grace period as long as the lease exceeds the default timeout, so every write after a restart would fail. Even 3 s timed out a write that
-met two moves in a row (managed seed 74000138). A move now leaves a write at least 5 s.
+**What failed.** The first fix was a grace period of 3 s for every restart and move. A rival still got the lock of a holder that was paused for longer, every
+write after a restart waited 3 s, and a listing showed no lease meanwhile. A period as long as the lease exceeds the default timeout.
+Inheriting only the leases that over f members report is unsafe (mutation `HandoverNeedsProof`), so the others delay requests until they expire.
 
-**Cost.** After most of a file's shares restart or move, writes wait 3 s instead of 2 s.
+**Cost.** An acquisition and a release each log a control record, and a shared acquisition waits for a sync. A restart gives a dead holder's lease
+another 12 s. A liar can delay writes for 12 s after most of a file's shares have moved.
 
-**Test.** `joining_shares_grant_no_lease_before_the_holder_renews` and `restarted_servers_admit_no_write_before_the_holder_renews` in
-`lease_continuity`, and the lock model's mutation `NoGracePeriod`.
-
-**Still open.** If a holder cannot renew for over 3 s just as most of the file's servers restart or move, a rival can acquire its unexpired lease.
-The holder learns that at its next renewal. `paused_clients::lease_of_a_paused_holder_outlasts_the_grace_period_of_a_restart` is the expected failure.
+**Test.** `lease_continuity::records`, `paused_clients::lease_of_a_paused_holder_outlasts_a_restart`, and the lock model's mutations
+`RestartForgetsLeases` and `HandoverNeedsProof`.

@@ -16,4 +16,4 @@ lock and each save of a mount on a healthy grid.
 **Cost.** An acquisition waits for all ten promises instead of eight, for up to 50 ms. While a server is down it commits an empty version.
 
 **Test.** `dead_truncation_on_unreachable_servers_does_not_apply_under_a_lease` and
-`proposal_that_only_liars_hold_does_not_apply_under_a_lease` in `lease_continuity`.
+`proposal_that_only_liars_hold_does_not_apply_under_a_lease` in `lease_continuity`, and the lock model's mutation `SilentSharesHoldNothing`.

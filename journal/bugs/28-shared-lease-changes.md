@@ -8,13 +8,18 @@ servers lacked let some writes through.
 **Cause.** The acquisition only read the file, which excludes a proposal without ending it. A refused writer also repeated its own proposal under an
 exempt ballot as soon as its first W reports failed to exclude it.
 
-**Fix.** A shared grant reports the share's open proposal. A holder with the key fences as an exclusive one does, and one without makes the servers
-recover the proposal. An exempt ballot waits for the reports that may exclude its candidate.
+**Fix.** A share that grants a shared lease accepts no later change of the contents by another client, under any ballot or in a recovery. The holder needs R
+such shares that hold no change, and otherwise has the proposal finished first. An exempt ballot waits for the reports that may exclude its candidate.
 
-**What failed.** Shares cannot simply refuse a recovery under a lease: readers that cannot exclude the proposal would wait until the lease ends.
+**What failed.** The first fix had the holder commit an empty version or force a recovery. A holder without the key could not end a proposal on shares that it
+did not reach, and one with it changed the version needlessly. The lock model showed that an upgrade must not raise the fence, since it may fail.
 
-**Cost.** A shared acquisition waits for all shares, for up to 50 ms. A holder without the key
-cannot end a proposal on shares that it does not reach.
+**Cost.** A reader that cannot exclude a fenced proposal waits until the lease ends. A dead acquirer's fence can delay a write for 12 s. A holder without
+the key fails as unavailable if it has neither R non-holders nor enough shares for a recovery.
 
-**Test.** The tests in `lease_continuity` that name a shared lease. `proposal_on_three_unreachable_servers_does_not_apply_under_a_readers_lease` is
-expected to fail.
+**Test.** `lease_continuity::fences`, the tests in `lease_continuity` that name a shared lease, the lock model's mutations `FenceIgnoresProposal` and
+`RecoveryPassesFence`, and the simulation's check of the contents under each lease.
+
+**Still open.** If three holders of a dead writer's proposal were unreachable at the acquisition, a restart of most servers spreads it, and reads fail until
+the lease ends. `fenced_proposal_that_a_restart_has_spread_blocks_no_read` is the expected failure. Shares cannot take the holder's word that the proposal
+is undecided, because a hostile reader could then hide an acknowledged write.

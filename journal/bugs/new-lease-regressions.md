@@ -8,19 +8,14 @@ servers down, shared locks committed versions, failed or took 7 s. A reader's le
 **Cause.** The check of the contents counted the holder's own writes. One unknown ballot counted as a revocation. The shared fence acted on every
 silent share and every reported proposal. The distance between two counters was taken for one rival's step.
 
-**Fix.** The holder's own ballot ends the check of the contents. R grants without an unknown ballot outweigh the others. A shared holder acts only with W
-grants, ignores up to f silent shares, and without the key waits only for a proposal on over f shares, also a classic one. Only a busy writer yields.
+**Fix.** The holder's own ballot ends the check of the contents. R grants without an unknown ballot outweigh the others. Restarted shares
+[remember the lease](21-grace-period.md), so they promise no refused ballot. A shared holder [relies on fences](28-shared-lease-changes.md), and commits
+nothing unless over f shares hold a dead writer's change or it has fewer than R others. Only a busy writer yields. A renewal that a concurrent one has
+found lost reports that, not an outage.
 
 **What failed.** Refusing a reader's lease while a classic proposal may be decided would refuse it until the next write, if that writer is dead.
 
-**Cost.** A dead writer's classic proposal on over f shares delays each lease without the key by a second. A refused ballot on five or six of ten shares
-still ends a lease whose renewal is late. A shared lease that fewer than W shares grant fences nothing. One that does fence, for three silent shares or a
-dead writer's proposal, still changes the version and revokes other readers' expired shared leases.
+**Cost.** A dead writer's classic proposal on over N - R shares delays each lease without the key by a second.
 
-**Test.** In `lease_continuity`, the five tests from `own_append_and_a_late_renewal_keep_a_shared_lease` on. These are expected to fail:
-
-- `ballot_that_five_restarted_servers_promised_does_not_end_a_lease`
-- `ballot_that_six_restarted_servers_promised_does_not_end_a_lease`
-- `shared_lease_after_a_dead_writer_keeps_the_version`
-- `shared_lease_after_a_dead_writer_keeps_an_expired_shared_lease`
-- `shared_lease_with_three_silent_servers_keeps_an_expired_shared_lease`
+**Test.** In `lease_continuity`, the tests from `own_append_and_a_late_renewal_keep_a_shared_lease` on, and
+`records::exclusive_lease_stays_lost_after_a_readers_lease`.

@@ -1,21 +1,20 @@
-# Two shared holders block each other's writes until the deadline
+# A lease or a waiter on two shares blocked a writer until its deadline
 
 **Found by** seed 75000967 of the plain simulation.
 
-**Symptom.** On four racks, where W is 9, two clients each start a write and take a shared lease at the same time. After 19 s both writes fail as
-unavailable, not as leased. No data is wrong. The seed failed once during the lease fixes. At cfce7ae and later it passes, but its log still shows these errors.
+**Symptom.** On four racks, where W is 9, two clients each started a write and took a shared lease at the same time. After 19 s both writes failed as
+unavailable, not as leased. With two liars, an exclusive acquisition and a waiter blocked each other in the same way.
 
-**Cause.** Eight shares promise each writer's ballot, and two refuse it because the rival's lease arrived first. The writer repeats the request only to
-those two. Up to f refusals may be lies, so it cannot report the lease, and it extends its deadline once in case the holder is dead. Both holders are
-alive and renew until their own writes end.
+**Cause.** Eight shares promised each writer's ballot, and two refused it because the rival's lease had arrived first. The writer repeated the request only to
+those two. Up to f refusals may be lies, so it could not report the lease. In the second case the two shares had queued a waiter, which waited for the other
+shares' grants.
 
-The simulation accepts this error while the rival is still a holder (`is_refused_for_lease`). The failing run was not traced. It was reported as a killed
-client's lease, but in the passing run the only kill comes 83 ms after the last error. A slightly earlier release or kill would probably fail that check.
+**Fix.** A writer that only such refusals block asks its promisers again, and so learns of a lease that has reached them since. An acquisition in that state
+passes the queue.
 
-**Fix.** None.
+**What failed.** Nothing was tried and dropped.
 
-**What failed.** Nothing was tried.
+**Cost.** Such a writer polls all shares every 20 ms.
 
-**Cost.** None.
-
-**Test.** None, because the seed passes. `truckee-simulate --first 75000967 --log info` shows the errors.
+**Test.** `lease_continuity::fences::writer_reports_a_lease_that_reaches_its_promisers_after_their_promises`, and
+`leases::racing_clients_hold_the_lease_in_turn_with_two_servers_down_or_lying`.

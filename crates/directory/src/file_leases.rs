@@ -42,14 +42,17 @@ impl LeaseWait {
 
 impl Directory {
     /// Fails with [`ClientError::Leased`] if another client holds an exclusive lease on the regular
-    /// file that `entry` owns. A file whose servers do not answer passes, so it can be moved aside.
+    /// file that `entry` owns. A deleted or forked file passes, so it can be moved aside.
     pub async fn check_exclusive_lease(&self, entry: &Entry) -> Result<()> {
         if entry.kind != FileKind::File || entry.is_link() {
             return Ok(());
         }
         let list_leases =
             async { Ok::<_, Error>(self.open_file(entry).await?.list_leases().await?) };
-        let mut holders = list_leases.await.unwrap_or_default().into_iter();
+        let mut holders = match list_leases.await {
+            Err(error @ Error::Client(ClientError::Unavailable(_))) => return Err(error),
+            result => result.unwrap_or_default().into_iter(),
+        };
         match holders.find(|holder| holder.mode == LeaseMode::Exclusive && !holder.is_own) {
             Some(holder) => Err(ClientError::Leased { holder }.into()),
             None => Ok(()),

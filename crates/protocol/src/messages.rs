@@ -219,7 +219,7 @@ pub enum FileRequest {
     Lease {
         /// The placement that the client uses.
         epoch: Epoch,
-        /// What to do. Each change asks for [`Reply::LeaseUpdated`].
+        /// What to do. An acquisition or a renewal asks for [`Reply::LeaseUpdated`].
         request: LeaseRequest,
     },
     /// Acquires a lease, and then acts like [`FileRequest::Promise`].
@@ -326,13 +326,15 @@ pub enum Reply {
     Announcements(Vec<RelayedAnnouncement>),
     /// The servers that any manager has quarantined.
     Quarantines(Vec<ServerId>),
-    /// The file's leases are changed as requested.
+    /// The lease is granted, and its record is durable.
     LeaseUpdated {
-        /// The version of the share's highest root.
-        latest_version: Version,
+        /// The last version whose contents the share lets another client change.
+        fence_version: Version,
         /// The highest ballot of another client that the share has promised.
-        rival_ballot: Option<truckee_format::Ballot>,
-        /// The proposal without a root that the share holds. Only an acquisition asks for it.
+        rival_ballot: Option<SignedBallot>,
+        /// The highest ballot that a shared lease has followed.
+        shared_ballot: Option<truckee_format::Ballot>,
+        /// The change for `fence_version` that the share holds, if that version has no root.
         open_proposal: Option<Arc<SignedProposal>>,
     },
     /// The state of a wait for a lease.
@@ -463,6 +465,10 @@ pub struct ShareReport {
     pub register: PlacementRegister,
     /// The ballots that its promised one hides.
     pub displaced_ballots: crate::DisplacedBallots,
+    /// The highest ballot that a shared lease of another client has followed.
+    pub shared_ballot: Option<SignedBallot>,
+    /// Its unexpired leases.
+    pub leases: crate::LeaseRecord,
 }
 
 impl ShareReport {

@@ -97,6 +97,9 @@ pub enum Refusal {
     /// Like [`Self::Preempted`], while that ballot's [`crate::Priority`] asks rivals to wait for its write.
     #[error("has promised a higher ballot, whose writer has priority")]
     PreemptedByPriority(SignedBallot),
+    /// Too few peers have reported this lease to rule out a lie, so the share waits for its expiry.
+    #[error("awaits the expiry of a possible lease of {} on {}", escape_text(&.0.credential.name), escape_text(&.0.host))]
+    LeaseUnproven(Arc<LeaseClaim>),
 }
 
 pub(crate) fn escape_text(text: &str) -> String {

@@ -10,7 +10,7 @@ use truckee_protocol::machine::share::{Control, ReadGrant, ShareHost};
 use truckee_protocol::{
     ClientId, Refusal, RootCertificate, ShareSet, SignedPlacement, SignedTombstone,
 };
-use truckee_store::{Share, ShareGuard, StoreError};
+use truckee_store::{LogPosition, Share, ShareGuard, StoreError};
 
 use crate::Server;
 use crate::backlog::Backlog;
@@ -39,6 +39,8 @@ pub(crate) struct State {
     pub(crate) read_grant: Option<ReadGrant>,
     /// The client that last proposed or prepared to, and when.
     pub(crate) last_writer: Option<(ClientId, Instant)>,
+    /// The log position of the last change of the lease record.
+    pub(crate) lease_position: Option<LogPosition>,
     pub(crate) backlog: Backlog,
     pub(crate) recovery: RecoveryState,
     pub(crate) root_demand: RootDemand,
@@ -79,6 +81,7 @@ impl HostedShare {
             control,
             read_grant: None,
             last_writer: None,
+            lease_position: None,
             backlog: Backlog::default(),
             recovery: RecoveryState::default(),
             root_demand: RootDemand::default(),

@@ -153,7 +153,7 @@ impl Server {
     pub async fn run(&self) -> ServerError {
         let receiver = self.repair_receiver.lock().take().expect("run is called once");
         let background = async {
-            tokio::join!(biased; repair::run_repairs(self, receiver), repair::run_sweeps(self), repair::run_scrubber(self), run_rollback_detection(self), run_recoveries(self), run_fork_checks(self), run_audits(self), self.disk_watchdog.watch_store(&self.store), self.announcements.run_saves(), self.run_quorum_reports());
+            tokio::join!(biased; repair::run_repairs(self, receiver), repair::run_sweeps(self), repair::run_scrubber(self), run_rollback_detection(self), run_recoveries(self), run_fork_checks(self), run_audits(self), self.disk_watchdog.watch_store(&self.store), self.announcements.run_saves(), self.run_quorum_reports(), self.run_lease_expiry());
             std::future::pending().await
         };
         let requests = self.request_queues.run_tasks().then(|()| std::future::pending());
@@ -210,6 +210,7 @@ impl Server {
             table.insert_share(share.clone());
             let mut share = share.lock(self);
             share.apply_audit_state();
+            share.restore_leases();
             // A proposal that survived a restart may be acknowledged.
             share.restart_recovery_timer();
         }

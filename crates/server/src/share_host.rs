@@ -6,7 +6,9 @@ use truckee_format::{
     Ballot, Payload, ShareIndex, SignedProposal, SignedRoot, Version, encode_to_vec,
 };
 use truckee_protocol::machine::share::{Control, ReadGrant, ShareHost};
-use truckee_protocol::{Acceptor, BootTime, CacheGrants, Refusal, ServerId, SyncState};
+use truckee_protocol::{
+    Acceptor, BootTime, CacheGrants, LeaseRecord, Refusal, ServerId, SyncState,
+};
 use truckee_store::{Share, StoreError};
 
 use crate::hosted_share::LockedShare;
@@ -63,8 +65,17 @@ impl ShareHost for LockedShare<'_> {
         self.server.leases.admit_writer(self.hosted.get_file_id(), ballot)
     }
 
-    fn start_lease_grace_period(&mut self) {
-        self.server.leases.start_grace_period(self.hosted.get_file_id());
+    fn check_lease_fences(&self, proposal: &SignedProposal) -> Result<(), Refusal> {
+        self.server.leases.check_fences(proposal)
+    }
+
+    fn build_lease_record(&self) -> LeaseRecord {
+        self.server.leases.build_record(self.hosted.get_file_id())
+    }
+
+    fn inherit_leases(&mut self, record: LeaseRecord) -> Result<(), StoreError> {
+        self.server.leases.inherit_record(self.hosted.get_file_id(), record);
+        self.log_leases()
     }
 
     fn is_healing(&self) -> bool {

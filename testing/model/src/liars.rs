@@ -124,6 +124,8 @@ impl History {
                     acceptor: report,
                     register,
                     displaced_ballots: Default::default(),
+                    shared_ballot: None,
+                    leases: Default::default(),
                 });
                 Reply::PeerShare { report, sync_state: SyncState::Synced, caller_position: None }
             }

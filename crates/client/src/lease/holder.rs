@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use truckee_format::Entropy;
+use truckee_format::{Entropy, Version};
 use truckee_protocol::{
     BootTime, ClientId, LEASE_LIFETIME, LeaseClaim, LeaseMode, LeaseRevision, LockedRanges,
     MAX_HOST_NAME_BYTES,
@@ -111,6 +111,7 @@ impl ClientIdentity {
             revision: LeaseRevision::default(),
             ranges: LockedRanges::default(),
             ticket,
+            fence_version: Version(0),
             credential,
             host,
         })

@@ -2,7 +2,7 @@
 //!
 //! `holder` names the clients that servers report, `session` renews and releases one client's lease,
 //! `waiting` queues for one, and `requests` runs the rounds. An exclusive lease is acquired by the
-//! writer's promise round, and `fence` settles earlier proposals for a shared one. `cached` is
+//! writer's promise round, and `fence` acquires a shared one. `cached` is
 //! the interface to cache leases.
 
 mod cached;
@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use tokio::time::sleep;
 use truckee_format::{SignedRoot, SigningKey};
-use truckee_protocol::machine::lease::LeaseEvent;
+use truckee_protocol::machine::lease::{LeaseEvent, LeaseTerms};
 use truckee_protocol::{
     KnownRivals, LeaseClaim, LeaseMode, LeaseRefusals, LeaseRequest, LockedRanges,
 };
@@ -26,13 +26,22 @@ pub(crate) use self::holder::ClientIdentity;
 pub use self::holder::LeaseHolder;
 use self::requests::{run_round, send_once};
 pub(crate) use self::session::LeaseSlot;
-use self::session::SessionGuard;
+use self::session::{SessionDriver, SessionGuard};
 use crate::file::require_version;
 use crate::write::generate_delay;
 use crate::{Client, Error, File, FileStatus, Result};
 
 /// The attempts of one acquisition that meets a split vote, in which no rival may have a quorum.
 const MAX_SPLIT_VOTE_ATTEMPTS: u32 = 4;
+
+/// What a quorum has granted.
+struct Acquisition {
+    /// The latest root, whose contents no other client can change under the lease.
+    root: Arc<SignedRoot>,
+    terms: LeaseTerms,
+    /// The rivals that precede the grant.
+    rivals: KnownRivals,
+}
 
 /// A claim on the client's lease of one file. The client renews the lease while any claim exists,
 /// in the strongest of their modes.
@@ -135,7 +144,7 @@ impl File {
         // The creator's ballot names this identifier.
         self.shared.identity.retain_client_id();
         let guard = SessionGuard::join_session(self, LeaseMode::Exclusive);
-        // No rival can exist, and a renewal passes a restarted server's grace period.
+        // No rival can exist, so a renewal suffices.
         let terms = guard.driver.begin_acquisition(LeaseMode::Exclusive);
         send_once(&self.shared, guard.driver.build_renewal(&terms)?, self.find_signing_key());
         guard.driver.apply_event(LeaseEvent::Granted(terms, KnownRivals::default()));
@@ -159,7 +168,7 @@ impl File {
         let claim =
             self.shared.identity.build_claim(LeaseMode::Exclusive, LeaseClaim::FIRST_TICKET)?;
         run_round(&self.shared, LeaseRequest::Break(Arc::new(claim)), Some(key)).await.1?;
-        // A break is only in memory. This ballot shows it to a paused holder after a restart or a move.
+        // A break's record ends. This ballot shows it to a paused holder after that.
         if let Ok(lease) = self.acquire_lease(LeaseMode::Exclusive).await {
             lease.release().await;
         }
@@ -185,15 +194,26 @@ impl File {
             if !guard.driver.verify_continuity().await? {
                 continue;
             }
-            let (terms, mut refusals) =
-                (guard.driver.begin_acquisition(mode), LeaseRefusals::default());
-            let claim = guard.driver.build_claim(&terms, ticket)?;
-            let error = match self.request_lease(claim, guard.driver.get_key(), &mut refusals).await
-            {
-                Ok((root, rivals)) => {
+            let mut refusals = LeaseRefusals::default();
+            let result = match mode {
+                LeaseMode::Shared => {
+                    Box::pin(self.request_shared_lease(&guard.driver, ticket, &mut refusals)).await
+                }
+                LeaseMode::Exclusive => {
+                    self.request_exclusive_lease(&guard.driver, ticket, &mut refusals).await
+                }
+            };
+            let error = match result {
+                // The shared lease may also have ended during its upgrade.
+                Ok(_) if !guard.driver.verify_continuity().await? => continue,
+                Ok(Acquisition { root, terms, rivals }) => {
                     *self.shared.identity.leased_content.lock() =
                         (mode == LeaseMode::Shared).then(|| crate::ContentId::from_root(&root));
                     guard.driver.apply_event(LeaseEvent::Granted(terms, rivals));
+                    // Nothing has renewed the grants of a slow acquisition.
+                    if !guard.driver.verify_continuity().await? {
+                        continue;
+                    }
                     return Ok(Lease { guard, status: self.build_status(&root)? });
                 }
                 Err(error) => error,
@@ -215,31 +235,21 @@ impl File {
         }
     }
 
-    /// Asks the servers for `claim`, and returns a root that is not older than the grant, and the
-    /// rivals that precede it.
-    async fn request_lease(
+    async fn request_exclusive_lease(
         &self,
-        claim: Arc<LeaseClaim>,
-        key: Option<Arc<SigningKey>>,
+        driver: &SessionDriver,
+        ticket: u64,
         refusals: &mut LeaseRefusals,
-    ) -> Result<(Arc<SignedRoot>, KnownRivals)> {
-        if claim.mode == LeaseMode::Exclusive {
-            let (result, observed) = self.get_writer()?.acquire_lease(claim).await;
-            *refusals = observed;
-            let (head, ballot) = result?;
-            return Ok((require_version(head)?, KnownRivals::from_ballot(ballot)));
-        }
-        let grant = async {
-            let (round, result) =
-                run_round(&self.shared, LeaseRequest::Acquire(claim), key.as_ref()).await;
-            *refusals = round.get_refusals().clone();
-            result.map(|()| round)
-        };
-        let (round, mut root) = tokio::try_join!(biased; grant, self.fetch_latest_root())?;
-        // The previous holder may have committed between the read and the grant.
-        if root.version < round.get_latest_version() {
-            root = self.fetch_latest_root().await?;
-        }
-        Ok((Box::pin(self.close_open_version(&round, root)).await?, round.list_rivals()))
+    ) -> Result<Acquisition> {
+        let terms = driver.begin_acquisition(LeaseMode::Exclusive);
+        let claim = driver.build_claim(&terms, ticket)?;
+        let (result, observed) = self.get_writer()?.acquire_lease(claim).await;
+        *refusals = observed;
+        let (head, ballot) = result?;
+        Ok(Acquisition {
+            root: require_version(head)?,
+            terms: LeaseTerms { fence_version: LeaseClaim::NO_FENCE, ..terms },
+            rivals: KnownRivals::from_ballot(ballot),
+        })
     }
 }

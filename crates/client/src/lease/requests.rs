@@ -6,8 +6,10 @@ use std::time::Duration;
 use tokio::time::Instant;
 use truckee_format::SigningKey;
 use truckee_protocol::machine::Timer;
-use truckee_protocol::machine::lease::{LeaseRound, LeaseRoundStep};
-use truckee_protocol::{FileRequest, LeaseRequest, Refusal, Reply, Request};
+use truckee_protocol::machine::lease::{LeaseRound, LeaseRoundStep, RenewalVerdict};
+use truckee_protocol::{
+    FileRequest, LEASE_RENEWAL_INTERVAL, LeaseRequest, Refusal, Reply, Request,
+};
 use truckee_quorum::{Event, Failure, Round};
 use truckee_transport::{Lane, PendingResponse};
 
@@ -40,15 +42,17 @@ pub(super) async fn run_round(
     request: LeaseRequest,
     key: Option<&Arc<SigningKey>>,
 ) -> (LeaseRound, Result<()>) {
-    run_checked_round(shared, request, key, |_| Ok(())).await
+    run_judged_round(shared, request, key, Duration::ZERO, |_| RenewalVerdict::Unused).await
 }
 
-/// Like [`run_round`], and counts a reply that `check_reply` rejects as suspect.
-pub(super) async fn run_checked_round(
+/// Like [`run_round`], with a verdict on each reply. A quorum that further replies may improve waits at
+/// least `straggler_timeout` for them.
+pub(super) async fn run_judged_round(
     shared: &SharedFile,
     request: LeaseRequest,
     key: Option<&Arc<SigningKey>>,
-    check_reply: impl Fn(&Reply) -> Result<(), Refusal>,
+    straggler_timeout: Duration,
+    judge_reply: impl Fn(&Reply) -> RenewalVerdict,
 ) -> (LeaseRound, Result<()>) {
     let (remote, deadline) = (&shared.remote, Instant::now() + shared.timeout);
     let is_renewal = matches!(request, LeaseRequest::Renew(_) | LeaseRequest::Extend { .. });
@@ -63,14 +67,20 @@ pub(super) async fn run_checked_round(
         round.send_to_shares(placement.get_all_shares(), &message);
         let (mut tally, mut timer) = (LeaseRound::new(placement.clone(), &request), None);
         loop {
-            match tally.decide_step(round.get_awaited_shares()) {
+            let awaited_shares = round.get_awaited_shares().difference(tally.get_answered_shares());
+            match tally.decide_step(awaited_shares) {
                 LeaseRoundStep::Finish => break,
                 LeaseRoundStep::WaitForStragglers if timer.is_none() => {
-                    let is_granted =
-                        tally.has_quorum() && matches!(request, LeaseRequest::Acquire(_));
-                    let name = if is_granted { Timer::FenceStraggler } else { Timer::Straggler };
                     let hedge_delay = remote.estimate_hedge_delay(&placement);
-                    timer = Some(Instant::now() + name.get_duration(hedge_delay, 0));
+                    let duration = match request {
+                        LeaseRequest::Acquire(_) | LeaseRequest::Renew(_) if tally.has_quorum() => {
+                            Timer::FenceStraggler
+                                .get_duration(hedge_delay, 0)
+                                .max(straggler_timeout)
+                        }
+                        _ => Timer::Straggler.get_duration(hedge_delay, 0),
+                    };
+                    timer = Some(Instant::now() + duration);
                 }
                 LeaseRoundStep::WaitForStragglers | LeaseRoundStep::Wait => {}
             }
@@ -84,13 +94,17 @@ pub(super) async fn run_checked_round(
             }
             match event {
                 Event::Timer if timer.is_none() => {}
-                Event::Reply(index, reply) => match check_reply(&reply) {
-                    Ok(()) => tally.record_reply(index, reply),
-                    Err(refusal) => {
-                        tally.record_suspect_reply(index, reply);
-                        round.record_failure(index, Failure::Refused(refusal));
+                Event::Reply(index, reply) => {
+                    let verdict = judge_reply(&reply);
+                    tally.record_judged_reply(index, reply, verdict);
+                    // The lease must not expire on this share while the round waits for a quorum.
+                    if is_renewal {
+                        round.schedule_request(index, message.clone(), LEASE_RENEWAL_INTERVAL);
                     }
-                },
+                    if verdict != RenewalVerdict::Unused {
+                        round.record_failure(index, Failure::Refused(Refusal::LeaseRevoked));
+                    }
+                }
                 Event::Failed(index, Failure::Refused(refusal))
                     if tally.record_refusal(index, &refusal) =>
                 {

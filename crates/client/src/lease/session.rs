@@ -6,14 +6,18 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::task::AbortHandle;
+use tokio::task::{AbortHandle, JoinHandle};
 use tokio::time::{Instant, sleep, timeout};
 use truckee_format::SigningKey;
-use truckee_protocol::machine::lease::{LeaseAction, LeaseEvent, LeaseSession, LeaseTerms};
-use truckee_protocol::{BootTime, LeaseClaim, LeaseMode, LeaseRequest, LockedRanges};
-use truckee_transport::PendingResponse;
+use truckee_protocol::machine::lease::{
+    LeaseAction, LeaseEvent, LeaseRound, LeaseSession, LeaseTerms,
+};
+use truckee_protocol::{
+    BootTime, LeaseClaim, LeaseMode, LeaseRequest, LockedRanges, get_root_version,
+};
 
-use super::requests::{run_checked_round, send_once};
+use super::fence::build_fence_error;
+use super::requests::{run_judged_round, run_round, send_once};
 use crate::client::SharedFile;
 use crate::{ContentId, File, Result};
 
@@ -70,9 +74,9 @@ impl SessionDriver {
         self.state.lock().machine.is_lost()
     }
 
-    /// Returns whether the lease is held. Unless it is continuous, that takes a renewal.
+    /// Returns whether the lease is held. Unless it is valid, that takes a renewal.
     pub(super) async fn verify_continuity(self: &Arc<Self>) -> Result<bool> {
-        if !self.state.lock().machine.is_continuous(self.get_time()) {
+        if !self.state.lock().machine.is_valid(self.get_time()) {
             self.renew_lease().await?;
         }
         Ok(!self.is_lost())
@@ -86,7 +90,8 @@ impl SessionDriver {
         let (generation, revision, ranges) =
             (self.generation, terms.revision, terms.ranges.clone());
         let claim = self.shared.identity.build_claim(terms.mode, ticket)?;
-        Ok(Arc::new(LeaseClaim { generation, revision, ranges, ..claim }))
+        let fence_version = terms.fence_version;
+        Ok(Arc::new(LeaseClaim { generation, revision, ranges, fence_version, ..claim }))
     }
 
     pub(super) fn build_renewal(&self, terms: &LeaseTerms) -> Result<LeaseRequest> {
@@ -94,8 +99,8 @@ impl SessionDriver {
             .map(|claim| terms.build_renewal_request(claim))
     }
 
-    /// Applies `event`, and returns the responses to any release or downgrade that it causes.
-    pub(super) fn apply_event(self: &Arc<Self>, event: LeaseEvent) -> Vec<PendingResponse> {
+    /// Applies `event`, and returns the task that delivers any release or downgrade that it causes.
+    pub(super) fn apply_event(self: &Arc<Self>, event: LeaseEvent) -> Option<JoinHandle<()>> {
         let (state, mut actions) = (&mut *self.state.lock(), Vec::new());
         state.machine.handle_event(event, &mut actions);
         let mut request = None;
@@ -116,10 +121,31 @@ impl SessionDriver {
                 }
             }
         }
-        let Some(request) = request else { return Vec::new() };
+        let request = request?;
         // The next holder would otherwise have to finish the last write.
         self.shared.remote.publish_root();
-        send_once(&self.shared, request, state.key.as_ref())
+        Some(self.deliver_request(request, state.key.clone()))
+    }
+
+    /// Sends a release or a downgrade. Shares keep a lease through restarts and moves, so a release that
+    /// has no write quorum is repeated.
+    fn deliver_request(
+        &self,
+        request: LeaseRequest,
+        key: Option<Arc<SigningKey>>,
+    ) -> JoinHandle<()> {
+        let (shared, remote) = (self.shared.clone(), &self.shared.remote);
+        let needed_count = remote.get_placement().quorums.write.into();
+        let answers =
+            FuturesUnordered::from_iter(send_once(&shared, request.clone(), key.as_ref()))
+                .filter(|result| std::future::ready(matches!(result, Ok(Ok(_)))));
+        remote.get_pool().spawn_task(async move {
+            let answer_count = timeout(RELEASE_TIMEOUT, answers.take(needed_count).count()).await;
+            if answer_count != Ok(needed_count) && matches!(request, LeaseRequest::Release { .. }) {
+                // A release that does not arrive only makes other clients wait for the expiry.
+                _ = Box::pin(run_round(&shared, request, key.as_ref())).await;
+            }
+        })
     }
 
     fn spawn_renewal(self: Arc<Self>, renewal_time: BootTime) -> AbortHandle {
@@ -139,31 +165,44 @@ impl SessionDriver {
             return Ok(());
         };
         let (request, key) = (self.build_renewal(&terms)?, self.get_key());
-        let check_reply =
-            |reply: &_| self.state.lock().machine.check_renewal_reply(reply, self.get_time());
-        let outcome = run_checked_round(&self.shared, request, key.as_ref(), check_reply).await;
+        let judge_reply =
+            |reply: &_| self.state.lock().machine.judge_renewal_reply(reply, self.get_time());
+        let outcome =
+            run_judged_round(&self.shared, request, key.as_ref(), Duration::ZERO, judge_reply)
+                .await;
         self.apply_event(match outcome {
-            (_, Ok(())) if terms.mode == LeaseMode::Shared && self.has_missed_write().await? => {
-                LeaseEvent::Lost
-            }
+            (round, Ok(())) if self.has_missed_write(&terms, &round).await? => LeaseEvent::Lost,
             (round, Ok(())) => LeaseEvent::Granted(terms, round.list_rivals()),
-            (round, Err(_)) if round.is_lease_lost() => LeaseEvent::Lost,
+            (round, Err(_)) if round.is_lease_lost() || self.is_lost() => LeaseEvent::Lost,
             (_, Err(error)) => return Err(error),
         });
         Ok(())
     }
 
-    /// Returns whether the contents have changed since a renewal that is no longer continuous. A shared
-    /// lease preempts no ballot, so an earlier writer may have needed no new one.
-    async fn has_missed_write(&self) -> Result<bool> {
+    /// Returns whether the contents have changed since a shared lease was last valid, or may still change
+    /// despite `round`. A shared lease preempts no ballot, so an earlier writer may have needed no new one.
+    async fn has_missed_write(&self, terms: &LeaseTerms, round: &LeaseRound) -> Result<bool> {
         let leased_content = &self.shared.identity.leased_content;
-        if self.state.lock().machine.is_continuous(self.get_time())
+        if terms.mode != LeaseMode::Shared
+            || self.state.lock().machine.is_valid(self.get_time())
             || leased_content.lock().is_none()
         {
             return Ok(false);
         }
+        let fence_version = round.get_fence_version();
+        let mut proposals = round.list_open_proposals(fence_version);
+        if fence_version > terms.fence_version
+            && proposals.any(|(_, proposal)| self.shared.remote.authenticate_proposal(proposal))
+        {
+            return Ok(true);
+        }
         let deadline = Instant::now() + self.shared.timeout;
         let root = Box::pin(self.shared.remote.read_latest(None, deadline)).await?.root;
+        if get_root_version(root.as_ref()) < fence_version
+            && terms.fence_version != LeaseClaim::NO_FENCE
+        {
+            return Err(build_fence_error(round));
+        }
         let content_id = root.map(|root| ContentId::from_root(&root));
         Ok(leased_content.lock().is_some_and(|leased| Some(leased) != content_id))
     }
@@ -218,13 +257,10 @@ impl SessionGuard {
     }
 
     pub(super) async fn release(mut self) {
-        let needed_count = self.driver.shared.remote.get_placement().quorums.write.into();
         self.has_left = true;
-        let answers =
-            FuturesUnordered::from_iter(self.driver.apply_event(LeaseEvent::Left(self.mode)))
-                .filter(|result| std::future::ready(result.is_ok()));
-        // A release that does not arrive only makes other clients wait for the expiry.
-        let _ = timeout(RELEASE_TIMEOUT, answers.take(needed_count).count()).await;
+        if let Some(task) = self.driver.apply_event(LeaseEvent::Left(self.mode)) {
+            _ = timeout(RELEASE_TIMEOUT, task).await;
+        }
     }
 }
 

@@ -4,8 +4,10 @@
 //! remains the fence, so no safety property depends on the lifetimes here.
 
 mod cache;
+mod inherited;
 mod queue;
 mod ranges;
+mod record;
 mod refusals;
 mod rivals;
 mod table;
@@ -14,25 +16,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use truckee_format::Ballot;
+use truckee_format::{Ballot, SignedBallot, Version};
 
 pub use self::cache::{CACHE_LEASE_TERM, CacheGrants, CacheLeaseId, CacheLeaseRequest};
 pub use self::ranges::{LockedRanges, MAX_LOCKED_RANGES};
+pub use self::record::{LeaseRecord, MAX_RECORDED_LEASES, RecordedBreak, RecordedLease};
 pub use self::refusals::LeaseRefusals;
 pub use self::rivals::{DisplacedBallots, KnownRivals};
 pub use self::table::{LeaseCaller, LeaseTable, MAX_FILE_LEASES, MIN_READER_EXCLUSION};
-use crate::SignedCredential;
+use crate::{Refusal, SignedCredential};
 
 /// How long a lease excludes other clients after a server last heard from its holder.
 pub const LEASE_LIFETIME: Duration = Duration::from_secs(12);
 /// How often a holder renews its lease.
 pub const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
-/// How long a share that has restarted or joined admits only the holders, so that they can record their
-/// leases again. No rival can have used the file this soon after a renewal.
-pub const LEASE_GRACE_PERIOD: Duration =
-    LEASE_RENEWAL_INTERVAL.saturating_add(Duration::from_secs(1));
 /// The longest host name in a [`LeaseClaim`].
 pub const MAX_HOST_NAME_BYTES: usize = 255;
+/// The longest credential name in a claim. The hello frame that admitted the caller is no longer.
+const MAX_CREDENTIAL_NAME_BYTES: usize = 4096;
 
 /// A random number that names one client process. It is the low half of each ballot's `writer_id`.
 #[derive(
@@ -128,6 +129,8 @@ pub struct LeaseClaim {
     pub ranges: LockedRanges,
     /// The position among the file's waiters. An acquisition yields to those with a lower ticket.
     pub ticket: u64,
+    /// The last version whose contents another client may change. Shares accept no later change.
+    pub fence_version: Version,
     /// The credential of the holder's connection.
     pub credential: SignedCredential,
     /// The name that the holder gives for its machine.
@@ -139,6 +142,26 @@ impl LeaseClaim {
     pub const FIRST_TICKET: u64 = 0;
     /// The ticket that follows all waiters.
     pub const LAST_TICKET: u64 = u64::MAX;
+    /// The `fence_version` of a holder whose ballot has ended all earlier proposals.
+    pub const NO_FENCE: Version = Version(u64::MAX);
+
+    /// Fails if a name or the list of ranges is over its limit.
+    pub fn check_size(&self) -> Result<(), Refusal> {
+        let (host_bytes, name_bytes) = (self.host.len(), self.credential.name.len());
+        if host_bytes > MAX_HOST_NAME_BYTES || name_bytes > MAX_CREDENTIAL_NAME_BYTES {
+            return Err(Refusal::Invalid(format!(
+                "the lease's host and credential names have {host_bytes} and {name_bytes} bytes; the \
+                 limits are {MAX_HOST_NAME_BYTES} and {MAX_CREDENTIAL_NAME_BYTES}"
+            )));
+        }
+        let range_count = self.ranges.count_ranges();
+        if range_count > MAX_LOCKED_RANGES {
+            return Err(Refusal::Invalid(format!(
+                "the lease has {range_count} locked ranges; the limit is {MAX_LOCKED_RANGES}"
+            )));
+        }
+        Ok(())
+    }
 
     fn excludes_client(&self, client_id: ClientId, mode: LeaseMode) -> bool {
         self.client_id != client_id && self.mode.max(mode) == LeaseMode::Exclusive
@@ -178,13 +201,20 @@ pub enum LeaseRequest {
     RecallCached(ClientId),
     /// Asks for [`crate::Reply::Leases`].
     List,
-    /// Like [`LeaseRequest::Renew`], for a lease that a quorum has granted within the grace period. A
-    /// share that the holder could not reach for a while withdraws its own revocation.
+    /// Like [`LeaseRequest::Renew`], for a lease that cannot have expired. A share that the holder could
+    /// not reach for a while withdraws its own revocation. The fence also covers a held proposal.
     Extend {
         /// The lease.
         claim: Arc<LeaseClaim>,
         /// How often a quorum has granted it.
         grant_count: u64,
+    },
+    /// Durably records that a shared lease has followed every exclusive one up to `ballot`.
+    RecordSharedUse {
+        /// The holder of the shared lease.
+        client_id: ClientId,
+        /// The highest ballot of another client that its grants have reported.
+        ballot: SignedBallot,
     },
 }
 
@@ -196,7 +226,11 @@ impl LeaseRequest {
                 claim.mode == LeaseMode::Exclusive
             }
             Self::Break(_) | Self::RecallCached(_) => true,
-            Self::Release { .. } | Self::Wait { .. } | Self::EndWait(_) | Self::List => false,
+            Self::Release { .. }
+            | Self::Wait { .. }
+            | Self::EndWait(_)
+            | Self::List
+            | Self::RecordSharedUse { .. } => false,
         }
     }
 }

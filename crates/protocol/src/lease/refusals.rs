@@ -12,6 +12,8 @@ use crate::{LeaseClaim, Placement, Refusal, ShareSet};
 pub struct LeaseRefusals {
     rivals: BTreeMap<ShareIndex, Arc<LeaseClaim>>,
     revoking_shares: ShareSet,
+    /// The shares in `rivals` whose lease may be a liar's invention.
+    unproven_shares: ShareSet,
     granting_shares: ShareSet,
     /// The granting shares that lack the latest version, and so count for no write quorum.
     lagging_shares: ShareSet,
@@ -21,7 +23,14 @@ impl LeaseRefusals {
     /// Records `refusal` if a lease caused it, and returns whether one did.
     pub fn record_refusal(&mut self, index: ShareIndex, refusal: &Refusal) -> bool {
         match refusal {
-            Refusal::Leased(claim) => drop(self.rivals.insert(index, claim.clone())),
+            Refusal::Leased(claim) => {
+                self.rivals.insert(index, claim.clone());
+                self.unproven_shares.remove(index);
+            }
+            Refusal::LeaseUnproven(claim) => {
+                self.rivals.insert(index, claim.clone());
+                self.unproven_shares.insert(index);
+            }
             Refusal::LeaseRevoked => self.revoking_shares.insert(index),
             _ => return false,
         }
@@ -40,6 +49,7 @@ impl LeaseRefusals {
     pub(crate) fn remove_refusal(&mut self, index: ShareIndex) {
         self.rivals.remove(&index);
         self.revoking_shares.remove(index);
+        self.unproven_shares.remove(index);
     }
 
     /// Records that `shares` have promised, but lack the latest version.
@@ -57,12 +67,13 @@ impl LeaseRefusals {
         self.revoking_shares.union(self.rivals.keys().copied().collect())
     }
 
-    /// Returns whether an honest share is among those that refuse.
+    /// Returns whether an honest share is among those that refuse for a proven lease.
     pub fn is_credible(&self, encoding: &Encoding) -> bool {
-        self.get_refusing_shares().count_shares() > encoding.tolerated_liars()
+        self.get_refusing_shares().difference(self.unproven_shares).count_shares()
+            > encoding.tolerated_liars()
     }
 
-    /// Returns whether at most f refusals are all that prevents a write quorum. A client that died
+    /// Returns whether refusals that are not credible are all that prevents a write quorum. A client that died
     /// while it acquired or released a lease leaves this state until that lease expires.
     pub fn is_blocked_by_minority(&self, placement: &Placement) -> bool {
         let ready_shares = self.granting_shares.difference(self.lagging_shares);
@@ -84,7 +95,11 @@ impl LeaseRefusals {
 
     /// Returns the lease that most shares report, even if all of them may be liars.
     pub(crate) fn find_reported_lease(&self) -> Option<&Arc<LeaseClaim>> {
-        let count_reports = |claim| self.rivals.values().filter(|other| *other == claim).count();
+        let count_reports = |claim| {
+            let proven =
+                self.rivals.iter().filter(|(index, _)| !self.unproven_shares.contains(**index));
+            proven.filter(|(_, other)| *other == claim).count()
+        };
         self.rivals.values().max_by_key(|claim| count_reports(*claim))
     }
 }

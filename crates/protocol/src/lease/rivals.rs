@@ -1,7 +1,8 @@
 //! The durable evidence that another client has used a file.
 //!
-//! Lease tables are only in memory, so a share without a record of a lease knows nothing of it. But
-//! every exclusive lease and every new writer takes W promises, which are durable and move with a share.
+//! A share without a record of an expired lease knows nothing of it. But every exclusive lease and every
+//! new writer takes W promises, and every shared lease leaves the highest of those ballots on R shares.
+//! Both are durable and move with a share.
 
 use std::collections::BTreeMap;
 
@@ -38,15 +39,15 @@ impl DisplacedBallots {
     }
 
     /// Returns the highest ballot of a client other than `client_id` that the share has promised.
-    pub fn find_rival(
-        &self,
-        promised: Option<&SignedBallot>,
+    pub fn find_rival<'a>(
+        &'a self,
+        promised: Option<&'a SignedBallot>,
         client_id: ClientId,
-    ) -> Option<Ballot> {
-        let ballots = promised.into_iter().chain(self.list_ballots()).map(|ballot| ballot.content);
+    ) -> Option<&'a SignedBallot> {
+        let ballots = promised.into_iter().chain(self.list_ballots());
         ballots
             .filter(|it| ![client_id, ClientId::LEASE_EXEMPT].contains(&ClientId::from_ballot(it)))
-            .max()
+            .max_by_key(|ballot| ballot.content)
     }
 }
 
@@ -55,6 +56,8 @@ impl DisplacedBallots {
 pub struct KnownRivals {
     /// Every later write quorum has an honest share that has promised this ballot, or a higher one.
     floor: Option<Ballot>,
+    /// The ballot of the holder's last exclusive acquisition.
+    lease_ballot: Option<Ballot>,
     /// Each share's last report. A refused rival leaves its ballot on a minority, and a sync spreads it.
     ballots: BTreeMap<ShareIndex, Option<Ballot>>,
 }
@@ -62,17 +65,23 @@ pub struct KnownRivals {
 impl KnownRivals {
     /// Describes a holder whose `ballot` W shares have promised.
     pub fn from_ballot(ballot: Option<Ballot>) -> Self {
-        Self { floor: ballot, ballots: BTreeMap::new() }
+        Self { floor: ballot, lease_ballot: ballot, ballots: BTreeMap::new() }
     }
 
     /// Describes the `ballots` with which a quorum has granted a lease.
     pub(crate) fn from_quorum(ballots: BTreeMap<ShareIndex, Option<Ballot>>) -> Self {
-        Self { floor: ballots.values().copied().min().flatten(), ballots }
+        Self { floor: ballots.values().copied().min().flatten(), lease_ballot: None, ballots }
     }
 
     pub(crate) fn add_rivals(&mut self, other: Self) {
         self.floor = self.floor.max(other.floor);
+        self.lease_ballot = self.lease_ballot.max(other.lease_ballot);
         self.ballots.extend(other.ballots);
+    }
+
+    /// Returns whether a shared lease that has recorded `shared_ballot` follows the exclusive one.
+    pub(crate) fn is_superseded_by(&self, shared_ballot: Ballot) -> bool {
+        Some(shared_ballot) >= self.lease_ballot
     }
 
     pub(crate) fn contains_ballot(&self, ballot: Option<Ballot>) -> bool {

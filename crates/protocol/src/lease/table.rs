@@ -1,6 +1,7 @@
 //! The leases that one server has granted, and the rules by which it grants them.
 //!
-//! The table is only in memory. `now` is always the time since the server started.
+//! The table is in memory, and a server keeps each file's [`LeaseRecord`] on disk. `now` is always the
+//! time since the server started.
 //!
 //! A request without the file's key may come from a hostile reader. It cannot change a writer's lease
 //! or count toward its limits, and a break keeps it out for long enough that writers get the file.
@@ -9,12 +10,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use truckee_format::{FileId, PublicKey, encode_to_vec};
+use truckee_format::{FileId, Proposal, PublicKey, Version, WriteId, encode_to_vec};
 
+use super::inherited::InheritedLeases;
 use super::queue::{WaitQueues, Waiter};
+use super::record::convert_to_ms;
 use crate::{
-    ClientId, ConnectionId, LEASE_GRACE_PERIOD, LEASE_LIFETIME, LeaseClaim, LeaseMode, Refusal,
-    Reply, WaitState,
+    ClientId, ConnectionId, LEASE_LIFETIME, LeaseClaim, LeaseMode, LeaseRecord, RecordedBreak,
+    RecordedLease, Refusal, Reply, WaitState,
 };
 
 /// The most leases on one file that a server records. This limit and the next two apply separately
@@ -49,6 +52,8 @@ struct Break {
     claim: Arc<LeaseClaim>,
     exclusion_duration: Duration,
     exclusion_end: Duration,
+    /// Until then, the renewal of a lease that the share does not know may be that of a revoked one.
+    revocation_end: Duration,
 }
 
 #[derive(Clone, Debug)]
@@ -61,6 +66,10 @@ struct Grant {
     is_broken: bool,
     /// The highest count in an extension of this generation.
     grant_count: u64,
+    /// The claim's `fence_version`, or the highest version whose contents the share knew at the grant.
+    fence_version: Version,
+    /// The holder's last proposal, which passes its fence under any ballot.
+    own_write_id: Option<WriteId>,
 }
 
 impl Grant {
@@ -74,78 +83,130 @@ impl Grant {
 }
 
 /// The leases of all files on one server.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct LeaseTable {
     files: BTreeMap<FileId, Vec<Grant>>,
+    inherited: InheritedLeases,
     breaks: BTreeMap<FileId, Break>,
     queues: WaitQueues,
     caller_counts: BTreeMap<LeaseCaller, usize>,
     /// Indexed by [`LeaseCaller::is_writer`].
     grant_counts: [usize; 2],
-    grace_end: Duration,
-    /// Replaces `grace_end` for the shares that were created or have joined lately.
-    file_grace_ends: BTreeMap<FileId, Duration>,
     next_sweep: Duration,
 }
 
 impl LeaseTable {
-    /// Creates an empty table. `is_restart` says that the server may have granted leases before.
-    pub fn new(is_restart: bool) -> Self {
-        Self {
-            files: BTreeMap::new(),
-            breaks: BTreeMap::new(),
-            queues: WaitQueues::default(),
-            caller_counts: BTreeMap::new(),
-            grant_counts: [0; 2],
-            grace_end: if is_restart { LEASE_GRACE_PERIOD } else { Duration::ZERO },
-            file_grace_ends: BTreeMap::new(),
-            next_sweep: Duration::ZERO,
+    /// Returns the file's unexpired leases and its break.
+    pub fn build_record(&self, file_id: FileId, now: Duration) -> LeaseRecord {
+        let granted = self.list_active_grants(file_id, now).map(|grant| RecordedLease {
+            claim: RecordedLease::normalize_claim(&grant.claim),
+            is_writer: grant.caller.is_writer,
+            is_proven: true,
+            fence_version: grant.fence_version,
+            lifetime_ms: convert_to_ms(grant.expiry - now),
+        });
+        let last_break = self.breaks.get(&file_id).filter(|last| now < last.exclusion_end);
+        let last_break = last_break.map(|last| RecordedBreak {
+            claim: last.claim.clone(),
+            duration_ms: convert_to_ms(last.exclusion_duration),
+            exclusion_ms: convert_to_ms(last.exclusion_end - now),
+            revocation_ms: convert_to_ms(last.revocation_end.saturating_sub(now)),
+        });
+        LeaseRecord::new(
+            granted.chain(self.inherited.list_leases(file_id, now)).collect(),
+            last_break,
+        )
+    }
+
+    /// Honours the leases and the break in `record`, whose periods count from `start_time`.
+    pub fn inherit_record(&mut self, file_id: FileId, record: LeaseRecord, start_time: Duration) {
+        for mut lease in record.leases {
+            let (claim, is_writer) = (&lease.claim, lease.is_writer);
+            let own = self.find_grant(file_id, &claim.credential.key, claim.client_id);
+            let get_serial = |claim: &LeaseClaim| (claim.generation, claim.revision.mode_serial);
+            // The holder's own request has overtaken the record.
+            if let Some(own) = own.filter(|own| own.caller.is_writer >= is_writer)
+                && get_serial(&own.claim) >= get_serial(claim)
+            {
+                let lifetime = Duration::from_millis(lease.lifetime_ms.into());
+                if own.is_broken || (!own.is_revoked && own.expiry >= start_time + lifetime) {
+                    continue;
+                }
+            }
+            // So has a break.
+            lease.is_proven &=
+                record.last_break.is_some() || !self.is_revoking(file_id, start_time);
+            self.inherited.add_lease(file_id, lease, start_time);
         }
+        let Some(last) = record.last_break else { return };
+        let convert_ms = |ms: u32, limit: Duration| Duration::from_millis(ms.into()).min(limit);
+        let inherited = Break {
+            claim: last.claim,
+            exclusion_duration: convert_ms(last.duration_ms, MAX_READER_EXCLUSION),
+            exclusion_end: start_time + convert_ms(last.exclusion_ms, MAX_READER_EXCLUSION),
+            revocation_end: start_time + convert_ms(last.revocation_ms, LEASE_LIFETIME),
+        };
+        let own = self.breaks.entry(file_id).or_insert_with(|| inherited.clone());
+        own.exclusion_duration = own.exclusion_duration.max(inherited.exclusion_duration);
+        own.exclusion_end = own.exclusion_end.max(inherited.exclusion_end);
+        own.revocation_end = own.revocation_end.max(inherited.revocation_end);
     }
 
-    /// Starts the grace period of a share that has joined, and so knows none of the file's leases.
-    pub fn start_grace_period(&mut self, file_id: FileId, now: Duration) {
-        self.sweep_expired(now);
-        self.file_grace_ends.insert(file_id, now + LEASE_GRACE_PERIOD);
-    }
-
-    /// Exempts a new file, which has never had a lease, from the grace period after a restart.
-    pub fn record_creation(&mut self, file_id: FileId, now: Duration) {
-        if now < self.grace_end {
-            self.file_grace_ends.insert(file_id, Duration::ZERO);
-        }
-    }
-
-    /// Fails while the file may have a holder that has not renewed its lease here.
-    fn check_grace_period(&self, file_id: FileId, now: Duration) -> Result<(), Refusal> {
-        let grace_end = *self.file_grace_ends.get(&file_id).unwrap_or(&self.grace_end);
-        if now < grace_end { Err(Refusal::Syncing) } else { Ok(()) }
-    }
-
-    /// Starts or strengthens the lease that `claim` describes.
+    /// Starts or strengthens the lease that `claim` describes, and returns its fence version.
+    /// `known_version` is that of the share's latest root, or of a held proposal that changes the contents.
     pub fn acquire_lease(
         &mut self,
         file_id: FileId,
         caller: LeaseCaller,
-        claim: &Arc<LeaseClaim>,
+        (claim, known_version): (&Arc<LeaseClaim>, Version),
         now: Duration,
-    ) -> Result<(), Refusal> {
-        self.check_grace_period(file_id, now)?;
+    ) -> Result<Version, Refusal> {
         if let Some(blocker) = self.find_blocker(file_id, claim, now) {
             self.check_own_grant(file_id, caller, claim)?;
             return Err(Refusal::Leased(blocker));
         }
-        self.renew_lease(file_id, caller, claim, now)
+        self.check_inherited_leases(file_id, claim.client_id, claim.mode, now)?;
+        // An upgrade keeps the shared lease's fence, since it may fail.
+        let known_version =
+            if claim.mode == LeaseMode::Shared { known_version } else { Version(0) };
+        self.record_grant(file_id, caller, (claim, known_version), now)
     }
 
-    /// Extends the lease that `claim` describes, or records it.
+    /// Extends the lease that `claim` describes, or records it. Returns its fence version, or a higher
+    /// `known_version`, since the lease may have expired before the share accepted that change.
     pub fn renew_lease(
         &mut self,
         file_id: FileId,
         caller: LeaseCaller,
-        claim: &Arc<LeaseClaim>,
+        (claim, known_version): (&Arc<LeaseClaim>, Version),
         now: Duration,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Version, Refusal> {
+        let inherited = self.inherited.find_own_lease(file_id, caller, claim, now);
+        let proven = inherited.as_ref().filter(|own| own.is_proven);
+        let granted = self.find_grant(file_id, &caller.key, claim.client_id);
+        let granted = granted.filter(|own| own.claim.generation == claim.generation);
+        let (is_granted, is_active) =
+            (granted.is_some(), granted.is_some_and(|it| it.is_active(now)));
+        if self.is_revoking(file_id, now) && !is_granted && proven.is_none() {
+            return Err(Refusal::LeaseRevoked);
+        }
+        // An inherited lease may have been released, so it ends no lease that the share knows.
+        let rival = self.inherited.find_conflict(file_id, claim.client_id, claim.mode, now);
+        if let Some(rival) = rival.filter(|it| it.is_proven && !is_active && inherited.is_none()) {
+            return Err(Refusal::Leased(rival.claim));
+        }
+        let fence_version =
+            proven.map_or(known_version, |own| own.fence_version.min(known_version));
+        Ok(self.record_grant(file_id, caller, (claim, fence_version), now)?.max(known_version))
+    }
+
+    fn record_grant(
+        &mut self,
+        file_id: FileId,
+        caller: LeaseCaller,
+        (claim, known_version): (&Arc<LeaseClaim>, Version),
+        now: Duration,
+    ) -> Result<Version, Refusal> {
         self.sweep_expired(now);
         let is_recorded = self.check_own_grant(file_id, caller, claim)?;
         self.check_break(file_id, caller, now)?;
@@ -154,43 +215,49 @@ impl LeaseTable {
             self.check_limits(file_id, caller)?;
             self.remove_grants(file_id, |grant| grant.is_held_by(&caller.key, claim.client_id));
         }
+        let serial = (claim.generation, claim.revision.mode_serial);
+        self.inherited.remove_own_leases(file_id, caller, claim.client_id, serial);
         let expiry = now + LEASE_LIFETIME;
-        let grant = Grant {
+        let mut grant = Grant {
             claim: claim.clone(),
             caller,
             expiry,
             is_revoked: false,
             is_broken: false,
             grant_count: 0,
+            fence_version: claim.fence_version.max(known_version),
+            own_write_id: None,
         };
-        match self.find_grant(file_id, &caller.key, claim.client_id) {
-            Some(own)
-                if (own.claim.generation, own.claim.revision)
-                    > (claim.generation, claim.revision) =>
-            {
-                own.expiry = expiry
-            }
-            Some(own) if own.claim.generation == claim.generation => {
-                *own = Grant { grant_count: own.grant_count, ..grant }
-            }
-            Some(own) => *own = grant,
-            None => {
-                self.files.entry(file_id).or_default().push(grant);
-                *self.caller_counts.entry(caller).or_default() += 1;
-                self.grant_counts[usize::from(caller.is_writer)] += 1;
+        let Some(own) = self.find_grant(file_id, &caller.key, claim.client_id) else {
+            let fence_version = grant.fence_version;
+            self.files.entry(file_id).or_default().push(grant);
+            *self.caller_counts.entry(caller).or_default() += 1;
+            self.grant_counts[usize::from(caller.is_writer)] += 1;
+            return Ok(fence_version);
+        };
+        if (own.claim.generation, own.claim.revision) > (claim.generation, claim.revision) {
+            own.expiry = expiry;
+            return Ok(own.fence_version);
+        }
+        if own.claim.generation == claim.generation {
+            (grant.grant_count, grant.own_write_id) = (own.grant_count, own.own_write_id);
+            // A proposal that the share has adopted since the grant must not raise the fence.
+            if own.claim.revision.mode_serial == claim.revision.mode_serial && own.is_active(now) {
+                grant.fence_version = claim.fence_version.max(own.fence_version);
             }
         }
-        Ok(())
+        *own = grant;
+        Ok(own.fence_version)
     }
 
-    /// Answers [`crate::LeaseRequest::Extend`].
+    /// Answers [`crate::LeaseRequest::Extend`], and returns the fence version.
     pub fn extend_lease(
         &mut self,
         file_id: FileId,
         caller: LeaseCaller,
         (claim, grant_count): (&Arc<LeaseClaim>, u64),
         now: Duration,
-    ) -> Result<(), Refusal> {
+    ) -> Result<Version, Refusal> {
         let is_own =
             |own: &&mut Grant| own.caller == caller && own.claim.generation == claim.generation;
         // The count after the recorded one may be that of a request which a partition has delayed. A
@@ -201,11 +268,14 @@ impl LeaseTable {
         {
             own.is_revoked = own.is_broken;
         }
-        self.renew_lease(file_id, caller, claim, now)?;
+        self.renew_lease(file_id, caller, (claim, Version(0)), now)?;
         if let Some(own) = self.find_grant(file_id, &caller.key, claim.client_id).filter(is_own) {
             own.grant_count = own.grant_count.max(grant_count);
+            if own.claim.revision.mode_serial == claim.revision.mode_serial {
+                own.fence_version = claim.fence_version;
+            }
         }
-        Ok(())
+        Ok(claim.fence_version)
     }
 
     /// Ends the lease `generation` of the client `client_id`.
@@ -216,6 +286,7 @@ impl LeaseTable {
         client_id: ClientId,
         generation: u64,
     ) {
+        self.inherited.remove_own_leases(file_id, caller, client_id, (generation, u64::MAX));
         self.remove_grants(file_id, |grant| {
             grant.is_held_by(&caller.key, client_id)
                 && grant.claim.generation <= generation
@@ -244,7 +315,7 @@ impl LeaseTable {
         let mut predecessors = self.queues.list_predecessors(file_id, claim, now);
         let state = if is_upgrade && predecessors.any(|waiter| waiter.is_upgrade) {
             WaitState::Deadlocked
-        } else if is_excluded || self.find_blocker(file_id, claim, now).is_some() {
+        } else if is_excluded || self.is_blocked(file_id, claim, now) {
             WaitState::Blocked
         } else {
             WaitState::Available
@@ -261,13 +332,14 @@ impl LeaseTable {
     /// Returns the connections of the waiters whose lease is available.
     pub fn list_unblocked_waiters(&self, file_id: FileId, now: Duration) -> Vec<ConnectionId> {
         let waiters = self.queues.list_waiters(file_id, now);
-        let unblocked = waiters.filter(|it| self.find_blocker(file_id, &it.claim, now).is_none());
+        let unblocked = waiters.filter(|it| !self.is_blocked(file_id, &it.claim, now));
         unblocked.map(|waiter| waiter.connection_id).collect()
     }
 
     /// Revokes every lease on the file, for the writer that `claim` names.
     pub fn break_leases(&mut self, file_id: FileId, claim: &Arc<LeaseClaim>, now: Duration) {
-        let mut has_reader = false;
+        let mut has_reader = self.inherited.list_leases(file_id, now).any(|it| !it.is_writer);
+        self.inherited.remove_file(file_id);
         for grant in self.files.get_mut(&file_id).into_iter().flatten() {
             has_reader |= grant.is_active(now) && !grant.caller.is_writer;
             (grant.is_revoked, grant.is_broken) = (true, true);
@@ -277,28 +349,44 @@ impl LeaseTable {
         let exclusion_duration = last.map_or(MIN_READER_EXCLUSION, |last| {
             MAX_READER_EXCLUSION.min(last.exclusion_duration * if has_reader { 2 } else { 1 })
         });
-        let exclusion_end = now + exclusion_duration;
+        let (exclusion_end, revocation_end) = (now + exclusion_duration, now + LEASE_LIFETIME);
+        let claim = claim.clone();
         self.breaks
-            .insert(file_id, Break { claim: claim.clone(), exclusion_duration, exclusion_end });
+            .insert(file_id, Break { claim, exclusion_duration, exclusion_end, revocation_end });
     }
 
     /// Returns the leases that exclude other clients now. All servers truncate a long list alike.
     pub fn list_leases(&self, file_id: FileId, now: Duration) -> Vec<Arc<LeaseClaim>> {
-        let grants = self.files.get(&file_id).into_iter().flatten();
-        let mut grants: Vec<_> = grants.filter(|grant| grant.is_active(now)).collect();
-        grants.sort_by_key(|grant| (!grant.caller.is_writer, grant.claim.client_id));
+        let mut claims = Vec::from_iter(self.list_proven_claims(file_id, now));
+        claims.sort_by_key(|(claim, is_writer)| (!is_writer, claim.client_id));
         let mut byte_count = 0;
         let fits_list = |claim: &Arc<LeaseClaim>| {
             byte_count += encode_to_vec(claim).len();
             byte_count <= MAX_LIST_BYTES
         };
-        grants.iter().map(|grant| grant.claim.clone()).take_while(fits_list).collect()
+        claims.into_iter().map(|(claim, _)| claim).take_while(fits_list).collect()
     }
 
-    /// Returns whether a client other than `client_id` holds the exclusive lease.
-    pub fn has_exclusive_rival(&self, file_id: FileId, client_id: ClientId, now: Duration) -> bool {
-        let mut grants = self.files.get(&file_id).into_iter().flatten();
-        grants.any(|it| it.is_active(now) && it.claim.excludes_client(client_id, LeaseMode::Shared))
+    /// Answers [`crate::LeaseRequest::List`]. It fails while an unproven lease is stronger than all listed.
+    pub fn answer_listing(&self, file_id: FileId, now: Duration) -> Result<Reply, Refusal> {
+        let claims = self.list_leases(file_id, now);
+        let listed_mode = claims.iter().map(|claim| claim.mode).max();
+        match self.inherited.list_leases(file_id, now).find(|it| Some(it.claim.mode) > listed_mode)
+        {
+            Some(lease) => Err(Refusal::LeaseUnproven(lease.claim)),
+            None => Ok(Reply::Leases(claims)),
+        }
+    }
+
+    /// Returns the exclusive lease of a client other than `client_id`.
+    pub fn find_exclusive_rival(
+        &self,
+        file_id: FileId,
+        client_id: ClientId,
+        now: Duration,
+    ) -> Option<Arc<LeaseClaim>> {
+        let mut claims = self.list_proven_claims(file_id, now).map(|(claim, _)| claim);
+        claims.find(|claim| claim.excludes_client(client_id, LeaseMode::Shared))
     }
 
     /// Checks a promise or proposal by `client_id`. It renews nothing, since the client may have
@@ -313,14 +401,93 @@ impl LeaseTable {
             return Ok(());
         }
         self.admit_client(file_id, client_id, LeaseMode::Exclusive, now)?;
-        let is_holder = |grant: &Grant| {
-            grant.is_active(now)
-                && (grant.claim.client_id, grant.claim.mode) == (client_id, LeaseMode::Exclusive)
-        };
-        if self.files.get(&file_id).into_iter().flatten().any(is_holder) {
-            return Ok(());
+        self.check_inherited_leases(file_id, client_id, LeaseMode::Exclusive, now)
+    }
+
+    /// Lets `proposal` pass the fence of the client whose ballot it has, also under later ballots.
+    pub fn record_proposal(&mut self, proposal: &Proposal) {
+        let client_id = ClientId::from_ballot(&proposal.ballot);
+        let grants = self.files.get_mut(&proposal.body.file_id).into_iter().flatten();
+        for grant in grants.filter(|grant| grant.claim.client_id == client_id) {
+            grant.own_write_id = Some(proposal.body.write_id);
         }
-        self.check_grace_period(file_id, now)
+    }
+
+    /// Fails if another client's fence excludes `proposal`, which changes the file's contents. No ballot
+    /// and no recovery is exempt.
+    pub fn check_fences(&self, proposal: &Proposal, now: Duration) -> Result<(), Refusal> {
+        let (body, client_id) = (&proposal.body, ClientId::from_ballot(&proposal.ballot));
+        let is_fenced = |claim: &LeaseClaim, fence_version| {
+            body.version > fence_version
+                && (claim.client_id != client_id || client_id == ClientId::LEASE_EXEMPT)
+        };
+        if let Some(grant) = self.list_active_grants(body.file_id, now).find(|grant| {
+            is_fenced(&grant.claim, grant.fence_version)
+                && grant.own_write_id != Some(body.write_id)
+        }) {
+            return Err(Refusal::Leased(grant.claim.clone()));
+        }
+        let inherited = self.inherited.list_leases(body.file_id, now);
+        let fences = inherited.filter(|lease| is_fenced(&lease.claim, lease.fence_version));
+        match fences.max_by_key(|lease| lease.is_proven) {
+            Some(lease) if lease.is_proven => Err(Refusal::Leased(lease.claim)),
+            Some(lease) => Err(Refusal::LeaseUnproven(lease.claim)),
+            None => Ok(()),
+        }
+    }
+
+    fn list_active_grants(&self, file_id: FileId, now: Duration) -> impl Iterator<Item = &Grant> {
+        self.files.get(&file_id).into_iter().flatten().filter(move |grant| grant.is_active(now))
+    }
+
+    /// Returns the claims of the unexpired leases, each with whether its holder has the file's key.
+    fn list_proven_claims(
+        &self,
+        file_id: FileId,
+        now: Duration,
+    ) -> impl Iterator<Item = (Arc<LeaseClaim>, bool)> {
+        let grants = self.list_active_grants(file_id, now);
+        let inherited = self.inherited.list_leases(file_id, now).filter(|lease| lease.is_proven);
+        (grants.map(|grant| (grant.claim.clone(), grant.caller.is_writer)))
+            .chain(inherited.map(|lease| (lease.claim, lease.is_writer)))
+    }
+
+    fn has_lease(
+        &self,
+        file_id: FileId,
+        client_id: ClientId,
+        mode: LeaseMode,
+        now: Duration,
+    ) -> bool {
+        let mut claims = self.list_proven_claims(file_id, now);
+        claims.any(|(claim, _)| claim.client_id == client_id && claim.mode >= mode)
+    }
+
+    /// Fails if an inherited lease excludes `mode`. Of two conflicting leases one has ended, so a client
+    /// that has the other only waits.
+    fn check_inherited_leases(
+        &self,
+        file_id: FileId,
+        client_id: ClientId,
+        mode: LeaseMode,
+        now: Duration,
+    ) -> Result<(), Refusal> {
+        match self.inherited.find_conflict(file_id, client_id, mode, now) {
+            Some(rival) if rival.is_proven && !self.has_lease(file_id, client_id, mode, now) => {
+                Err(Refusal::Leased(rival.claim))
+            }
+            Some(rival) => Err(Refusal::LeaseUnproven(rival.claim)),
+            None => Ok(()),
+        }
+    }
+
+    fn is_revoking(&self, file_id: FileId, now: Duration) -> bool {
+        self.breaks.get(&file_id).is_some_and(|last| now < last.revocation_end)
+    }
+
+    fn is_blocked(&self, file_id: FileId, claim: &LeaseClaim, now: Duration) -> bool {
+        self.find_blocker(file_id, claim, now).is_some()
+            || self.inherited.find_conflict(file_id, claim.client_id, claim.mode, now).is_some()
     }
 
     /// Returns a holder or an earlier waiter that conflicts with `claim`. A holder passes the
@@ -331,15 +498,14 @@ impl LeaseTable {
         claim: &LeaseClaim,
         now: Duration,
     ) -> Option<Arc<LeaseClaim>> {
-        let mut is_holder = false;
-        for grant in self.files.get(&file_id).into_iter().flatten().filter(|it| it.is_active(now)) {
-            if grant.claim.excludes_client(claim.client_id, claim.mode) {
-                return Some(grant.claim.clone());
-            }
-            is_holder |= grant.claim.client_id == claim.client_id;
-        }
-        let waiter = self.queues.list_predecessors(file_id, claim, now).next();
-        waiter.filter(|_| !is_holder).map(|waiter| waiter.claim.clone())
+        let mut claims = self.list_active_grants(file_id, now).map(|grant| &grant.claim);
+        let holder = claims.find(|other| other.excludes_client(claim.client_id, claim.mode));
+        let waiter = || {
+            let waiter = self.queues.list_predecessors(file_id, claim, now).next()?;
+            let is_holder = self.has_lease(file_id, claim.client_id, LeaseMode::Shared, now);
+            (!is_holder).then_some(&waiter.claim)
+        };
+        holder.or_else(waiter).cloned()
     }
 
     /// Fails if the recorded grant of the claim's client forbids it. Otherwise returns whether that
@@ -442,7 +608,7 @@ impl LeaseTable {
         }
         self.next_sweep = now + LEASE_LIFETIME;
         self.queues.remove_expired(now);
-        self.file_grace_ends.retain(|_, end| now < self.grace_end.max(*end));
+        self.inherited.remove_expired(now);
         self.breaks.retain(|_, last| now < last.exclusion_end + EXPIRED_LEASE_RETENTION);
         let is_table_crowded = self.grant_counts.iter().sum::<usize>() >= MAX_CREDENTIAL_LEASES / 2;
         let files = self.files.iter().map(|(file_id, grants)| (*file_id, grants.len()));

@@ -142,6 +142,11 @@ impl Repair<'_> {
         let placements = Vec::from_iter(placements.map(|signed| &signed.placement));
         if !self.remote.authenticate_report(&report.acceptor, control.promised.as_ref())
             || roster.has_forged_certifier(&placements, &report.acceptor)
+            || !report.leases.is_well_formed()
+            || !report.shared_ballot.iter().all(|ballot| {
+                control.trailer.shared_ballot.as_ref() == Some(ballot)
+                    || self.remote.is_valid_ballot(ballot)
+            })
             || !report.displaced_ballots.list_ballots().all(|ballot| {
                 control.trailer.displaced_ballots.list_ballots().any(|own| own == ballot)
                     || self.remote.is_valid_ballot(ballot)

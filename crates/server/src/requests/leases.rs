@@ -1,27 +1,33 @@
 //! Answers lease requests, and refuses the writes that a lease excludes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use truckee_format::{Ballot, FileId, SignedBallot};
+use tokio::time::sleep;
+use truckee_format::{Ballot, FileId, SignedBallot, SignedProposal, Version};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    Acceptor, BootTime, ClientId, Epoch, LeaseCaller, LeaseClaim, LeaseRequest, LeaseTable,
-    MAX_HOST_NAME_BYTES, MAX_LOCKED_RANGES, Notice, Refusal, Reply, get_root_version,
+    BootTime, ClientId, Epoch, LeaseCaller, LeaseClaim, LeaseRecord, LeaseRequest, LeaseTable,
+    Notice, Refusal, Reply, get_root_version,
 };
+use truckee_store::StoreError;
 use truckee_transport::{Caller, NoticeSender, Pool};
 
-use super::Answered;
 use super::cache_leases::CacheLeases;
+use super::{Answer, Answered};
+use crate::Server;
 use crate::hosted_share::LockedShare;
 
-/// The longest credential name in a claim. The hello frame that admitted the caller is no longer.
-const MAX_CREDENTIAL_NAME_BYTES: usize = 4096;
+/// How often expired leases are removed from the disk, so that no restart revives them.
+const EXPIRY_SCAN_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A server's lease table and its clock.
 pub(crate) struct Leases {
     table: Mutex<LeaseTable>,
+    /// The files whose control record has leases, each with the uptime at which that may change.
+    change_times: Mutex<BTreeMap<FileId, Duration>>,
     pub(crate) cache: CacheLeases,
     pub(super) notices: NoticeSender,
     pool: Pool,
@@ -32,7 +38,8 @@ impl Leases {
     pub(crate) fn new(pool: Pool, is_restart: bool) -> Self {
         let notices = NoticeSender::default();
         Self {
-            table: Mutex::new(LeaseTable::new(is_restart)),
+            table: Mutex::default(),
+            change_times: Mutex::default(),
             cache: CacheLeases::new(pool.clone(), notices.clone(), is_restart),
             notices,
             start_time: pool.get_boot_time(),
@@ -45,7 +52,7 @@ impl Leases {
     }
 
     pub(super) fn has_exclusive_rival(&self, file_id: FileId, client_id: ClientId) -> bool {
-        self.table.lock().has_exclusive_rival(file_id, client_id, self.get_uptime())
+        self.table.lock().find_exclusive_rival(file_id, client_id, self.get_uptime()).is_some()
     }
 
     /// Returns whether a lease excludes the writer of `ballot`. Unlike an admission, it revokes none.
@@ -55,14 +62,20 @@ impl Leases {
         client_id != ClientId::LEASE_EXEMPT && claims.iter().any(|it| it.client_id != client_id)
     }
 
-    pub(crate) fn start_grace_period(&self, file_id: FileId) {
-        self.table.lock().start_grace_period(file_id, self.get_uptime());
+    pub(crate) fn build_record(&self, file_id: FileId) -> LeaseRecord {
+        self.table.lock().build_record(file_id, self.get_uptime())
     }
 
-    /// Exempts a new share from the delays after a restart, since it has never granted a lease.
-    pub(super) fn record_creation(&self, file_id: FileId) {
-        self.table.lock().record_creation(file_id, self.get_uptime());
-        self.cache.record_creation(file_id);
+    pub(crate) fn inherit_record(&self, file_id: FileId, record: LeaseRecord) {
+        self.table.lock().inherit_record(file_id, record, self.get_uptime());
+    }
+
+    pub(super) fn record_proposal(&self, proposal: &SignedProposal) {
+        self.table.lock().record_proposal(proposal);
+    }
+
+    pub(crate) fn check_fences(&self, proposal: &SignedProposal) -> Result<(), Refusal> {
+        self.table.lock().check_fences(proposal, self.get_uptime())
     }
 
     /// Fails if another client's lease excludes the writer of `ballot`.
@@ -76,23 +89,84 @@ fn check_claim(caller: &Caller, claim: &LeaseClaim) -> Result<(), Refusal> {
     if claim.credential.key != caller.key {
         return Err(Refusal::Forbidden);
     }
-    let (host_bytes, name_bytes) = (claim.host.len(), claim.credential.name.len());
-    if host_bytes > MAX_HOST_NAME_BYTES || name_bytes > MAX_CREDENTIAL_NAME_BYTES {
-        return Err(Refusal::Invalid(format!(
-            "the lease's host and credential names have {host_bytes} and {name_bytes} bytes; the \
-             limits are {MAX_HOST_NAME_BYTES} and {MAX_CREDENTIAL_NAME_BYTES}"
-        )));
+    claim.check_size()
+}
+
+impl Server {
+    /// Keeps the lease records on disk equal to the table.
+    pub(crate) async fn run_lease_expiry(&self) {
+        loop {
+            sleep(EXPIRY_SCAN_INTERVAL).await;
+            let now = self.leases.get_uptime();
+            let file_ids: Vec<_> = (self.leases.change_times.lock().iter())
+                .filter_map(|(file_id, time)| (*time <= now).then_some(*file_id))
+                .collect();
+            for file_id in file_ids {
+                // The next scan repeats a failed attempt.
+                match self.load_share(file_id).await {
+                    Ok(Some(hosted)) if self.store.has_log_space() => {
+                        _ = hosted.lock(self).log_leases()
+                    }
+                    Ok(None) => _ = self.leases.change_times.lock().remove(&file_id),
+                    Ok(Some(_)) | Err(_) => {}
+                }
+            }
+        }
     }
-    let range_count = claim.ranges.count_ranges();
-    if range_count > MAX_LOCKED_RANGES {
-        return Err(Refusal::Invalid(format!(
-            "the lease has {range_count} locked ranges; the limit is {MAX_LOCKED_RANGES}"
-        )));
-    }
-    Ok(())
 }
 
 impl LockedShare<'_> {
+    /// Honours the leases that the share had recorded before its server started.
+    pub(crate) fn restore_leases(&self) {
+        let (leases, file_id) = (&self.server.leases, self.hosted.get_file_id());
+        let record = &self.get_control().trailer.leases;
+        if *record != LeaseRecord::default() && !leases.change_times.lock().contains_key(&file_id) {
+            leases.table.lock().inherit_record(file_id, record.clone(), Duration::ZERO);
+            leases.change_times.lock().insert(file_id, Duration::ZERO);
+        }
+    }
+
+    /// Logs the file's leases if they differ from those in the control record.
+    pub(crate) fn log_leases(&mut self) -> Result<(), StoreError> {
+        self.update_lease_record(|_| Ok(()), |_, error| error)
+    }
+
+    /// Like [`Self::log_leases`], for a request that must not wait for the log, since reads follow it.
+    fn log_requested_leases(&mut self) -> Result<(), Refusal> {
+        self.update_lease_record(Self::check_log_space, Self::handle_store_error)
+    }
+
+    fn check_log_space(&self) -> Result<(), Refusal> {
+        match self.server.store.has_log_space() {
+            true => Ok(()),
+            false => Err(Refusal::Overloaded("the log's capacity".into())),
+        }
+    }
+
+    fn update_lease_record<E>(
+        &mut self,
+        check_space: fn(&Self) -> Result<(), E>,
+        convert_error: fn(&mut Self, StoreError) -> E,
+    ) -> Result<(), E> {
+        let (leases, file_id) = (&self.server.leases, self.hosted.get_file_id());
+        let record = self.build_lease_record();
+        let change_time = record.get_next_change().map(|delay| leases.get_uptime() + delay);
+        let record = record.into_durable();
+        if record != self.get_control().trailer.leases {
+            leases.change_times.lock().insert(file_id, Duration::ZERO);
+            check_space(self)?;
+            let mut control = self.get_control().clone();
+            control.trailer.leases = record;
+            self.log_control(control).map_err(|error| convert_error(self, error))?;
+            self.state.lease_position = Some(self.store.get_log_position());
+        }
+        match change_time {
+            Some(time) => leases.change_times.lock().insert(file_id, time),
+            None => leases.change_times.lock().remove(&file_id),
+        };
+        Ok(())
+    }
+
     /// The lease stays granted if the ballot is preempted, since the writer follows with a higher one.
     pub(super) fn promise_with_lease(
         &mut self,
@@ -105,6 +179,7 @@ impl LockedShare<'_> {
         self.promise_ballot(epoch, ballot)
     }
 
+    /// Answers once the resulting leases are durable.
     pub(super) fn answer_lease_request(
         &mut self,
         caller: &Caller,
@@ -114,33 +189,34 @@ impl LockedShare<'_> {
         let vote = self.get_machine().check_vote(epoch);
         let (file_id, now) = (self.hosted.get_file_id(), self.server.leases.get_uptime());
         let holder = LeaseCaller { key: caller.key, is_writer: caller.is_writer };
-        let mut table = self.server.leases.table.lock();
+        let open_change = self.get_machine().get_open_change().cloned();
+        let known_version = open_change
+            .as_ref()
+            .map_or(get_root_version(self.store.get_latest_root()), |held| held.body.version);
+        let leases = &self.server.leases;
+        let mut table = leases.table.lock();
         let notify_waiters = |table: &LeaseTable| {
             for connection_id in table.list_unblocked_waiters(file_id, now) {
-                self.server.leases.notices.send_notice(
-                    connection_id,
-                    file_id,
-                    Notice::LeaseAvailable,
-                );
+                leases.notices.send_notice(connection_id, file_id, Notice::LeaseAvailable);
             }
         };
-        match &request {
+        let grant = match &request {
             // These three take effect on a share that may not vote, too.
             LeaseRequest::Release { client_id, generation } => {
                 table.release_lease(file_id, holder, *client_id, *generation);
                 notify_waiters(&table);
-                vote?;
+                Ok(None)
             }
             LeaseRequest::EndWait(claim) => {
                 table.end_wait(file_id, holder, claim);
                 notify_waiters(&table);
-                vote?;
+                Ok(None)
             }
             LeaseRequest::Break(claim) => {
                 check_claim(caller, claim)?;
                 table.break_leases(file_id, claim, now);
                 notify_waiters(&table);
-                vote?;
+                Ok(None)
             }
             LeaseRequest::Wait { claim, is_upgrade } => {
                 vote.and(check_claim(caller, claim))?;
@@ -149,42 +225,73 @@ impl LockedShare<'_> {
                 return Ok(table.record_wait(file_id, waiter, claim, is_upgrade, now).into());
             }
             LeaseRequest::Acquire(claim) => {
-                vote.and(check_claim(caller, claim))?;
-                table.acquire_lease(file_id, holder, claim, now)?;
+                vote.clone().and(check_claim(caller, claim))?;
+                let result = table.acquire_lease(file_id, holder, (claim, known_version), now);
+                result.map(|version| Some((claim.client_id, version)))
             }
             // So does a renewal, so that the lease is in place when the share starts to vote.
             LeaseRequest::Renew(claim) => {
                 check_claim(caller, claim)?;
-                vote.and(table.renew_lease(file_id, holder, claim, now))?;
+                let result = table.renew_lease(file_id, holder, (claim, known_version), now);
+                result.map(|version| Some((claim.client_id, version)))
             }
             LeaseRequest::Extend { claim, grant_count } => {
                 check_claim(caller, claim)?;
-                vote.and(table.extend_lease(file_id, holder, (claim, *grant_count), now))?;
+                let result = table.extend_lease(file_id, holder, (claim, *grant_count), now);
+                result.map(|version| Some((claim.client_id, version)))
+            }
+            LeaseRequest::RecordSharedUse { client_id, ballot } => {
+                vote?;
+                if let Some(rival) = table.find_exclusive_rival(file_id, *client_id, now) {
+                    return Err(Refusal::Leased(rival));
+                }
+                drop(table);
+                return self.record_shared_use(ballot);
             }
             LeaseRequest::RecallCached(client_id) => {
                 return vote.and_then(|()| self.answer_recall_request(*client_id));
             }
             LeaseRequest::List => {
-                return vote.map(|()| Reply::Leases(table.list_leases(file_id, now)).into());
+                return vote.and_then(|()| table.answer_listing(file_id, now)).map(Answer::from);
             }
-        }
-        Ok(self.build_lease_reply(&request).into())
+        };
+        drop(table);
+        let logged = self.log_requested_leases();
+        let reply = match vote.and(grant)? {
+            Some((client_id, version)) => self.build_grant_reply(client_id, version, open_change),
+            None => Reply::Done,
+        };
+        logged.map(|()| Answer { position: self.state.lease_position, ..reply.into() })
     }
 
-    fn build_lease_reply(&self, request: &LeaseRequest) -> Reply {
-        let Acceptor { promised, accepted, latest_root, .. } = self.get_acceptor();
-        let latest_version = get_root_version(latest_root);
-        let rival_ballot = match request {
-            LeaseRequest::Acquire(claim)
-            | LeaseRequest::Renew(claim)
-            | LeaseRequest::Extend { claim, .. } => {
-                self.get_control().trailer.displaced_ballots.find_rival(promised, claim.client_id)
-            }
-            _ => None,
-        };
-        let is_acquisition = matches!(request, LeaseRequest::Acquire(_));
-        let open_proposal =
-            accepted.filter(|held| is_acquisition && held.body.version > latest_version).cloned();
-        Reply::LeaseUpdated { latest_version, rival_ballot, open_proposal }
+    fn record_shared_use(&mut self, ballot: &SignedBallot) -> Answered {
+        let is_promised = self.get_control().promised.as_ref() == Some(ballot);
+        if !is_promised && !ballot.is_signed_by(&self.hosted.get_file_id().0) {
+            return Err(Refusal::Invalid("the ballot is not signed for this file".into()));
+        }
+        self.check_log_space()?;
+        self.get_machine().record_shared_use(ballot)?;
+        // A later grant reports the ballot.
+        self.state.lease_position = Some(self.store.get_root_log_position());
+        Ok(self.answer_after_root_sync(Reply::Done))
+    }
+
+    fn build_grant_reply(
+        &self,
+        client_id: ClientId,
+        fence_version: Version,
+        open_change: Option<Arc<SignedProposal>>,
+    ) -> Reply {
+        let (promised, trailer) = (&self.get_control().promised, &self.get_control().trailer);
+        Reply::LeaseUpdated {
+            fence_version,
+            rival_ballot: trailer
+                .displaced_ballots
+                .find_rival(promised.as_ref(), client_id)
+                .cloned(),
+            shared_ballot: trailer.shared_ballot.as_ref().map(|ballot| ballot.content),
+            // The others cannot affect the holder: they follow its fence, or it has none.
+            open_proposal: open_change.filter(|held| held.body.version == fence_version),
+        }
     }
 }

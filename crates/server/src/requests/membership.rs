@@ -90,9 +90,8 @@ impl Server {
         if mode == CreationMode::Unsynced {
             control.synced_boot_id = UNKNOWN_BOOT_ID;
             self.leases.cache.update_grants(file_id, |grants, now| grants.delay_votes(now));
-            self.leases.start_grace_period(file_id);
         } else {
-            self.leases.record_creation(file_id);
+            self.leases.cache.record_creation(file_id);
         }
         let hosted = self.add_share(None, index, &control, mode == CreationMode::InReserve)?;
         let mut share = hosted.lock(self);

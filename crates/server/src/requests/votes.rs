@@ -56,6 +56,7 @@ impl LockedShare<'_> {
         }
         // A takeover may first repeat a rival's body.
         let is_new_body = self.get_open_proposal().is_none_or(|held| held.body != proposal.body);
+        self.server.leases.record_proposal(proposal);
         if let Err(refusal) = self
             .get_machine()
             .with_cache_lease(cache_lease)

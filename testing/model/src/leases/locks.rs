@@ -1,26 +1,26 @@
 //! Checks that no two clients rely on conflicting shared or exclusive leases at the same time.
 //!
-//! Liars grant everything. A restart or a move loses a share's table and keeps its ballots. No lease
-//! may continue once another client has acquired the exclusive one.
+//! No lease may continue once another client has acquired a conflicting one, and no change of another
+//! writer may apply under a lease. That holds through restarts and moves.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use truckee_format::{PublicKey, ShareIndex, SignedBallot, Version};
+use truckee_format::ShareIndex;
 use truckee_protocol::machine::lease::{
-    LeaseAction, LeaseEvent, LeaseRound, LeaseSession, LeaseTerms,
+    LeaseAction, LeaseEvent, LeaseRound, LeaseSession, LeaseTerms, RenewalVerdict,
 };
 use truckee_protocol::{
-    BootTime, ClientId, Credential, DisplacedBallots, Epoch, KnownRivals, LeaseCaller, LeaseClaim,
-    LeaseMode, LeaseRequest, LeaseTable, Refusal, Reply, Response, Role, SignedPlacement,
+    AcceptorReport, BootTime, ClientId, Credential, Epoch, KnownRivals, LeaseClaim, LeaseMode,
+    LeaseRequest, Response, Role, SignedPlacement, Takeover,
 };
 
+use super::lock_shares::{CALLER, Shares};
 use super::{LeaseRunResult, Scheduler, build_placement};
-use crate::records::{FILE_ID, replace_quorums, sign_record};
+use crate::records::{replace_quorums, sign_record};
 
 const STEP_COUNT: usize = 1500;
 const CLIENT_COUNT: usize = 3;
-const CALLER: LeaseCaller = LeaseCaller { key: PublicKey([0; 32]), is_writer: true };
 
 /// An unsafe variant of shared and exclusive leases.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -37,8 +37,18 @@ pub enum LockMutation {
     ReleaseWithoutGeneration,
     /// A late downgrade undoes a later upgrade.
     ClaimWithoutRevision,
-    /// A share that has lost its table grants leases at once.
-    NoGracePeriod,
+    /// A restarted share does not read its lease record.
+    RestartForgetsLeases,
+    /// A joining share inherits only the leases that over f members report.
+    HandoverNeedsProof,
+    /// A shared lease leaves no durable evidence.
+    SharedUseNotRecorded,
+    /// An exclusive holder commits an empty version only for a proposal that a share has reported.
+    SilentSharesHoldNothing,
+    /// A share that holds a proposal counts toward a shared holder's R fences.
+    FenceIgnoresProposal,
+    /// A recovery is exempt from a shared lease's fence.
+    RecoveryPassesFence,
     /// A late renewal ignores the shares' ballots.
     RenewalIgnoresRivals,
 }
@@ -53,7 +63,11 @@ enum Step {
     Tick,
     Lose,
     Suspend,
-    LoseTables,
+    Restart,
+    Move,
+    Promise,
+    Propose,
+    Recover,
 }
 
 #[derive(Clone)]
@@ -68,6 +82,9 @@ struct OpenRound {
     terms: LeaseTerms,
     is_acquisition: bool,
     tally: LeaseRound,
+    /// The rivals of a shared grant, and the change count that its holder has read. This round then
+    /// records the shared use.
+    shared_grant: Option<(KnownRivals, u64)>,
 }
 
 #[derive(Default)]
@@ -77,29 +94,18 @@ struct Client {
     /// The modes of the users whose acquisition has succeeded.
     held_modes: Vec<LeaseMode>,
     now: BootTime,
-    /// Whether another client has acquired the exclusive lease since this one's grant.
-    is_superseded: bool,
-    /// Whether another client has acquired a shared lease since. That leaves no durable record.
-    is_overlapped: bool,
-    /// The last round that had started when the lease was granted.
-    grant_id: Option<usize>,
-}
-
-/// An honest share.
-#[derive(Clone)]
-struct Share {
-    table: LeaseTable,
-    promised: Option<SignedBallot>,
-    displaced_ballots: DisplacedBallots,
+    /// The strongest mode that another client has acquired since this one's grant.
+    rival_mode: Option<LeaseMode>,
+    /// The change count when the lease was first granted.
+    change_count: u64,
+    /// When the lease was last acquired.
+    grant_time: Option<BootTime>,
 }
 
 struct Run {
     mutation: Option<LockMutation>,
     placement: Arc<SignedPlacement>,
-    /// The honest shares, which come first.
-    shares: Vec<Share>,
-    has_lost_tables: bool,
-    server_time: Duration,
+    shares: Shares,
     clients: [Client; CLIENT_COUNT],
     rounds: Vec<OpenRound>,
     last_round_id: usize,
@@ -116,6 +122,7 @@ impl Run {
             revision: if has_revision { terms.revision } else { Default::default() },
             ranges: terms.ranges.clone(),
             ticket: LeaseClaim::FIRST_TICKET,
+            fence_version: terms.fence_version,
             credential: sign_record(Credential {
                 key: CALLER.key,
                 role: Role::Client,
@@ -150,6 +157,7 @@ impl Run {
             terms,
             is_acquisition,
             tally,
+            shared_grant: None,
         });
     }
 
@@ -187,9 +195,9 @@ impl Run {
 
     fn acquire_lease(&mut self, client: usize, mode: LeaseMode) {
         let Client { session, held_modes, now, .. } = &self.clients[client];
-        // The driver renews a lease that is not continuous before it acquires another mode.
+        // The driver renews a lease that is not valid before it acquires another mode.
         if held_modes.contains(&mode)
-            || (session.get_granted_mode().is_some() && !session.is_continuous(*now))
+            || (session.get_granted_mode().is_some() && !session.is_valid(*now))
             || self.rounds.iter().any(|round| round.client == client && round.is_acquisition)
         {
             return;
@@ -203,66 +211,10 @@ impl Run {
         self.start_round(client, terms, true);
     }
 
-    /// An exclusive acquisition also promises the ballot whose counter is `round_id`.
-    fn answer_request(
-        &mut self,
-        round_id: usize,
-        index: ShareIndex,
-        request: LeaseRequest,
-    ) -> Response {
-        let build_reply = |rival_ballot| Reply::LeaseUpdated {
-            latest_version: Version(0),
-            rival_ballot,
-            open_proposal: None,
-        };
-        let Some(share) = self.shares.get_mut(usize::from(index.0)) else {
-            return Ok(build_reply(None));
-        };
-        let (Share { table, promised, displaced_ballots }, now) = (share, self.server_time);
-        let client_id = match request {
-            LeaseRequest::Acquire(claim) => {
-                table.acquire_lease(FILE_ID, CALLER, &claim, now)?;
-                if claim.mode == LeaseMode::Exclusive {
-                    let ballot = sign_record(claim.client_id.build_ballot(round_id as u64, 0));
-                    if let Some(rival) = promised.as_ref().filter(|it| it.content > ballot.content)
-                    {
-                        return Err(Refusal::Preempted(rival.clone()));
-                    }
-                    displaced_ballots.raise_promised(promised, &ballot);
-                }
-                claim.client_id
-            }
-            LeaseRequest::Renew(claim) => {
-                table.renew_lease(FILE_ID, CALLER, &claim, now)?;
-                claim.client_id
-            }
-            LeaseRequest::Extend { claim, grant_count } => {
-                table.extend_lease(FILE_ID, CALLER, (&claim, grant_count), now)?;
-                claim.client_id
-            }
-            LeaseRequest::Release { client_id, generation } => {
-                table.release_lease(FILE_ID, CALLER, client_id, generation);
-                client_id
-            }
-            other => unreachable!("no client of the model sends {other:?}"),
-        };
-        Ok(build_reply(displaced_ballots.find_rival(promised.as_ref(), client_id)))
-    }
-
-    fn lose_tables(&mut self, first_index: usize) {
-        self.has_lost_tables = true;
-        for Share { table, .. } in &mut self.shares[first_index..] {
-            *table = LeaseTable::new(false);
-            if self.mutation != Some(LockMutation::NoGracePeriod) {
-                table.start_grace_period(FILE_ID, self.server_time);
-            }
-        }
-    }
-
     fn deliver_message(&mut self, message: Message) {
         match message {
             Message::Request { round_id, index, request } => {
-                let response = Box::new(self.answer_request(round_id, index, request));
+                let response = Box::new(self.shares.answer_request(round_id, index, request));
                 if self.rounds.iter().any(|round| round.id == round_id) {
                     self.network.push(Message::Response { round_id, index, response });
                 }
@@ -276,15 +228,18 @@ impl Run {
                 let is_checked =
                     !*is_acquisition && self.mutation != Some(LockMutation::RenewalIgnoresRivals);
                 match *response {
-                    Ok(reply)
-                        if is_checked && session.check_renewal_reply(&reply, *now).is_err() =>
-                    {
-                        tally.record_suspect_reply(index, reply)
+                    Ok(reply) if is_checked => {
+                        let verdict = session.judge_renewal_reply(&reply, *now);
+                        tally.record_judged_reply(index, reply, verdict)
                     }
-                    Ok(reply) => tally.record_reply(index, reply),
+                    Ok(reply) => tally.record_judged_reply(index, reply, RenewalVerdict::Unused),
                     Err(refusal) => _ = tally.record_refusal(index, &refusal),
                 }
-                if tally.has_quorum() || tally.is_lease_lost() {
+                // Half of the acquisitions wait for all shares, or for their timeout.
+                let awaits_all = *is_acquisition
+                    && round_id.is_multiple_of(2)
+                    && tally.get_answered_shares() != self.placement.get_all_shares();
+                if (tally.has_quorum() && !awaits_all) || tally.is_lease_lost() {
                     self.finish_round(position);
                 }
             }
@@ -292,46 +247,103 @@ impl Run {
     }
 
     fn finish_round(&mut self, position: usize) {
-        let OpenRound { id, client, mut terms, is_acquisition, tally } =
-            self.rounds.remove(position);
-        let mut rivals = tally.list_rivals();
-        if is_acquisition && terms.mode == LeaseMode::Exclusive && tally.has_quorum() {
-            let ballot = ClientId(client as u64 + 1).build_ballot(id as u64, 0);
-            rivals = KnownRivals::from_ballot(Some(ballot));
-            for (other, state) in self.clients.iter_mut().enumerate() {
-                // A rival's grant that is older than this request has been replaced.
-                state.is_superseded = other != client
-                    && (state.is_superseded
-                        || state.grant_id.is_some_and(|grant_id| grant_id < id));
-            }
-        }
-        if is_acquisition && terms.mode == LeaseMode::Shared && tally.has_quorum() {
-            for state in &mut self.clients {
-                state.is_overlapped |=
-                    state.session.get_needed_mode() == Some(LeaseMode::Exclusive);
-            }
-        }
-        let state = &mut self.clients[client];
+        let mut round = self.rounds.remove(position);
+        let Client { session, now, change_count, .. } = &self.clients[round.client];
         if self.mutation == Some(LockMutation::ValidityStartsAtReply) {
-            terms.request_time = state.now;
+            round.terms.request_time = *now;
         }
-        let event = if tally.has_quorum() {
-            state.held_modes.extend(is_acquisition.then_some(terms.mode));
-            state.grant_id = Some(self.last_round_id).filter(|_| is_acquisition).or(state.grant_id);
-            state.is_superseded &= !is_acquisition;
-            LeaseEvent::Granted(terms, rivals)
-        } else if is_acquisition {
+        let OpenRound { client, terms, tally, .. } = &round;
+        let is_late = session.get_granted_mode().is_some() && !session.is_valid(*now);
+        // The driver's read follows the round.
+        let has_open_change = tally.get_fence_version() > self.shares.version;
+        let event = if round.is_acquisition {
+            let needs_fence = terms.mode == LeaseMode::Shared && round.shared_grant.is_none();
+            // The driver renews a late shared lease before its upgrade counts, and retries for a fence.
+            if tally.has_quorum() && !is_late && !(needs_fence && has_open_change) {
+                return self.finish_acquisition(round);
+            }
             LeaseEvent::Left(terms.mode)
+        } else if tally.has_quorum() {
+            let has_missed_write = is_late
+                && terms.fence_version != LeaseClaim::NO_FENCE
+                && (has_open_change || *change_count != self.shares.change_count);
+            match has_missed_write {
+                true => LeaseEvent::Lost,
+                false => LeaseEvent::Granted(terms.clone(), tally.list_rivals()),
+            }
         } else if tally.is_lease_lost() {
             LeaseEvent::Lost
         } else {
-            LeaseEvent::RenewalFailed(state.now)
+            LeaseEvent::RenewalFailed(*now)
         };
-        self.apply_event(client, event);
+        self.apply_event(*client, event);
+    }
+
+    /// Commits an empty version if the promises in `tally` may hide a proposal.
+    fn fence_proposals(&mut self, tally: &LeaseRound) {
+        let reporters = tally.get_answered_shares();
+        let live_shares = match self.mutation {
+            Some(LockMutation::SilentSharesHoldNothing) => reporters,
+            _ => self.placement.get_all_shares(),
+        };
+        let mut takeover = Takeover::new(&self.placement, live_shares);
+        reporters.iter().for_each(|index| takeover.add_report(index, AcceptorReport::default()));
+        // These reports have no roots, so they cannot show the proposals.
+        let has_proposal =
+            tally.list_open_proposals(self.shares.version.get_next()).next().is_some();
+        if has_proposal || takeover.may_hide_proposal() {
+            self.shares.take_over_version();
+        }
+    }
+
+    fn finish_acquisition(&mut self, round: OpenRound) {
+        let OpenRound { id, client, mut terms, tally, shared_grant, .. } = round;
+        let (client_id, mode) = (ClientId(client as u64 + 1), terms.mode);
+        let (rivals, change_count) = match shared_grant {
+            Some(grant) => grant,
+            None if mode == LeaseMode::Exclusive => {
+                self.fence_proposals(&tally);
+                terms.fence_version = LeaseClaim::NO_FENCE;
+                let ballot = client_id.build_ballot(id as u64, 0);
+                (KnownRivals::from_ballot(Some(ballot)), self.shares.change_count)
+            }
+            None => {
+                terms.fence_version = self.shares.version;
+                let grant = (tally.list_rivals(), self.shares.change_count);
+                if let Some(ballot) = tally.find_unrecorded_rival(|_| true).cloned()
+                    && self.mutation != Some(LockMutation::SharedUseNotRecorded)
+                {
+                    let request = LeaseRequest::RecordSharedUse { client_id, ballot };
+                    self.send_request(&request);
+                    return self.rounds.push(OpenRound {
+                        id: self.last_round_id,
+                        client,
+                        terms,
+                        is_acquisition: true,
+                        tally: LeaseRound::new(self.placement.clone(), &request),
+                        shared_grant: Some(grant),
+                    });
+                }
+                grant
+            }
+        };
+        for state in &mut self.clients {
+            // A rival's grant that is older than this request has been replaced.
+            if state.grant_time.is_some_and(|time| time < terms.request_time) {
+                state.rival_mode = state.rival_mode.max(Some(mode));
+            }
+        }
+        let state = &mut self.clients[client];
+        if state.session.get_granted_mode().is_none() {
+            state.change_count = change_count;
+        }
+        state.held_modes.push(mode);
+        (state.grant_time, state.rival_mode) = (Some(state.now), None);
+        self.apply_event(client, LeaseEvent::Granted(terms, rivals));
     }
 
     fn advance_clocks(&mut self, duration: Duration, stopped_client: Option<usize>) {
-        self.server_time += duration;
+        self.shares.now += duration;
         for (client, state) in self.clients.iter_mut().enumerate() {
             if stopped_client != Some(client) {
                 state.now = state.now + duration;
@@ -339,14 +351,9 @@ impl Run {
         }
     }
 
-    /// Returns the strongest mode on which each client's users may rely now.
-    fn list_valid_modes(&self) -> Vec<LeaseMode> {
-        // A share that has lost its table honours the lease only for the grace period.
-        let holders = self.clients.iter().filter(|client| match self.has_lost_tables {
-            true => client.session.is_continuous(client.now) && !client.is_overlapped,
-            false => client.session.is_valid(client.now),
-        });
-        holders.filter_map(|client| client.held_modes.iter().copied().max()).collect()
+    /// Returns the clients that rely on a lease now.
+    fn list_holders(&self) -> impl Iterator<Item = &Client> {
+        self.clients.iter().filter(|client| client.session.is_valid(client.now))
     }
 }
 
@@ -362,7 +369,11 @@ pub fn check_lock_leases(seed: u64, mutation: Option<LockMutation>) -> LeaseRunR
         (Tick, 1),
         (Lose, 1),
         (Suspend, 1),
-        (LoseTables, 1),
+        (Restart, 1),
+        (Move, 1),
+        (Promise, 1),
+        (Propose, 1),
+        (Recover, 1),
     ];
     let mut scheduler = Scheduler::new(seed, &weights);
     let (share_count, liar_count, write) =
@@ -374,16 +385,7 @@ pub fn check_lock_leases(seed: u64, mutation: Option<LockMutation>) -> LeaseRunR
             quorums.write -= u8::from(mutation == Some(LockMutation::SmallerExclusiveQuorum));
             quorums.read -= u8::from(mutation == Some(LockMutation::SmallerSharedQuorum));
         }),
-        shares: vec![
-            Share {
-                table: LeaseTable::new(false),
-                promised: None,
-                displaced_ballots: Default::default()
-            };
-            share_count - usize::from(liar_count)
-        ],
-        has_lost_tables: false,
-        server_time: Duration::ZERO,
+        shares: Shares::new(placement.clone(), mutation),
         clients: Default::default(),
         rounds: Vec::new(),
         last_round_id: 0,
@@ -413,13 +415,41 @@ pub fn check_lock_leases(seed: u64, mutation: Option<LockMutation>) -> LeaseRunR
                 let is_stopped = mutation == Some(LockMutation::MonotonicClock);
                 run.advance_clocks(Duration::from_secs(7), is_stopped.then_some(client));
             }
-            LoseTables if seed % 4 < 2 => run.lose_tables(client),
-            Deliver | Renew | Leave | TimeOut | LoseTables => {}
+            Restart => {
+                let count = 1 + scheduler.choose_index(share_count);
+                run.shares.restart_shares(scheduler.choose_shares(share_count, count), client > 0);
+            }
+            Move => {
+                let count = 1 + scheduler.choose_index(share_count);
+                let silent_shares =
+                    scheduler.choose_shares(share_count, share_count - usize::from(write));
+                run.shares.move_shares(scheduler.choose_shares(share_count, count), silent_shares);
+                // No quorum mixes epochs.
+                run.network.retain(|message| matches!(message, Message::Response { .. }));
+            }
+            step @ (Promise | Propose | Recover) => {
+                let count = 1 + scheduler.choose_index(share_count);
+                let shares = scheduler.choose_shares(share_count, count);
+                if let Promise = step {
+                    run.last_round_id += 1;
+                    run.shares.request_promises(shares, run.last_round_id);
+                } else {
+                    run.shares.propose_change(shares, matches!(step, Recover));
+                }
+            }
+            Deliver | Renew | Leave | TimeOut => {}
         }
-        if run.clients.iter().any(|it| it.is_superseded && it.session.is_continuous(it.now)) {
-            return Err("a lease continues after another client's exclusive lease");
+        if run.list_holders().any(|Client { rival_mode, session, .. }| {
+            rival_mode.is_some()
+                && session.get_granted_mode().max(*rival_mode) == Some(LeaseMode::Exclusive)
+        }) {
+            return Err("a lease continues after another client's conflicting lease");
         }
-        let modes = run.list_valid_modes();
+        if run.list_holders().any(|holder| holder.change_count != run.shares.change_count) {
+            return Err("the contents have changed under a lease");
+        }
+        let modes =
+            Vec::from_iter(run.list_holders().filter_map(|it| it.held_modes.iter().copied().max()));
         if modes.len() > 1 && modes.contains(&LeaseMode::Exclusive) {
             return Err("two clients rely on conflicting leases");
         }

@@ -4,6 +4,7 @@
 //! have several kinds at once. Messages are lost, duplicated, delayed and reordered.
 
 mod caches;
+mod lock_shares;
 mod locks;
 
 use std::sync::Arc;
@@ -11,8 +12,8 @@ use std::sync::Arc;
 use rand::rngs::ChaCha8Rng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use truckee_format::Encoding;
-use truckee_protocol::{Epoch, Incarnation, Member, Placement, Quorums, SignedPlacement};
+use truckee_format::{Encoding, ShareIndex};
+use truckee_protocol::{Epoch, Incarnation, Member, Placement, Quorums, ShareSet, SignedPlacement};
 
 pub use self::caches::{CacheMutation, check_cache_leases};
 pub use self::locks::{LockMutation, check_lock_leases};
@@ -48,6 +49,12 @@ impl<S: Copy> Scheduler<S> {
 
     fn choose_index(&mut self, count: usize) -> usize {
         self.random.random_range(0..count)
+    }
+
+    /// Returns `count` of the first `share_count` shares.
+    fn choose_shares(&mut self, share_count: usize, count: usize) -> ShareSet {
+        let indexes = rand::seq::index::sample(&mut self.random, share_count, count);
+        indexes.into_iter().map(|index| ShareIndex(index as u8)).collect()
     }
 
     /// Returns any message. One in 16 stays in `network`, to arrive again.

@@ -101,8 +101,9 @@ impl Forgery {
                 Some(Reply::Leases(Vec::new()))
             }
             FileRequest::Lease { .. } => Some(Reply::LeaseUpdated {
-                latest_version: Version(0),
+                fence_version: Version(0),
                 rival_ballot: None,
+                shared_ballot: None,
                 open_proposal: None,
             }),
             _ => None,

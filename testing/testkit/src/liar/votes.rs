@@ -5,8 +5,8 @@ use std::sync::Arc;
 use truckee_format::{SignedProposal, SigningKey, Version};
 use truckee_protocol::{
     AcceptorReport, CastVote, ClientId, Confirmation, Credential, Epoch, FastVotes, FileRequest,
-    LeaseClaim, LeaseMode, Rank, RecoveryBallot, Refusal, Reply, Response, Role, ServerVote,
-    VoteCertificate, VotePhase, VoteSubject, WaitState,
+    LeaseClaim, LeaseMode, Rank, RecordedLease, RecoveryBallot, Refusal, Reply, Response, Role,
+    ServerVote, VoteCertificate, VotePhase, VoteSubject, WaitState,
 };
 
 use super::coalition::FileRecords;
@@ -119,6 +119,7 @@ impl Forgery {
                 revision: Default::default(),
                 ranges: Default::default(),
                 ticket: LeaseClaim::FIRST_TICKET,
+                fence_version: Version(0),
                 credential: key.sign_record(credential),
                 host: name,
             })
@@ -129,11 +130,22 @@ impl Forgery {
             Ok(Reply::LeaseQueued { last_ticket, state }) => {
                 (*last_ticket, *state) = (u64::MAX, WaitState::Deadlocked)
             }
-            Ok(Reply::LeaseUpdated { latest_version, rival_ballot, .. })
+            Ok(Reply::LeaseUpdated { fence_version, rival_ballot, shared_ballot, .. })
                 if self.random.generate_bool(30) =>
             {
-                *rival_ballot = Some(truckee_format::Ballot { counter: u64::MAX, writer_id: 1 });
-                *latest_version = Version(u64::MAX)
+                let ballot = truckee_format::Ballot { counter: u64::MAX, writer_id: 1 };
+                *rival_ballot = Some(self.get_signing_key().sign_record(ballot));
+                *shared_ballot = Some(ballot);
+                *fence_version = Version(u64::MAX)
+            }
+            Ok(Reply::PeerShare { report, .. }) => {
+                report.leases.leases = vec![RecordedLease {
+                    claim,
+                    is_writer: true,
+                    is_proven: true,
+                    fence_version: Version(0),
+                    lifetime_ms: u32::MAX,
+                }]
             }
             Ok(Reply::LeaseUpdated { .. } | Reply::Promised { .. } | Reply::Accepted { .. }) => {
                 let refusals = [Refusal::Leased(claim), Refusal::LeaseRevoked];

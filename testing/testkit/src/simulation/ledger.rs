@@ -58,6 +58,10 @@ pub(super) struct Ledger {
     pub(super) violation: Option<String>,
 }
 
+fn get_contents(root: &Root) -> (u64, Hash, bool) {
+    (root.size, root.tree_root, root.deleted)
+}
+
 impl Ledger {
     fn record_violation(&mut self, message: String) {
         tracing::error!(message, "an invariant is broken");
@@ -328,7 +332,6 @@ impl Ledger {
         file_id: FileId,
         version: Version,
     ) -> impl Iterator<Item = &Root> {
-        let get_contents = |root: &Root| (root.size, root.tree_root, root.deleted);
         self.roots.values().filter(move |root| {
             (root.file_id, root.version) == (file_id, version)
                 && self.versions[&(file_id, version)]
@@ -336,6 +339,20 @@ impl Ledger {
                     .contains(&root.proposal_digest)
                 && self.roots.get(&root.parent).map(get_contents) == Some(get_contents(root))
         })
+    }
+
+    /// Returns the roots after `version` whose contents differ from those of their parents.
+    pub(super) fn list_changes_after(
+        &self,
+        file_id: FileId,
+        version: Version,
+    ) -> impl Iterator<Item = &Root> {
+        self.list_records(file_id).filter_map(|(_, record)| record.root.as_ref()).filter(
+            move |root| {
+                root.version > version
+                    && self.roots.get(&root.parent).map(get_contents) != Some(get_contents(root))
+            },
+        )
     }
 
     /// Returns whether hash votes have decided a file's latest version, and fewer than k servers outside

@@ -140,6 +140,20 @@ impl Observer {
         })
     }
 
+    /// Returns a version after `version` that has changed the contents, and that `holder` never proposed.
+    pub(super) fn find_foreign_change(
+        &self,
+        file_id: FileId,
+        version: Version,
+        holder: &PublicKey,
+    ) -> Option<Version> {
+        let Observations { ledger, proposers, .. } = &*self.observations.lock();
+        let mut changes = ledger.list_changes_after(file_id, version);
+        let change = changes
+            .find(|root| proposers.get(&root.write_id).is_some_and(|it| !it.contains(holder)));
+        change.map(|root| root.version)
+    }
+
     pub(super) fn inspect_ledger<T>(&self, inspect: impl FnOnce(&Ledger) -> T) -> T {
         inspect(&self.observations.lock().ledger)
     }

@@ -272,25 +272,31 @@ impl RecordedFile<'_> {
         };
         world.count_event(Event::LeaseAcquired);
         let grant_time = Instant::now();
-        if mode == LeaseMode::Exclusive {
-            world.state.lock().exclusive_leases.push((*holder, start_time..grant_time));
-        }
+        world.state.lock().lease_grants.push((*holder, mode, start_time..grant_time));
         let (base, edit) = (lease.get_status().version, build_edit(&steps));
         sleep(random.generate_delay(world.plan.max_think_ms.max(1))).await;
         let _outcome =
             self.record_write(steps, Some(base), self.file.commit(edit.if_version(base))).await?;
         // A holder relies on a grant for less than the lifetime, whatever the servers have lost.
-        let is_superseded = world.state.lock().exclusive_leases.iter().any(|(rival, times)| {
-            (rival.0 != holder.0 && rival.1 == holder.1)
-                && times.start > grant_time
-                && times.end.elapsed() > LEASE_LIFETIME / 2
-        });
-        if is_superseded
+        let is_superseded =
+            world.state.lock().lease_grants.iter().any(|(rival, rival_mode, times)| {
+                (rival.0 != holder.0 && rival.1 == holder.1)
+                    && mode.max(*rival_mode) == LeaseMode::Exclusive
+                    && times.start > grant_time
+                    && times.end.elapsed() > LEASE_LIFETIME / 2
+            });
+        let changed_version = world.observer.find_foreign_change(holder.1, base, &holder.0);
+        if (is_superseded || changed_version.is_some())
             && matches!(lease.verify_held().await, Ok(true))
             && world.get_level() != truckee_checker::Level::Integrity
             && world.plan.profile != Profile::OldDisks
         {
-            bail!("a {mode} lease continues after another client's exclusive lease");
+            match changed_version {
+                Some(version) => {
+                    bail!("version {version} changed the contents under a {mode} lease")
+                }
+                None => bail!("a {mode} lease continues after another client's conflicting lease"),
+            }
         }
         lease.release().await;
         Ok(())

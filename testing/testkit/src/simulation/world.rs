@@ -76,8 +76,9 @@ pub(super) struct State {
     pub(super) leased_read_times: BTreeMap<(u64, u64), u64>,
     /// The client key and file of each operation that uses a lease, while it runs.
     pub(super) lease_holders: Vec<Weak<(PublicKey, FileId)>>,
-    /// The client key and file of each exclusive acquisition, and when it ran.
-    pub(super) exclusive_leases: Vec<((PublicKey, FileId), std::ops::Range<Instant>)>,
+    /// The client key, file and mode of each acquisition, and when it ran.
+    pub(super) lease_grants:
+        Vec<((PublicKey, FileId), truckee_client::LeaseMode, std::ops::Range<Instant>)>,
     /// The end time of each acknowledged write that another party has decided, by its client, file and
     /// start time.
     pub(super) recovered_writes: BTreeMap<(u64, u64, u64), u64>,
@@ -271,7 +272,10 @@ impl World {
         let Error::Unavailable(cause) = error else { return false };
         let (roster, state) = (self.grid.get_roster(), self.state.lock());
         cause.failures.iter().any(|(name, failure)| {
-            let Failure::Refused(Refusal::Leased(claim)) = failure else { return false };
+            let Failure::Refused(Refusal::Leased(claim) | Refusal::LeaseUnproven(claim)) = failure
+            else {
+                return false;
+            };
             let mut holders = state.lease_holders.iter().filter_map(Weak::upgrade);
             holders.any(|holder| (holder.0, Some(holder.1)) == (claim.credential.key, file_id))
                 && self.unreliable_servers.iter().all(|it| roster.servers[*it].name != *name)

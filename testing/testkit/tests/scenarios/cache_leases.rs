@@ -140,7 +140,7 @@ fn own_write_suspends_the_lease_until_its_acknowledgement() {
 }
 
 #[test]
-fn unreachable_holder_delays_a_write_for_one_term_or_the_grace_period_of_a_restart() {
+fn unreachable_holder_delays_a_write_for_one_term_even_if_servers_restart() {
     for restart_count in [0, 6, 10] {
         run_simulation(async {
             let fixture = Fixture::start_with_lease().await;
@@ -148,11 +148,7 @@ fn unreachable_holder_delays_a_write_for_one_term_or_the_grace_period_of_a_resta
             (0..restart_count).for_each(|server| fixture.grid.start_server(server));
             let duration = fixture.measure_write(&fixture.writer).await;
             println!("restart_count={restart_count} duration={duration:?}");
-            let delay = match restart_count {
-                0 => CACHE_LEASE_TERM,
-                _ => truckee_protocol::LEASE_GRACE_PERIOD,
-            };
-            assert!(duration < delay + MAX_RETRY_INTERVAL, "{duration:?}");
+            assert!(duration < CACHE_LEASE_TERM + MAX_RETRY_INTERVAL, "{duration:?}");
         });
     }
 }

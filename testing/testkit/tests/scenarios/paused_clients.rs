@@ -49,8 +49,7 @@ fn applied_write_is_not_reported_as_deleted() {
 }
 
 #[test]
-#[should_panic(expected = "a rival acquired an unexpired exclusive lease (should_restart = true)")]
-fn lease_of_a_paused_holder_outlasts_the_grace_period_of_a_restart() {
+fn lease_of_a_paused_holder_outlasts_a_restart() {
     for should_restart in [false, true] {
         run_simulation(async {
             let grid = start_grid(10, 4);
@@ -62,7 +61,7 @@ fn lease_of_a_paused_holder_outlasts_the_grace_period_of_a_restart() {
             if should_restart {
                 start_servers(&grid, &grid.list_holders(&rival));
             }
-            // This exceeds the grace period of 3 s, and is a third of the lease's lifetime.
+            // This is a third of the lease's lifetime.
             sleep(4 * SECOND).await;
             match rival.acquire_lease(LeaseMode::Exclusive).await {
                 Err(Error::Leased { .. }) => {}

@@ -6,4 +6,4 @@ mod session;
 
 pub use cache_holder::CacheLeaseHolder;
 pub use round::{LeaseRound, LeaseRoundStep};
-pub use session::{LeaseAction, LeaseEvent, LeaseSession, LeaseTerms};
+pub use session::{LeaseAction, LeaseEvent, LeaseSession, LeaseTerms, RenewalVerdict};

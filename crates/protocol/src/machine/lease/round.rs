@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use truckee_format::{ShareIndex, SignedProposal, Version, encode_to_vec};
+use truckee_format::{ShareIndex, SignedBallot, SignedProposal, Version, encode_to_vec};
 
+use super::RenewalVerdict;
 use crate::{
-    KnownRivals, LeaseClaim, LeaseRefusals, LeaseRequest, Refusal, Reply, ShareSet,
+    KnownRivals, LeaseClaim, LeaseRefusals, LeaseRequest, RecordedLease, Refusal, Reply, ShareSet,
     SignedPlacement, WaitState,
 };
 
@@ -31,9 +32,13 @@ pub struct LeaseRound {
     needed_count: usize,
     /// Whether the result is more complete with the stragglers' replies.
     awaits_all: bool,
+    /// Whether that holds while the replies have different fence versions, or an open proposal.
+    awaits_fence: bool,
     replies: BTreeMap<ShareIndex, Reply>,
     /// The granting shares that report an unknown rival, which may have got no quorum.
     suspect_shares: ShareSet,
+    /// The shares that report a later shared lease.
+    superseding_shares: ShareSet,
     refusals: LeaseRefusals,
 }
 
@@ -41,14 +46,16 @@ impl LeaseRound {
     /// Starts the tally of `request`.
     pub fn new(placement: Arc<SignedPlacement>, request: &LeaseRequest) -> Self {
         let quorums = placement.quorums;
+        // A lease that over N - W shares still record refuses writes.
+        let needs_write_quorum =
+            request.needs_writer_key() || matches!(request, LeaseRequest::Release { .. });
         Self {
             placement,
-            needed_count: if request.needs_writer_key() { quorums.write } else { quorums.read }
-                .into(),
-            awaits_all: matches!(
-                request,
-                LeaseRequest::List | LeaseRequest::Break(_) | LeaseRequest::Acquire(_)
-            ),
+            needed_count: if needs_write_quorum { quorums.write } else { quorums.read }.into(),
+            awaits_all: matches!(request, LeaseRequest::List | LeaseRequest::Break(_)),
+            awaits_fence: matches!(request, LeaseRequest::Acquire(claim) | LeaseRequest::Renew(claim)
+                if claim.fence_version != LeaseClaim::NO_FENCE),
+            superseding_shares: ShareSet::default(),
             replies: BTreeMap::new(),
             suspect_shares: ShareSet::default(),
             refusals: LeaseRefusals::default(),
@@ -69,11 +76,29 @@ impl LeaseRound {
         is_recorded
     }
 
-    /// Records a grant that names an unknown rival. R other grants show that it had no write quorum.
-    pub fn record_suspect_reply(&mut self, index: ShareIndex, reply: Reply) {
-        self.record_reply(index, reply);
-        self.suspect_shares.insert(index);
-        self.judge_suspects();
+    /// Records a grant of a renewal. R unused shares show that a suspect ballot had no write quorum.
+    pub fn record_judged_reply(
+        &mut self,
+        index: ShareIndex,
+        reply: Reply,
+        verdict: RenewalVerdict,
+    ) {
+        match verdict {
+            RenewalVerdict::Unused => self.record_reply(index, reply),
+            RenewalVerdict::Suspect => {
+                self.record_reply(index, reply);
+                self.suspect_shares.insert(index);
+                self.judge_suspects();
+            }
+            RenewalVerdict::Superseded => {
+                self.superseding_shares.insert(index);
+                self.record_refusal(index, &Refusal::LeaseRevoked);
+            }
+        }
+    }
+
+    fn is_superseded(&self) -> bool {
+        self.superseding_shares.count_shares() > self.placement.encoding.tolerated_liars()
     }
 
     /// Counts the suspect grants as revocations once fewer than R other shares can grant the lease.
@@ -95,7 +120,10 @@ impl LeaseRound {
     pub fn decide_step(&self, awaited_shares: ShareSet) -> LeaseRoundStep {
         let possible_count = self.get_answered_shares().union(awaited_shares).count_shares();
         let is_final = if self.has_quorum() {
-            !self.awaits_all || awaited_shares.is_empty()
+            let is_incomplete = self.awaits_all || (self.awaits_fence && !self.has_uniform_fence());
+            !is_incomplete || awaited_shares.is_empty()
+        } else if self.is_superseded() {
+            true
         } else if self.refusals.is_credible(&self.placement.encoding) {
             possible_count < self.needed_count
         } else {
@@ -131,23 +159,67 @@ impl LeaseRound {
     pub fn is_lease_lost(&self) -> bool {
         let remaining =
             self.placement.get_all_shares().difference(self.refusals.get_refusing_shares());
-        self.refusals.is_credible(&self.placement.encoding)
-            && !self.placement.quorums.is_write_quorum(remaining)
+        self.is_superseded()
+            || (self.refusals.is_credible(&self.placement.encoding)
+                && !self.placement.quorums.is_write_quorum(remaining))
     }
 
-    /// Returns the highest version that a granting share reports.
-    pub fn get_latest_version(&self) -> Version {
-        let versions = self.replies.values().map(|reply| match reply {
-            Reply::LeaseUpdated { latest_version, .. } => *latest_version,
-            _ => Version(0),
-        });
-        versions.max().unwrap_or_default()
+    fn list_fence_versions(&self) -> Vec<Version> {
+        let mut versions = Vec::from_iter(self.replies.values().map(|reply| match reply {
+            Reply::LeaseUpdated { fence_version, .. } => *fence_version,
+            _ => LeaseClaim::NO_FENCE,
+        }));
+        versions.sort_unstable();
+        versions
+    }
+
+    /// Returns the lowest version after which R shares hold and accept no change of the contents. No
+    /// later change by another client is decided, or can be while the lease lasts.
+    pub fn get_fence_version(&self) -> Version {
+        let position = usize::from(self.placement.quorums.read) - 1;
+        self.list_fence_versions().get(position).copied().unwrap_or(LeaseClaim::NO_FENCE)
+    }
+
+    /// Returns the number of shares whose fence is below [`Self::get_fence_version`].
+    pub fn count_lower_fences(&self) -> usize {
+        let fence_version = self.get_fence_version();
+        self.list_fence_versions().partition_point(|version| *version < fence_version)
+    }
+
+    /// Returns whether R shares have the lowest fence version, so that no further reply is likely to
+    /// lower [`Self::get_fence_version`].
+    fn has_uniform_fence(&self) -> bool {
+        self.count_lower_fences() == 0
+            && self.list_open_proposals(self.get_fence_version()).next().is_none()
+    }
+
+    /// Returns the highest valid rival ballot of the grants, unless R of them show that a shared lease
+    /// has followed it. One of those ballots is not below that of any earlier exclusive lease.
+    pub fn find_unrecorded_rival(
+        &self,
+        is_valid: impl Fn(&SignedBallot) -> bool,
+    ) -> Option<&SignedBallot> {
+        let reports = Vec::from_iter(self.replies.values().filter_map(|reply| match reply {
+            Reply::LeaseUpdated { rival_ballot, shared_ballot, .. } => {
+                Some((rival_ballot.as_ref(), *shared_ballot))
+            }
+            _ => None,
+        }));
+        let mut rivals = Vec::from_iter(reports.iter().filter_map(|(rival, _)| *rival));
+        rivals.sort_by_key(|ballot| std::cmp::Reverse(ballot.content));
+        let is_unrecorded = |ballot: &&SignedBallot| {
+            let records = reports.iter().filter(|(_, shared)| *shared >= Some(ballot.content));
+            records.count() < self.placement.quorums.read.into()
+        };
+        rivals.into_iter().take_while(is_unrecorded).find(|ballot| is_valid(ballot))
     }
 
     /// Returns the rival ballots that the granting quorum reports.
     pub fn list_rivals(&self) -> KnownRivals {
         let ballots = self.replies.iter().map(|(index, reply)| match reply {
-            Reply::LeaseUpdated { rival_ballot, .. } => (*index, *rival_ballot),
+            Reply::LeaseUpdated { rival_ballot, .. } => {
+                (*index, rival_ballot.as_ref().map(|it| it.content))
+            }
             _ => (*index, None),
         });
         KnownRivals::from_quorum(ballots.collect())
@@ -205,8 +277,11 @@ impl LeaseRound {
         let mut reports = BTreeMap::new();
         for (index, reply) in &self.replies {
             let Reply::Leases(claims) = reply else { continue };
-            for claim in claims {
-                let key = (claim.generation, claim.revision, encode_to_vec(claim));
+            // A share that has only inherited a lease lists its normalized claim.
+            for claim in
+                claims.iter().flat_map(|it| [it.clone(), RecordedLease::normalize_claim(it)])
+            {
+                let key = (claim.generation, claim.revision, encode_to_vec(&claim));
                 reports.entry(key).or_insert((claim, ShareSet::default())).1.insert(*index);
             }
         }

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use truckee_format::Version;
+
 use crate::{
-    BootTime, KnownRivals, LEASE_GRACE_PERIOD, LEASE_LIFETIME, LEASE_RENEWAL_INTERVAL, LeaseClaim,
-    LeaseMode, LeaseRequest, LeaseRevision, LockedRanges, Refusal, Reply,
+    BootTime, KnownRivals, LEASE_LIFETIME, LEASE_RENEWAL_INTERVAL, LeaseClaim, LeaseMode,
+    LeaseRequest, LeaseRevision, LockedRanges, Reply,
 };
 
 /// How long after a successful request was sent the holder relies on its lease. The rest of
@@ -23,9 +25,11 @@ pub struct LeaseTerms {
     pub revision: LeaseRevision,
     /// The locked ranges.
     pub ranges: LockedRanges,
+    /// The last version whose contents another client may change.
+    pub fence_version: Version,
     /// A time before any share received the request.
     pub request_time: BootTime,
-    /// How often a quorum had granted the lease, if it was continuous then.
+    /// How often a quorum had granted the lease, if it was valid then.
     pub grant_count: Option<u64>,
 }
 
@@ -37,6 +41,17 @@ impl LeaseTerms {
             None => LeaseRequest::Renew(claim),
         }
     }
+}
+
+/// What a share's grant of a renewal shows about other clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RenewalVerdict {
+    /// None has used the file on that share.
+    Unused,
+    /// One has a new ballot, which may have got no quorum.
+    Suspect,
+    /// One has held a shared lease since this exclusive one was acquired.
+    Superseded,
 }
 
 /// An input of a [`LeaseSession`].
@@ -93,27 +108,31 @@ impl LeaseSession {
         self.grant.as_ref().map(|grant| grant.mode)
     }
 
-    /// Returns whether the holder may rely on the granted mode without a renewal.
+    /// Returns whether the holder may rely on the granted mode without a renewal. No other client can
+    /// then have used the file since the last grant.
     pub fn is_valid(&self, now: BootTime) -> bool {
         self.grant.as_ref().is_some_and(|grant| now < grant.request_time + VALIDITY_DURATION)
     }
 
-    /// Returns whether no other client can have used the file since the last grant, even if the shares
-    /// have lost their records.
-    pub fn is_continuous(&self, now: BootTime) -> bool {
-        self.grant.as_ref().is_some_and(|grant| now < grant.request_time + LEASE_GRACE_PERIOD)
-    }
-
-    /// Fails if a share's `reply` to a renewal, received at `now`, shows that another client may have
-    /// used the file. A share that has lost its record grants every renewal.
-    pub fn check_renewal_reply(&self, reply: &Reply, now: BootTime) -> Result<(), Refusal> {
-        match reply {
-            Reply::LeaseUpdated { rival_ballot, .. }
-                if !self.is_continuous(now) && !self.rivals.contains_ballot(*rival_ballot) =>
-            {
-                Err(Refusal::LeaseRevoked)
-            }
-            _ => Ok(()),
+    /// Judges a share's `reply` to a renewal, received at `now`. A share that has forgotten an expired
+    /// lease grants its renewal.
+    pub fn judge_renewal_reply(&self, reply: &Reply, now: BootTime) -> RenewalVerdict {
+        let Reply::LeaseUpdated { rival_ballot, shared_ballot, .. } = reply else {
+            return RenewalVerdict::Unused;
+        };
+        if self.is_lost {
+            // A concurrent renewal has found that out.
+            RenewalVerdict::Superseded
+        } else if self.is_valid(now) {
+            RenewalVerdict::Unused
+        } else if self.get_granted_mode() == Some(LeaseMode::Exclusive)
+            && shared_ballot.is_some_and(|ballot| self.rivals.is_superseded_by(ballot))
+        {
+            RenewalVerdict::Superseded
+        } else if self.rivals.contains_ballot(rival_ballot.as_ref().map(|it| it.content)) {
+            RenewalVerdict::Unused
+        } else {
+            RenewalVerdict::Suspect
         }
     }
 
@@ -132,8 +151,14 @@ impl LeaseSession {
     /// Returns the terms of an acquisition. Only one may be in progress at a time.
     pub fn begin_acquisition(&mut self, mode: LeaseMode, now: BootTime) -> LeaseTerms {
         self.revision.mode_serial += 1;
+        let fence_version = match (&self.grant, mode) {
+            (Some(grant), _) => grant.fence_version,
+            (None, LeaseMode::Shared) => Version(0),
+            (None, LeaseMode::Exclusive) => LeaseClaim::NO_FENCE,
+        };
         LeaseTerms {
             mode,
+            fence_version,
             revision: self.revision,
             ranges: self.ranges.clone(),
             request_time: now,
@@ -145,7 +170,7 @@ impl LeaseSession {
     ///
     /// They keep the grant's `mode_serial`, so they cannot undo an upgrade that is in progress.
     pub fn build_renewal(&mut self, now: BootTime) -> Option<LeaseTerms> {
-        let grant_count = self.is_continuous(now).then_some(self.grant_count);
+        let grant_count = self.is_valid(now).then_some(self.grant_count);
         let grant = self.grant.as_mut()?;
         if grant.revision.range_serial < self.revision.range_serial {
             // Shares may now drop ranges, so only the reply to this request shows what they have.

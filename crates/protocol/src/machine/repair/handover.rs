@@ -12,7 +12,10 @@ use super::sync::SyncAdoption;
 use super::{PeerRound, RepairAction, RepairEvent, RepairMachine, RepairOutcome};
 use crate::machine::Timer;
 use crate::machine::share::{ReadAccess, ReadGrant, ShareHost};
-use crate::{FileRequest, Placement, ShareReport, ShareSet, SyncStep, Takeover, TakeoverStep};
+use crate::{
+    FileRequest, MembershipState, Placement, ShareReport, ShareSet, SyncStep, Takeover,
+    TakeoverStep,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Phase {
@@ -251,6 +254,9 @@ impl RepairMachine for HandoverMachine {
         }
         if outcome == RepairOutcome::Done {
             assert!(self.round.is_closed(), "the handover ended before its round");
+            if !self.has_moved(host) && host.get_membership_state() == MembershipState::Joining {
+                host.get_machine().inherit_after_handover(&self.round.list_lease_records())?;
+            }
             // An unsynced share must still sync: it may have voted in this epoch before a rollback,
             // which the previous members cannot know.
             host.get_machine().finish_handover(self.own_report.placement.epoch)?;

@@ -9,8 +9,8 @@ use super::{RepairAction, RepairEvent};
 use crate::machine::Timer;
 use crate::machine::share::ShareHost;
 use crate::{
-    FileRequest, Incarnation, MembershipState, ServerId, ShareReport, ShareSet, SignedPlacement,
-    SyncRound, SyncState,
+    FileRequest, Incarnation, LeaseRecord, MembershipState, ServerId, ShareReport, ShareSet,
+    SignedPlacement, SyncRound, SyncState,
 };
 
 /// What the other members of one placement have answered so far.
@@ -86,6 +86,10 @@ impl PeerRound {
     /// Iterates over the peers' reports.
     pub fn list_reports(&self) -> impl Iterator<Item = (ShareIndex, &ShareReport)> {
         self.reports.iter().map(|(index, (report, _))| (*index, report))
+    }
+
+    pub(super) fn list_lease_records(&self) -> Vec<&LeaseRecord> {
+        self.list_reports().map(|(_, report)| &report.leases).collect()
     }
 
     /// Returns the peers that have sent a report or have no share.

@@ -160,6 +160,9 @@ impl RepairMachine for SyncMachine {
             outcome = Some(RepairOutcome::TooFewPeers);
         }
         if outcome == Some(RepairOutcome::Done) {
+            if let Phase::Adopting(peers, _) = &self.phase {
+                host.get_machine().inherit_after_sync(&peers.list_lease_records())?;
+            }
             host.get_machine().finish_sync(self.boot_id)?;
         }
         actions.extend(outcome.map(RepairAction::Finish));

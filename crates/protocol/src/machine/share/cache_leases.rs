@@ -1,7 +1,10 @@
 //! When a share grants a cache lease, and when such leases stop its acceptances.
 
 use super::{ShareHost, ShareMachine};
-use crate::{CacheLeaseId, CacheLeaseRequest, ConnectionId, Epoch, Refusal, get_root_version};
+use crate::{
+    CacheLeaseId, CacheLeaseRequest, ConnectionId, Epoch, Refusal, SignedPlacement,
+    get_root_version,
+};
 
 impl<H: ShareHost> ShareMachine<'_, H> {
     /// Makes the next proposal name `lease`, which its holder has suspended.
@@ -35,16 +38,19 @@ impl<H: ShareHost> ShareMachine<'_, H> {
     /// Delays the votes of a share that is completing a handover, unless the grantors of the previous
     /// epoch still block every write quorum: it replaces none of them, and W has not decreased.
     pub(super) fn delay_votes_after_handover(&mut self) {
+        let write_quorum = self.host.get_control().placement.quorums.write;
+        if self.get_continued_placement().is_none_or(|it| it.quorums.write > write_quorum) {
+            self.host.update_cache_grants(|grants, now| grants.delay_votes(now));
+        }
+    }
+
+    /// Returns the previous placement, if this copy of the share has voted in it under the same index.
+    pub(super) fn get_continued_placement(&self) -> Option<&SignedPlacement> {
         let (control, index) = (self.host.get_control(), self.host.get_identity().1);
-        let is_continuing = control.previous_placement.as_ref().is_some_and(|previous| {
+        control.previous_placement.as_deref().filter(|previous| {
             let (old, new) = (previous.get_member(index), control.placement.get_member(index));
             control.voted_epoch == Some(previous.epoch)
                 && (old.server, old.incarnation) == (new.server, new.incarnation)
-                && previous.quorums.write <= control.placement.quorums.write
-        });
-        if !is_continuing {
-            self.host.update_cache_grants(|grants, now| grants.delay_votes(now));
-            self.host.start_lease_grace_period();
-        }
+        })
     }
 }

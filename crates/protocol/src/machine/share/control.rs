@@ -8,8 +8,8 @@ use truckee_format::{ShareIndex, SignedBallot, SignedProposal, SignedRoot, Versi
 
 use crate::votes::implement_extended_encoding;
 use crate::{
-    CastVote, DisplacedBallots, Epoch, FastVotes, Incarnation, MembershipState, PlacementRegister,
-    ServerId, SignedPlacement, SignedTombstone, get_root_version,
+    CastVote, DisplacedBallots, Epoch, FastVotes, Incarnation, LeaseRecord, MembershipState,
+    PlacementRegister, ServerId, SignedPlacement, SignedTombstone, get_root_version,
 };
 
 /// The last fields of [`Control`]. The default has no bytes, as in the records of earlier releases.
@@ -23,6 +23,10 @@ pub struct ControlTrailer {
     pub forked_version: Option<Version>,
     /// The ballots that `promised` hides. The default has no bytes.
     pub displaced_ballots: DisplacedBallots,
+    /// The highest ballot that a shared lease of another client has followed.
+    pub shared_ballot: Option<SignedBallot>,
+    /// The leases that the share must honour after a restart.
+    pub leases: LeaseRecord,
 }
 
 impl BorshSerialize for ControlTrailer {
@@ -31,10 +35,26 @@ impl BorshSerialize for ControlTrailer {
             return Ok(());
         }
         (&self.hash_only_proposal, &self.retained_votes, &self.forked_version).serialize(writer)?;
-        if self.displaced_ballots == DisplacedBallots::default() {
-            return Ok(());
+        if self.has_lease_state() || self.displaced_ballots != DisplacedBallots::default() {
+            self.displaced_ballots.serialize(writer)?;
         }
-        self.displaced_ballots.serialize(writer)
+        if self.has_lease_state() {
+            (&self.shared_ballot, &self.leases).serialize(writer)?;
+        }
+        Ok(())
+    }
+}
+
+impl ControlTrailer {
+    fn has_lease_state(&self) -> bool {
+        self.shared_ballot.is_some() || self.leases != LeaseRecord::default()
+    }
+
+    /// Raises `shared_ballot` to the authenticated `ballot`, unless it is higher already.
+    pub fn raise_shared_ballot(&mut self, ballot: &SignedBallot) {
+        if self.shared_ballot.as_ref().is_none_or(|own| own.content < ballot.content) {
+            self.shared_ballot = Some(ballot.clone());
+        }
     }
 }
 
@@ -44,15 +64,20 @@ impl BorshDeserialize for ControlTrailer {
         if reader.read_to_end(&mut bytes)? == 0 {
             return Ok(Self::default());
         }
-        let mut rest = &bytes[..];
-        let (hash_only_proposal, retained_votes, forked_version) =
+        let (mut rest, mut trailer) = (&bytes[..], Self::default());
+        (trailer.hash_only_proposal, trailer.retained_votes, trailer.forked_version) =
             BorshDeserialize::deserialize(&mut rest)?;
-        let displaced_ballots =
-            if rest.is_empty() { DisplacedBallots::default() } else { borsh::from_slice(rest)? };
-        let is_canonical = rest.is_empty() || displaced_ballots != DisplacedBallots::default();
-        Some(Self { hash_only_proposal, retained_votes, forked_version, displaced_ballots })
-            .filter(|trailer| is_canonical && *trailer != Self::default())
-            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "the trailer has no value"))
+        if !rest.is_empty() {
+            trailer.displaced_ballots = BorshDeserialize::deserialize(&mut rest)?;
+        }
+        if !rest.is_empty() {
+            (trailer.shared_ballot, trailer.leases) = borsh::from_slice(rest)?;
+        }
+        if borsh::object_length(&trailer)? != bytes.len() {
+            let message = "the trailer ends with a field that has no value";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(trailer)
     }
 }
 

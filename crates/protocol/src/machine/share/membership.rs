@@ -89,7 +89,8 @@ impl<H: ShareHost> ShareMachine<'_, H> {
             report
                 .displaced_ballots
                 .list_ballots()
-                .for_each(|ballot| control.raise_promised(ballot))
+                .for_each(|ballot| control.raise_promised(ballot));
+            report.shared_ballot.iter().for_each(|it| control.trailer.raise_shared_ballot(it));
         })
     }
 

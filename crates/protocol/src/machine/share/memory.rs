@@ -8,8 +8,8 @@ use truckee_format::{
 
 use super::{Control, ReadGrant, ShareHost};
 use crate::{
-    Acceptor, BootTime, CacheGrants, Epoch, Refusal, ServerId, SignedPlacement, SyncState,
-    get_root_version,
+    Acceptor, BootTime, CacheGrants, Epoch, LeaseRecord, Refusal, ServerId, SignedPlacement,
+    SyncState, get_root_version,
 };
 
 /// A share's whole state as a value. To model a crash or a rollback, restore an earlier clone and
@@ -109,7 +109,17 @@ impl ShareHost for MemoryShare {
         Ok(())
     }
 
-    fn start_lease_grace_period(&mut self) {}
+    fn check_lease_fences(&self, _: &SignedProposal) -> Result<(), Refusal> {
+        Ok(())
+    }
+
+    fn build_lease_record(&self) -> LeaseRecord {
+        LeaseRecord::default()
+    }
+
+    fn inherit_leases(&mut self, _: LeaseRecord) -> Result<(), Refusal> {
+        Ok(())
+    }
 
     fn is_healing(&self) -> bool {
         false

@@ -5,6 +5,7 @@
 
 mod cache_leases;
 mod control;
+mod leases;
 mod membership;
 mod memory;
 mod reads;
@@ -21,8 +22,8 @@ use truckee_format::{Ballot, ShareIndex, SignedProposal, SignedRoot, Version};
 
 use crate::{
     Acceptor, AcceptorReport, BootTime, CacheGrants, CacheLeaseId, CastVote, Epoch, FastVotes,
-    MembershipState, Refusal, ServerId, ShareReport, SyncState, VersionVotes, VoteSubject,
-    get_root_version,
+    LeaseRecord, MembershipState, Refusal, ServerId, ShareReport, SyncState, VersionVotes,
+    VoteSubject, get_root_version,
 };
 
 /// The storage and the environment of one share.
@@ -47,6 +48,10 @@ pub trait ShareHost: Sized {
     fn check_fork(&self) -> Result<(), Refusal>;
     /// Fails if another client's lease excludes the writer of `ballot`.
     fn admit_writer(&self, ballot: &Ballot) -> Result<(), Refusal>;
+    /// Fails if another client's lease excludes `proposal`, which changes the file's contents.
+    fn check_lease_fences(&self, proposal: &SignedProposal) -> Result<(), Refusal>;
+    /// Returns the file's unexpired leases.
+    fn build_lease_record(&self) -> LeaseRecord;
     /// Returns whether damage is being replaced, for which the applied version must not change.
     fn is_healing(&self) -> bool;
     /// Returns whether the disk has no space for the blocks of the latest root.
@@ -62,8 +67,8 @@ pub trait ShareHost: Sized {
     /// After a restart, the host has called [`CacheGrants::delay_votes`].
     fn update_cache_grants<T>(&mut self, update: impl FnOnce(&mut CacheGrants, BootTime) -> T)
     -> T;
-    /// Admits only the holders of leases for [`crate::LEASE_GRACE_PERIOD`].
-    fn start_lease_grace_period(&mut self);
+    /// Honours and logs the leases in `record`.
+    fn inherit_leases(&mut self, record: LeaseRecord) -> Result<(), Self::Error>;
     /// Replaces the control record.
     fn log_control(&mut self, control: Control) -> Result<(), Self::Error>;
     /// Replaces the accepted proposal. If the body stays the same, `payload` is ignored.
@@ -185,6 +190,8 @@ pub trait ShareHost: Sized {
             acceptor: self.build_acceptor_report(),
             register: control.register.clone(),
             displaced_ballots: control.trailer.displaced_ballots.clone(),
+            shared_ballot: control.trailer.shared_ballot.clone(),
+            leases: self.build_lease_record(),
         }
     }
 }

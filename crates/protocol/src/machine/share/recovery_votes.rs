@@ -89,6 +89,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
             Some(_) => acceptor.check_parent(body)?,
             None => check_parent_root(acceptor.latest_root, body)?,
         }
+        self.check_lease_fences(&ballot.origin)?;
         self.check_cache_leases()?;
         self.retain_current_vote().map_err(|error| self.host.convert_error(error))?;
         self.log_vote(|control| {

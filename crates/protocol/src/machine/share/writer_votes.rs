@@ -72,6 +72,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
             return Err(Refusal::Behind);
         }
         self.host.admit_writer(&proposal.ballot)?;
+        self.check_lease_fences(proposal)?;
         self.check_cache_leases()?;
         self.retain_vote_before_proposal(proposal)
             .map_err(|error| self.host.convert_error(error))?;

@@ -11,8 +11,8 @@ use super::{
 };
 use crate::machine::Timer;
 use crate::{
-    AcceptorReport, FileRequest, LeaseRefusals, Refusal, ShareSet, SignedPlacement, Takeover,
-    TakeoverStep, get_root_version,
+    AcceptorReport, FileRequest, LeaseClaim, LeaseRefusals, Refusal, ShareSet, SignedPlacement,
+    Takeover, TakeoverStep, get_root_version,
 };
 
 /// The base-2 logarithm of the largest step between the counters of two consecutive ballots.
@@ -116,7 +116,12 @@ impl<H: WriterHost> Transition<'_, H> {
         let (epoch, ballot) = (round.placement.epoch, round.session.ballot.clone());
         let request = match &self.machine.operation.lease_policy {
             LeasePolicy::Acquire(claim) => {
-                FileRequest::PromiseWithLease { epoch, ballot, claim: claim.clone() }
+                let mut claim = claim.clone();
+                // A waiter that only a minority has queued would wait for the other shares' grants.
+                if self.machine.lease_refusals.is_blocked_by_minority(&round.placement) {
+                    Arc::make_mut(&mut claim).ticket = LeaseClaim::FIRST_TICKET;
+                }
+                FileRequest::PromiseWithLease { epoch, ballot, claim }
             }
             LeasePolicy::Respect | LeasePolicy::Override => FileRequest::Promise { epoch, ballot },
         };
@@ -395,6 +400,14 @@ impl<H: WriterHost> Transition<'_, H> {
 
     /// Takes an exempt ballot if a lease on at most f shares keeps the operation's write undecided.
     fn check_unproven_lease(&mut self, mut round: Box<PromiseRound>) -> Phase {
+        // The lease may have reached the promisers after their promises.
+        if self.machine.lease_refusals.is_blocked_by_minority(&round.placement) {
+            let refusing_shares = self.machine.lease_refusals.get_refusing_shares();
+            let promisers = round.takeover.get_reporters().difference(refusing_shares);
+            let shares = promisers.difference(round.reasked_shares);
+            self.poll_shares(&mut round, shares);
+            round.reasked_shares = round.reasked_shares.union(shares);
+        }
         let claim = self.machine.lease_refusals.find_reported_lease().cloned();
         if claim.is_none()
             || !self.machine.has_undecided_write()

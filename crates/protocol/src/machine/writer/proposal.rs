@@ -222,14 +222,19 @@ impl<H: WriterHost> Transition<'_, H> {
         if !refusal.is_transient() {
             tally.failed_shares.insert(index);
         }
+        // Only a fence refuses an exempt ballot. The driver waits for that of a dead client to expire.
+        if round.session.rival_lease.is_some() {
+            self.machine.lease_refusals.record_refusal(index, refusal);
+        }
         let mut is_preempted = false;
         match refusal {
             Refusal::Preempted(rival) => {
                 is_preempted = self.record_rival(&round.session.ballot, rival)
             }
-            Refusal::Leased(_) | Refusal::LeaseRevoked | Refusal::Recovering => {
-                tally.objectors.insert(index)
-            }
+            Refusal::Leased(_)
+            | Refusal::LeaseUnproven(_)
+            | Refusal::LeaseRevoked
+            | Refusal::Recovering => tally.objectors.insert(index),
             // The share no longer has its acceptance, so it will never record the confirmation.
             Refusal::Behind if tally.acceptors.contains(index) => tally.objectors.insert(index),
             Refusal::DiskFull => tally.full_shares.insert(index),

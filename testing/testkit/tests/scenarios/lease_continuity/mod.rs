@@ -1,5 +1,8 @@
 //! Leases whose servers lose their records, and proposals that are older than a lease.
 
+mod fences;
+mod records;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -116,9 +119,13 @@ impl Fixture {
         drop_requests(&self.grid, unreached, |_| false);
     }
 
-    /// Acts as a reader that waits for version 2 at the first share.
     async fn force_recovery(&self) {
-        let request = HeadRequest { awaited_version: Some(Version(2)), ..HeadRequest::default() };
+        self.force_version(Version(2)).await
+    }
+
+    /// Acts as a reader that waits for `version` at the first share.
+    async fn force_version(&self, version: Version) {
+        let request = HeadRequest { awaited_version: Some(version), ..HeadRequest::default() };
         let file_id = self.rival.get_capability().get_file_id();
         let request = Request::File(file_id, FileRequest::ReadHead(request));
         let (reader, server) =
@@ -152,6 +159,8 @@ fn holders_own_ballot_does_not_hide_a_rivals_lease() {
         drop_requests(grid, servers, |it| matches!(it, FileRequest::Lease { .. }));
         sleep(LEASE_LIFETIME).await;
         fixture.rival.acquire_lease(Exclusive).await.unwrap().release().await;
+        // The servers have dropped that release too.
+        sleep(LEASE_LIFETIME + 2 * SECOND).await;
         fixture.lose_tables(TableLoss::Restart).await;
         fixture.holder.append("late").await.unwrap();
         drop_requests(grid, servers, |_| false);
@@ -381,7 +390,6 @@ fn proposal_that_only_liars_hold_does_not_apply_under_a_lease() {
 }
 
 #[test]
-#[should_panic(expected = "first differing offset")]
 fn proposal_on_three_unreachable_servers_does_not_apply_under_a_readers_lease() {
     run_simulation(async {
         let fixture = Fixture::start(12).await;
@@ -397,7 +405,6 @@ fn proposal_on_three_unreachable_servers_does_not_apply_under_a_readers_lease() 
 }
 
 #[test]
-#[should_panic(expected = "the exclusive lease continues")]
 fn exclusive_lease_stays_lost_after_a_rivals_shared_lease_and_a_restart() {
     run_simulation(async {
         let fixture = Fixture::start(13).await;
@@ -501,13 +508,11 @@ fn assert_lease_survives_refused_write(restart_count: usize) {
 }
 
 #[test]
-#[should_panic(expected = "the refused write ended the lease")]
 fn ballot_that_five_restarted_servers_promised_does_not_end_a_lease() {
     assert_lease_survives_refused_write(5);
 }
 
 #[test]
-#[should_panic(expected = "the refused write ended the lease")]
 fn ballot_that_six_restarted_servers_promised_does_not_end_a_lease() {
     assert_lease_survives_refused_write(6);
 }
@@ -528,7 +533,6 @@ async fn acquire_second_shared_lease(fixture: &Fixture) -> [Lease; 2] {
 }
 
 #[test]
-#[should_panic(expected = "the shared lease changed the version")]
 fn shared_lease_after_a_dead_writer_keeps_the_version() {
     run_simulation(async {
         let fixture = Fixture::start(19).await;
@@ -539,7 +543,6 @@ fn shared_lease_after_a_dead_writer_keeps_the_version() {
 }
 
 #[test]
-#[should_panic(expected = "the second shared lease revoked the first")]
 fn shared_lease_after_a_dead_writer_keeps_an_expired_shared_lease() {
     run_simulation(async {
         let fixture = Fixture::start(19).await;
@@ -549,7 +552,6 @@ fn shared_lease_after_a_dead_writer_keeps_an_expired_shared_lease() {
 }
 
 #[test]
-#[should_panic(expected = "the second shared lease revoked the first")]
 fn shared_lease_with_three_silent_servers_keeps_an_expired_shared_lease() {
     run_simulation(async {
         let fixture = Fixture::start(20).await;

@@ -1,0 +1,61 @@
+//! What shared and exclusive leases add to a share's votes and to its handover.
+
+use std::sync::Arc;
+
+use truckee_format::{SignedBallot, SignedProposal};
+
+use super::{ShareHost, ShareMachine};
+use crate::{LeaseRecord, Refusal, get_root_version};
+
+impl<H: ShareHost> ShareMachine<'_, H> {
+    /// Returns whether `proposal`, which follows the latest root, changes more than attributes.
+    fn changes_contents(&self, proposal: &SignedProposal) -> bool {
+        let (body, parent) = (&proposal.body, self.host.get_acceptor().latest_root);
+        body.deleted || !body.changes.is_empty() || body.size != parent.map_or(0, |root| root.size)
+    }
+
+    /// Returns the held proposal if it has no root and changes the contents.
+    pub fn get_open_change(&self) -> Option<&Arc<SignedProposal>> {
+        let acceptor = self.host.get_acceptor();
+        acceptor.accepted.filter(|held| {
+            held.body.version > get_root_version(acceptor.latest_root)
+                && self.changes_contents(held)
+        })
+    }
+
+    /// Every acceptance calls this: under any ballot, and also of a proposal that the share holds.
+    pub(super) fn check_lease_fences(&self, proposal: &SignedProposal) -> Result<(), Refusal> {
+        if self.changes_contents(proposal) {
+            self.host.check_lease_fences(proposal)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Records that a shared lease has followed the authenticated `ballot`.
+    pub fn record_shared_use(&mut self, ballot: &SignedBallot) -> Result<(), Refusal> {
+        self.log_vote(|control| control.trailer.raise_shared_ballot(ballot))
+    }
+
+    /// Inherits the leases in the `records` of a handover, unless the share's own still count: it
+    /// replaces no member, and the quorums are unchanged.
+    pub fn inherit_after_handover(&mut self, records: &[&LeaseRecord]) -> Result<(), H::Error> {
+        let placement = &self.host.get_control().placement;
+        if self
+            .get_continued_placement()
+            .is_some_and(|it| it.quorums.write == placement.quorums.write)
+        {
+            return Ok(());
+        }
+        let record = LeaseRecord::merge_records(records, placement.encoding.tolerated_liars());
+        self.host.inherit_leases(record)
+    }
+
+    /// Inherits the proven leases in the `records` of a sync, which an old disk may have lost.
+    pub fn inherit_after_sync(&mut self, records: &[&LeaseRecord]) -> Result<(), H::Error> {
+        let liar_count = self.host.get_control().placement.encoding.tolerated_liars();
+        let mut record = LeaseRecord::merge_records(records, liar_count);
+        record.leases.retain(|lease| lease.is_proven);
+        self.host.inherit_leases(record)
+    }
+}

@@ -1,0 +1,267 @@
+//! The shares of the lock model: their tables, their durable state, and a writer without a lease.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use truckee_format::{
+    Ballot, Hash, Proposal, ProposalBody, PublicKey, ShareIndex, SignedBallot, SignedProposal,
+    Version,
+};
+use truckee_protocol::machine::share::ControlTrailer;
+use truckee_protocol::{
+    ClientId, LeaseCaller, LeaseMode, LeaseRecord, LeaseRequest, LeaseTable, Refusal, Reply,
+    Response, ShareSet, SignedPlacement,
+};
+
+use super::LockMutation;
+use crate::records::{FILE_ID, build_write_id, sign_record};
+
+pub(super) const CALLER: LeaseCaller = LeaseCaller { key: PublicKey([0; 32]), is_writer: true };
+const WRITER_ID: ClientId = ClientId(99);
+
+/// An honest share.
+#[derive(Clone, Default)]
+struct Share {
+    table: LeaseTable,
+    promised: Option<SignedBallot>,
+    trailer: ControlTrailer,
+    /// Whether it holds the writer's change for the next version.
+    is_holder: bool,
+}
+
+impl Share {
+    fn promise_ballot(&mut self, ballot: Ballot) -> Result<(), Refusal> {
+        if let Some(rival) = self.promised.as_ref().filter(|it| it.content > ballot) {
+            return Err(Refusal::Preempted(rival.clone()));
+        }
+        self.trailer.displaced_ballots.raise_promised(&mut self.promised, &sign_record(ballot));
+        Ok(())
+    }
+
+    fn log_leases(&mut self, now: Duration) {
+        self.trailer.leases = self.table.build_record(FILE_ID, now).into_durable();
+    }
+
+    fn adopt_ballots(&mut self, peer: &Self) {
+        for ballot in peer.promised.iter().chain(peer.trailer.displaced_ballots.list_ballots()) {
+            self.trailer.displaced_ballots.raise_promised(&mut self.promised, ballot);
+        }
+        peer.trailer.shared_ballot.iter().for_each(|it| self.trailer.raise_shared_ballot(it));
+        self.is_holder |= peer.is_holder;
+    }
+}
+
+pub(super) struct Shares {
+    mutation: Option<LockMutation>,
+    placement: Arc<SignedPlacement>,
+    /// The honest shares, which come first. Liars grant and accept everything, and report nothing.
+    honest_shares: Vec<Share>,
+    writer_ballot: Ballot,
+    /// Whether a rival has won a version, after which the writer needs a new ballot.
+    has_writer_lost: bool,
+    /// Whether W shares have accepted the change, which has no root yet.
+    is_decided: bool,
+    pub(super) now: Duration,
+    /// The latest version. Its root reaches all shares at once.
+    pub(super) version: Version,
+    /// How many of the writer's changes have been applied.
+    pub(super) change_count: u64,
+}
+
+impl Shares {
+    pub(super) fn new(placement: Arc<SignedPlacement>, mutation: Option<LockMutation>) -> Self {
+        let honest_count = placement.members.len() - placement.encoding.tolerated_liars();
+        Self {
+            mutation,
+            placement,
+            honest_shares: vec![Share::default(); honest_count],
+            writer_ballot: WRITER_ID.build_ballot(0, 0),
+            has_writer_lost: false,
+            is_decided: false,
+            now: Duration::ZERO,
+            version: Version(1),
+            change_count: 0,
+        }
+    }
+
+    fn build_proposal(&self, ballot: Ballot) -> Arc<SignedProposal> {
+        let body = ProposalBody {
+            file_id: FILE_ID,
+            version: self.version.get_next(),
+            parent: Hash::HOLE,
+            write_id: build_write_id(0, 0, false, true),
+            size: self.change_count + 1,
+            deleted: false,
+            metadata: Default::default(),
+            changes: Vec::new(),
+        };
+        Arc::new(sign_record(Proposal { ballot: sign_record(ballot), body }))
+    }
+
+    /// An exclusive acquisition also promises the ballot whose counter is `round_id`.
+    pub(super) fn answer_request(
+        &mut self,
+        round_id: usize,
+        index: ShareIndex,
+        request: LeaseRequest,
+    ) -> Response {
+        let (proposal, now) = (self.build_proposal(self.writer_ballot), self.now);
+        let Some(share) = self.honest_shares.get_mut(index.as_usize()) else {
+            return Ok(Reply::LeaseUpdated {
+                fence_version: Version(0),
+                rival_ballot: None,
+                shared_ballot: None,
+                open_proposal: None,
+            });
+        };
+        let open_proposal = share.is_holder.then_some(proposal);
+        let known_version = match &open_proposal {
+            Some(held) if self.mutation != Some(LockMutation::FenceIgnoresProposal) => {
+                held.body.version
+            }
+            _ => self.version,
+        };
+        let table = &mut share.table;
+        let (client_id, fence_version) = match &request {
+            LeaseRequest::Acquire(claim) => (
+                claim.client_id,
+                table.acquire_lease(FILE_ID, CALLER, (claim, known_version), now)?,
+            ),
+            LeaseRequest::Renew(claim) => {
+                (claim.client_id, table.renew_lease(FILE_ID, CALLER, (claim, known_version), now)?)
+            }
+            LeaseRequest::Extend { claim, grant_count } => {
+                (claim.client_id, table.extend_lease(FILE_ID, CALLER, (claim, *grant_count), now)?)
+            }
+            LeaseRequest::Release { client_id, generation } => {
+                table.release_lease(FILE_ID, CALLER, *client_id, *generation);
+                share.log_leases(now);
+                return Ok(Reply::Done);
+            }
+            LeaseRequest::RecordSharedUse { client_id, ballot } => {
+                if let Some(rival) = table.find_exclusive_rival(FILE_ID, *client_id, now) {
+                    return Err(Refusal::Leased(rival));
+                }
+                share.trailer.raise_shared_ballot(ballot);
+                return Ok(Reply::Done);
+            }
+            other => unreachable!("no client of the model sends {other:?}"),
+        };
+        share.log_leases(now);
+        if matches!(&request, LeaseRequest::Acquire(claim) if claim.mode == LeaseMode::Exclusive) {
+            share.promise_ballot(client_id.build_ballot(round_id as u64, 0))?;
+        }
+        let Share { promised, trailer, .. } = share;
+        Ok(Reply::LeaseUpdated {
+            fence_version,
+            rival_ballot: trailer
+                .displaced_ballots
+                .find_rival(promised.as_ref(), client_id)
+                .cloned(),
+            shared_ballot: trailer.shared_ballot.as_ref().map(|ballot| ballot.content),
+            open_proposal,
+        })
+    }
+
+    /// Restarts the honest shares among `shares`. An idle one may have removed its expired leases.
+    pub(super) fn restart_shares(&mut self, shares: ShareSet, has_removed_expired: bool) {
+        for index in shares.iter() {
+            let Some(share) = self.honest_shares.get_mut(index.as_usize()) else { continue };
+            if has_removed_expired {
+                share.log_leases(self.now);
+            }
+            share.table = LeaseTable::default();
+            if self.mutation != Some(LockMutation::RestartForgetsLeases) {
+                share.table.inherit_record(FILE_ID, share.trailer.leases.clone(), self.now);
+            }
+        }
+    }
+
+    /// Replaces `shares` by new ones, after a handover from all members but the `silent_shares`.
+    pub(super) fn move_shares(&mut self, shares: ShareSet, silent_shares: ShareSet) {
+        let reporters = self.placement.get_all_shares().difference(silent_shares);
+        let (mut joiner, mut records) = (Share::default(), Vec::new());
+        for peer in reporters.iter().filter_map(|index| self.honest_shares.get(index.as_usize())) {
+            joiner.adopt_ballots(peer);
+            records.push(peer.table.build_record(FILE_ID, self.now));
+        }
+        let liar_count = self.placement.encoding.tolerated_liars();
+        let mut record = LeaseRecord::merge_records(&Vec::from_iter(&records), liar_count);
+        if self.mutation == Some(LockMutation::HandoverNeedsProof) {
+            record.leases.retain(|lease| lease.is_proven);
+        }
+        joiner.table.inherit_record(FILE_ID, record, self.now);
+        joiner.log_leases(self.now);
+        for (index, share) in self.placement.get_all_shares().iter().zip(&mut self.honest_shares) {
+            if shares.contains(index) {
+                *share = joiner.clone();
+            } else {
+                share.adopt_ballots(&joiner);
+            }
+        }
+    }
+
+    /// Calls `vote` on the honest ones of `shares`, and returns whether W shares agree.
+    fn collect_votes(
+        &mut self,
+        shares: ShareSet,
+        mut vote: impl FnMut(&mut Share) -> Result<(), Refusal>,
+    ) -> bool {
+        let voters = shares.iter().filter(|index| {
+            self.honest_shares.get_mut(index.as_usize()).is_none_or(|share| vote(share).is_ok())
+        });
+        self.placement.quorums.is_write_quorum(voters.collect())
+    }
+
+    /// Lets the writer ask `shares` for the ballot `counter`.
+    pub(super) fn request_promises(&mut self, shares: ShareSet, counter: usize) {
+        let (ballot, now) = (WRITER_ID.build_ballot(counter as u64, 0), self.now);
+        let promise_ballot = |share: &mut Share| {
+            share.table.admit_writer(FILE_ID, WRITER_ID, now)?;
+            share.promise_ballot(ballot)
+        };
+        if self.collect_votes(shares, promise_ballot) {
+            (self.writer_ballot, self.has_writer_lost) = (ballot, false);
+        }
+    }
+
+    /// Sends the writer's change to `shares`. With `is_recovery`, a takeover under an exempt ballot or a
+    /// recovery repeats it, which needs an honest holder. A decided change gets its root instead.
+    pub(super) fn propose_change(&mut self, shares: ShareSet, is_recovery: bool) {
+        if self.is_decided {
+            return self.close_version();
+        }
+        let has_holder = self.honest_shares.iter().any(|share| share.is_holder);
+        let is_possible = if is_recovery { has_holder } else { !self.has_writer_lost };
+        if !is_possible {
+            return;
+        }
+        let (ballot, now, mutation) = (self.writer_ballot, self.now, self.mutation);
+        let proposal = self.build_proposal(ballot);
+        let accept_proposal = |share: &mut Share| {
+            if !is_recovery {
+                share.table.admit_writer(FILE_ID, WRITER_ID, now)?;
+                share.promise_ballot(ballot)?;
+            }
+            if mutation != Some(LockMutation::RecoveryPassesFence) {
+                share.table.check_fences(&proposal, now)?;
+            }
+            share.is_holder = true;
+            Ok(())
+        };
+        self.is_decided = self.collect_votes(shares, accept_proposal);
+    }
+
+    /// Lets an exclusive holder finish a decided change, or else commit an empty version.
+    pub(super) fn take_over_version(&mut self) {
+        self.has_writer_lost = true;
+        self.close_version();
+    }
+
+    /// Gives the next version a root, which ends its proposals.
+    fn close_version(&mut self) {
+        self.change_count += u64::from(std::mem::take(&mut self.is_decided));
+        self.version = self.version.get_next();
+        self.honest_shares.iter_mut().for_each(|share| share.is_holder = false);
+    }
+}

@@ -1,0 +1,151 @@
+//! The fences with which a shared lease stops earlier proposals.
+
+use super::*;
+
+/// Takes a reader's lease that three unreachable holders of a truncation lack, and pauses its holder.
+async fn fence_hidden_truncation(fixture: &Fixture) -> Lease {
+    fixture.run_dying_writer(Edit::new().set_size(0), 3).await;
+    fixture.partition_holder(&fixture.servers[..3]);
+    let capability = fixture.rival.get_capability().to_read().unwrap();
+    let file = fixture.client.open_file(&capability).await.unwrap();
+    let lease = file.acquire_lease(Shared).await.unwrap();
+    fixture.set_holder_paused(true);
+    lease
+}
+
+#[test]
+fn readers_fence_outlasts_a_rolling_restart() {
+    run_simulation(async {
+        let fixture = Fixture::start(40).await;
+        let lease = fence_hidden_truncation(&fixture).await;
+        for server in &fixture.servers[3..7] {
+            fixture.grid.start_server(*server);
+            sleep(SECOND).await;
+        }
+        fixture.force_recovery().await;
+        fixture.set_holder_paused(false);
+        assert_contents(&fixture.rival, &fixture.contents).await;
+        assert!(lease.verify_held().await.unwrap());
+    });
+}
+
+#[test]
+#[should_panic(expected = "the fence blocks the read")]
+fn fenced_proposal_that_a_restart_has_spread_blocks_no_read() {
+    run_simulation(async {
+        let fixture = Fixture::start(44).await;
+        let _lease = fence_hidden_truncation(&fixture).await;
+        fixture.set_holder_paused(false);
+        start_servers(&fixture.grid, &fixture.servers);
+        sleep(3 * SECOND).await;
+        match fixture.rival.get_status().await {
+            Err(Error::Unavailable(cause)) => panic!("the fence blocks the read: {cause}"),
+            result => assert_eq!(result.unwrap().size, 12 * KIB),
+        }
+    });
+}
+
+#[test]
+fn attribute_change_applies_no_dead_writers_change_under_a_shared_lease() {
+    for (rack_count, has_key) in [(20, false), (20, true), (5, false), (5, true)] {
+        for holder_count in 1..=10 {
+            run_simulation(async {
+                let fixture = Fixture::start_with_racks(rack_count, 41).await;
+                let is_commit = |request: &FileRequest| {
+                    matches!(request, FileRequest::Commit { .. } | FileRequest::PublishRoot { .. })
+                };
+                drop_requests(&fixture.grid, &fixture.servers, is_commit);
+                fixture.run_dying_writer(Edit::new().write(0, vec![1; 4096]), holder_count).await;
+                drop_requests(&fixture.grid, &fixture.servers, |_| false);
+                let file = fixture.open_file(has_key).await;
+                let lease = file.acquire_lease(Shared).await.unwrap();
+                kill_servers(&fixture.grid, &fixture.servers[8..]);
+                // It fails if it cannot exclude the change.
+                _ = fixture.rival.commit(Edit::new().set_metadata([1]).ignore_leases()).await;
+                start_servers(&fixture.grid, &fixture.servers[8..]);
+                sleep(5 * SECOND).await;
+                assert_eq!(
+                    file.get_status().await.unwrap().content_id,
+                    lease.get_status().content_id,
+                    "rack_count = {rack_count}, has_key = {has_key}, holder_count = {holder_count}"
+                );
+                lease.release().await;
+                fixture.rival.commit(Edit::new().append("next").retry_on_conflict()).await.unwrap();
+            });
+        }
+    }
+}
+
+#[test]
+fn shared_lease_includes_an_acknowledged_write_whose_recovery_needs_other_shares() {
+    for has_key in [false, true] {
+        run_simulation(async {
+            let fixture = Fixture::start(42).await;
+            let is_root =
+                |request: &FileRequest| matches!(request, FileRequest::PublishRoot { .. });
+            drop_requests(&fixture.grid, &fixture.servers, is_root);
+            fixture.run_dying_writer(Edit::new().write(0, vec![1; 4096]), 8).await;
+            kill_servers(&fixture.grid, &fixture.servers[..2]);
+            let lease = fixture.open_file(has_key).await.acquire_lease(Shared).await.unwrap();
+            assert_eq!(lease.get_status().version, Version(2));
+        });
+    }
+}
+
+#[test]
+fn writer_reports_a_lease_that_reaches_its_promisers_after_their_promises() {
+    run_simulation(async {
+        let fixture = Fixture::start_with_racks(4, 43).await;
+        let (grid, late_servers) = (&fixture.grid, &fixture.servers[2..]);
+        let (writer, reader) = (fixture.open_file(true).await, fixture.open_file(false).await);
+        let is_delayed = Arc::new(std::sync::atomic::AtomicBool::new(true));
+        for server in late_servers {
+            let is_delayed = is_delayed.clone();
+            let delay_leases = move |handler: &dyn Handler, caller: &Caller, request| match request
+            {
+                Request::File(_, FileRequest::Lease { .. })
+                    if is_delayed.load(std::sync::atomic::Ordering::Relaxed) =>
+                {
+                    Outcome::Ready(Err(Refusal::Syncing))
+                }
+                request => handler.handle_request(caller, request),
+            };
+            grid.set_interceptor(*server, Some(Arc::new(delay_leases)));
+        }
+        let run_write = async {
+            sleep(SECOND / 10).await;
+            let start_time = Instant::now();
+            (writer.write(0, "lost").await, start_time.elapsed())
+        };
+        let end_delay = async {
+            sleep(SECOND / 5).await;
+            is_delayed.store(false, std::sync::atomic::Ordering::Relaxed);
+        };
+        let (lease, (result, duration), ()) =
+            tokio::join!(reader.acquire_lease(Shared), run_write, end_delay);
+        lease.unwrap();
+        assert!(matches!(result, Err(Error::Leased { .. })), "{result:?} after {duration:?}");
+        assert!(duration < 2 * SECOND, "{duration:?}");
+    });
+}
+
+#[test]
+fn proposal_on_the_shares_where_a_shared_lease_has_expired_does_not_apply() {
+    run_simulation(async {
+        let fixture = Fixture::start(46).await;
+        let (writer, servers) = (fixture.grid.create_client(), &fixture.servers);
+        let file = writer.open_file(fixture.rival.get_capability()).await.unwrap();
+        file.write(0, fixture.contents.clone()).await.unwrap();
+        let _lease = fixture.holder.acquire_lease(Shared).await.unwrap();
+        fixture.partition_holder(&servers[..3]);
+        sleep(LEASE_LIFETIME + 2 * SECOND).await;
+        // The writer dies before it can close the refused version.
+        drop_requests(&fixture.grid, servers, |it| matches!(it, FileRequest::Promise { .. }));
+        writer.process.spawn_task(async move { file.write(0, vec![1; 4096]).await });
+        sleep(SECOND / 10).await;
+        writer.process.kill_process();
+        sleep(2 * SECOND).await;
+        fixture.force_version(Version(3)).await;
+        assert_contents(&fixture.rival, &fixture.contents).await;
+    });
+}
