@@ -304,7 +304,11 @@ impl ShareGuard<'_> {
             (&self.share.context, next);
         let (roots, control_bytes) = match &entry {
             Entry::Create { control, .. } | Entry::SetControl(control) => {
-                (Vec::new(), Some(control.len() + super::SHARE_MEMORY_BYTES))
+                // A share that awaits the next checkpoint is in memory already.
+                let generation = context.generation.load(Ordering::Relaxed);
+                let is_dirty = self.core.charged_generation == Some(generation);
+                let share_bytes = if is_dirty { 0 } else { super::SHARE_MEMORY_BYTES };
+                (Vec::new(), Some(control.len() + share_bytes))
             }
             Entry::RecordRoot(root)
             | Entry::RaiseRoot(root)
