@@ -9,24 +9,23 @@ use crate::harness::{PID_NAMESPACE_VARIABLE, is_long_run};
 /// The tests whose results depend most on what the mount knows of its callers.
 const SHORT_RUN_FILTERS: &[&str] = &[
     "atomicity::",
+    "locks::paused_holder",
     "renames::",
     "saves::second_save",
     "shared_bases::",
+    "sharing::write_on_a_stale_base",
     "sharing::writer_whose",
     "versions::",
 ];
 
-/// These tests need a mount that tells two processes apart in an `open`, a `stat` or a rename, whose
-/// requests name no lock owner.
-const PER_PROCESS_FILTERS: &[&str] = &[
-    "locks::paused_holder",
+/// These tests need a mount that tells two processes apart in an `open` or a rename, whose requests name
+/// no lock owner. Each is an expected failure below.
+const PER_PROCESS_FILTERS: [&str; 5] = [
     "paths::every_call_finds_a_replaced_directory",
     "saves::base_follows_attribute_changes",
     "saves::saves_by_a_process_that_never_read",
     "saves::script_is_refused",
     "saves::second_save",
-    "sharing::write_on_a_stale_base",
-    "versions::read_only_mapping",
 ];
 
 /// Returns a `TMPDIR` in which the user `nobody` finds this user's port reservations. With its own
@@ -81,4 +80,42 @@ fn guarantees_hold_for_callers_in_another_pid_namespace() {
     command.args(PER_PROCESS_FILTERS.iter().map(|filter| format!("--skip={filter}")));
     // Between an `open` and its first write, the `close` of a concurrent test's child ends a rewrite.
     assert_tests_pass(command.arg("--test-threads=1").env(PID_NAMESPACE_VARIABLE, "1"));
+}
+
+#[track_caller]
+fn assert_passes_in_another_pid_namespace(filter: &str) {
+    assert!(PER_PROCESS_FILTERS.contains(&filter), "{filter} is not in PER_PROCESS_FILTERS");
+    assert_tests_pass(build_unprivileged_run(&[filter]).env(PID_NAMESPACE_VARIABLE, "1"));
+}
+
+// A known bug: callers outside the PID namespace share one base version.
+
+#[test]
+#[should_panic(expected = "cannot create file: Stale file handle")]
+fn unmapped_save_in_a_replaced_directory_succeeds() {
+    assert_passes_in_another_pid_namespace("paths::every_call_finds_a_replaced_directory");
+}
+
+#[test]
+#[should_panic(expected = "cannot create f: Stale file handle")]
+fn unmapped_neighbor_of_a_stale_reader_saves() {
+    assert_passes_in_another_pid_namespace("saves::base_follows_attribute_changes");
+}
+
+#[test]
+#[should_panic(expected = "called `Result::unwrap()` on an `Err` value: Os { code: 116")]
+fn unmapped_exporter_saves_after_another_process_has_read() {
+    assert_passes_in_another_pid_namespace("saves::saves_by_a_process_that_never_read");
+}
+
+#[test]
+#[should_panic(expected = "cannot move 't' to 'f': Stale file handle")]
+fn unmapped_script_renames_over_a_file_that_its_child_has_read() {
+    assert_passes_in_another_pid_namespace("saves::script_is_refused");
+}
+
+#[test]
+#[should_panic(expected = "left: Some(Os { code: 2, kind: NotFound")]
+fn unmapped_refused_backup_save_leaves_the_name() {
+    assert_passes_in_another_pid_namespace("saves::second_save");
 }

@@ -4,7 +4,6 @@
 //! kernel lowers it at a reply with attributes or at a short read, but only if no notification came
 //! while that request was in flight.
 
-use std::iter::successors;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,12 +19,10 @@ use super::pages::{PageVerdict, SizeRequest};
 use crate::attributes::Snapshot;
 use crate::base_versions::Contents;
 use crate::errno::Result;
-use crate::kernel::ThreadId;
+use crate::kernel::{ThreadId, list_ancestor_pids};
 
 /// How often the first page is read while its version is replaced before the read returns.
 const MAX_FIRST_READ_COUNT: usize = 4;
-/// The ancestors of a locking process whose mappings it may have inherited.
-const MAX_ANCESTOR_COUNT: usize = 64;
 /// How long an invalidation of the attributes waits for short reads.
 const MAX_SHORT_READ_WAIT: Duration = Duration::from_secs(5);
 const SHORT_READ_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -188,10 +185,8 @@ impl Session {
     pub(super) fn extend_lock_to_mappings(self: &Arc<Self>, handle: FileHandle, pid: u32) {
         self.update_pages(|state| {
             let opener_pid = state.get_descriptor(handle).map_or(pid, |locker| locker.process.pid);
-            let kernel = &self.write_back.kernel;
-            let list_ancestors = |pid| successors(Some(pid), |pid| kernel.get_parent_pid(*pid));
-            let list_pids =
-                || list_ancestors(pid).take(MAX_ANCESTOR_COUNT).chain([opener_pid]).collect();
+            let kernel = &*self.write_back.kernel;
+            let list_pids = || list_ancestor_pids(kernel, pid).chain([opener_pid]).collect();
             state.extend_lock_to_mappings(list_pids);
         });
     }

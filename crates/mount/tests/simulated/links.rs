@@ -10,6 +10,10 @@ use crate::process::Process;
 
 /// Links `link` to `file`, and returns the node IDs of both names.
 async fn link_and_look_up(mounts: &TwoMounts) -> Vec<INodeNo> {
+    link_and_look_up_as(mounts, ThreadId(1)).await
+}
+
+pub async fn link_and_look_up_as(mounts: &TwoMounts, caller: ThreadId) -> Vec<INodeNo> {
     let capability = mounts.open_with_library("file").await.get_capability().clone();
     let directories =
         Directories::new((*mounts.fixture.grid.create_client()).clone(), Default::default());
@@ -18,8 +22,7 @@ async fn link_and_look_up(mounts: &TwoMounts) -> Vec<INodeNo> {
     root.insert_entry(b"link", &link, Precondition::Absent).await.unwrap();
     let mut numbers = Vec::new();
     for name in [b"file", b"link"] {
-        numbers
-            .push(mounts.local.look_up_entry(INodeNo::ROOT, name, ThreadId(1)).await.unwrap().ino);
+        numbers.push(mounts.local.look_up_entry(INodeNo::ROOT, name, caller).await.unwrap().ino);
     }
     numbers
 }

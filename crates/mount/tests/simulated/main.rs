@@ -4,6 +4,7 @@ mod acknowledgement;
 mod buffered_state;
 mod deadlines;
 mod drops;
+mod indistinguishable_calls;
 mod killed_writers;
 mod large_writes;
 mod links;

@@ -7,7 +7,7 @@ use truckee_mount::Creation;
 use crate::process::{Process, Result, run_on_two_mounts};
 
 /// Creates the directory `shot` with the empty file `f`.
-async fn create_shot(Process { volume, caller }: Process<'_>) {
+pub async fn create_shot(Process { volume, caller }: Process<'_>) {
     let owner = Owner { uid: 0, gid: 0, supplementary_gid: None };
     let build_creation =
         |parent, name: &str| Creation { parent, name: name.into(), mode: 0o755, owner, caller };
@@ -16,7 +16,7 @@ async fn create_shot(Process { volume, caller }: Process<'_>) {
     volume.release_file(volume.create_open_file(&creation, flags).await.unwrap().1).await;
 }
 
-async fn replace_shot(process: Process<'_>, old_name: &str) {
+pub async fn replace_shot(process: Process<'_>, old_name: &str) {
     let [source, target] = ["shot", old_name].map(|name| (INodeNo::ROOT, name.as_bytes()));
     process
         .volume
@@ -26,12 +26,16 @@ async fn replace_shot(process: Process<'_>, old_name: &str) {
     create_shot(process).await;
 }
 
-async fn look_up_shot(Process { volume, caller }: Process<'_>) -> INodeNo {
+pub async fn look_up_shot(Process { volume, caller }: Process<'_>) -> INodeNo {
     volume.look_up_entry(INodeNo::ROOT, b"shot", caller).await.unwrap().ino
 }
 
 /// Makes one attempt to open `f` in `parent`. Opening an empty file to read it sets a base.
-async fn open_file(Process { volume, caller }: Process<'_>, parent: INodeNo, flags: i32) -> Result {
+pub async fn open_file(
+    Process { volume, caller }: Process<'_>,
+    parent: INodeNo,
+    flags: i32,
+) -> Result {
     let number = volume.look_up_entry(parent, b"f", caller).await.unwrap().ino;
     let handle = volume.open_file(number, OpenFlags(flags), caller).await.map_err(|it| it.0)?;
     volume.release_file(handle).await;

@@ -205,7 +205,7 @@ pub enum Refusal {
     NotEmpty,
     /// `EISDIR` or `ENOTDIR`.
     WrongKind,
-    /// `EINVAL`: a directory would move into its own subtree.
+    /// `EINVAL`: a directory would move into its own subtree, or a link onto its object's owning entry.
     Cycle,
     /// `ESTALE`: a conflict, or the object has been freed.
     Stale,

@@ -33,6 +33,8 @@ pub(super) struct Object {
     pub(super) replacer: Option<ClientId>,
     /// Whether a save has moved this file to a backup name.
     pub(super) is_backup: bool,
+    /// The client of the last change of the contents, if that has kept some of them.
+    editor: Option<ClientId>,
     /// Whether this directory was removed as empty, so that it must stay empty.
     is_closed: bool,
 }
@@ -49,8 +51,8 @@ pub(super) struct Entry {
 pub(super) struct Descriptor {
     pub(super) object: Id,
     client: ClientId,
-    /// The blocks that [`Call::ReadBase`] has returned. It is `None` once the file has shrunk, or one
-    /// of its names has changed.
+    /// The blocks that [`Call::ReadBase`] has returned, or that the file's creator has written. It is
+    /// `None` once the file has shrunk, or one of its names has changed.
     base_block_count: Option<usize>,
     /// Whether another client has changed the contents since the lookup or [`Call::ReadBase`].
     is_outdated: bool,
@@ -94,6 +96,7 @@ impl Model {
             mode,
             replacer: None,
             is_backup: false,
+            editor: None,
             is_closed: false,
         };
         self.objects.insert(id, Rc::new(object));
@@ -229,7 +232,16 @@ impl Model {
                 let overwrites_base =
                     matches!(*change, Change::Write(index, _) if Some(index) < base_block_count);
                 require_condition(!(overwrites_base && is_outdated))?;
-                self.update_file(client, self.resolve_descriptor(file), change)?;
+                let object = self.resolve_descriptor(file);
+                // The descriptor of a creation has the identifier of its object.
+                let is_creator = file == object;
+                let has_foreign_edit = self.objects[&object].editor.is_some_and(|id| id != client);
+                let has_base = base_block_count > Some(0);
+                require_condition(!(is_save && is_creator && has_base && has_foreign_edit))?;
+                self.update_file(client, object, change)?;
+                if is_creator && matches!(change, Change::Write(0, _)) && !is_outdated {
+                    self.descriptors.get_mut(&file)?.base_block_count = Some(1);
+                }
             }
             Call::Restore(object, location) => {
                 require_condition(self.is_in_trash(object, location.0))?;
@@ -381,6 +393,7 @@ impl Model {
             Change::SetMode(_) => unreachable!("a change of mode has returned"),
         }
         let has_changed = file.blocks != old_blocks;
+        file.editor = matches!(change, Change::Append(_) | Change::Write(1.., _)).then_some(client);
         require_condition(!has_changed || file.replacer.is_none_or(|id| id == client))?;
         if file.blocks.len() < old_blocks.len() {
             self.forget_bases(id);

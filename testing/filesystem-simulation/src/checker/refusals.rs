@@ -75,7 +75,10 @@ impl Model {
             }
             (Refusal::Cycle, Call::Rename(_, (directory, _), _)) => source.is_some_and(|entry| {
                 let is_onto_owner = |old: Entry| old.object == entry.object && !old.is_link;
-                self.is_reachable(self.resolve_descriptor(*directory), entry.object)
+                let parent = self.resolve_descriptor(source_location.expect("source exists").0);
+                let directory = self.resolve_descriptor(*directory);
+                // A rename within one directory changes no ancestry.
+                (directory != parent && self.is_reachable(directory, entry.object))
                     || (entry.is_link && target.is_some_and(is_onto_owner))
             }),
             _ => false,

@@ -182,6 +182,54 @@ fn overwrite_of_a_stale_base_is_refused() {
 }
 
 #[test]
+fn creators_second_save_is_refused_after_another_clients_edit() {
+    let (mut history, file) = History::create_with_file(Conditions::Concurrent);
+    history.add_call(1, Update(file, Change::Write(0, 1)), Done);
+    let save = Update(file, Change::Rewrite(vec![3]));
+    history.clone().assert_outcomes(1, save.clone(), Done, Refused(Refusal::Stale));
+    let other_file = history.add_call(2, LookUp(FILE), Found(Kind::File, None));
+    history.add_call(2, Update(other_file, Change::Append(2)), Done);
+    history.assert_outcomes(1, save, Refused(Refusal::Stale), Done);
+}
+
+#[test]
+fn only_a_link_cannot_move_onto_its_files_other_entry() {
+    let (mut history, file) = History::create_with_file(Conditions::Sequential);
+    history.add_call(1, Link(file, OTHER_FILE), Done);
+    let build_rename = |source, target| Rename(source, target, Replacement::Anything);
+    history.assert_outcomes(1, build_rename(OTHER_FILE, FILE), Refused(Refusal::Cycle), Done);
+    history.assert_outcomes(1, build_rename(FILE, OTHER_FILE), Done, Refused(Refusal::Cycle));
+}
+
+#[test]
+fn link_to_an_ancestor_is_renamed_within_its_directory() {
+    let mut history = History::default();
+    history.add_call(1, Link(ROOT, DIRECTORY), Done);
+    let rename = Rename(DIRECTORY, OTHER_DIRECTORY, Replacement::Anything);
+    history.assert_outcomes(1, rename, Done, Refused(Refusal::Cycle));
+}
+
+#[test]
+fn lookup_of_a_link_fails_only_once_its_file_is_freed() {
+    let (mut history, file) = History::create_with_file(Conditions::Sequential);
+    history.add_call(1, Link(file, OTHER_FILE), Done);
+    history.add_call(1, Remove(FILE, Removal::File), Done);
+    history.assert_outcomes(
+        1,
+        LookUp(OTHER_FILE),
+        Found(Kind::File, None),
+        Refused(Refusal::Stale),
+    );
+    history.add_call(1, Purge(file, ROOT), Done);
+    history.assert_outcomes(
+        1,
+        LookUp(OTHER_FILE),
+        Refused(Refusal::Stale),
+        Refused(Refusal::NotFound),
+    );
+}
+
+#[test]
 fn save_and_append_exclude_each_other() {
     let (mut history, file) = History::create_with_file(Conditions::Concurrent);
     history.add_call(1, ReadBase(file), Blocks(vec![]));

@@ -31,6 +31,8 @@ enum Program {
     Save,
     /// Reads a file, and overwrites one block through a new descriptor.
     SaveInPlace,
+    /// Creates a file, and later rewrites it without reading it.
+    SaveTwice,
     /// Like `Save`, without the read.
     Replace,
     /// Reads a file, renames it to a backup name and creates a new one.
@@ -95,6 +97,7 @@ impl Mix {
                 Read,
                 Claim(File),
                 Create(File),
+                SaveTwice,
                 Claim(Directory),
                 Create(Directory),
             ],
@@ -243,6 +246,19 @@ impl<F: FileSystem> Process<F> {
                     let change =
                         Change::Write(self.random.generate_index(3), recorder.allocate_number());
                     self.update_file(&base, change).await;
+                }
+                return Ok(());
+            }
+            // In a shared process, another thread's read may let the rewrite pass.
+            Program::SaveTwice if F::IS_SHARED_PROCESS => return Ok(()),
+            Program::SaveTwice => {
+                _ = self.remove_entry(&parent, name, Kind::File).await;
+                let id = self.create_file(&parent, name).await?;
+                self.file_system.sleep_for(self.random.generate_delay(500)).await;
+                let file = self.look_up_entry(&parent, name).await?;
+                if file.inode.object == Some(id) {
+                    let change = Change::Rewrite(vec![recorder.allocate_number()]);
+                    self.update_file(&Descriptor { id, ..file }, change).await;
                 }
                 return Ok(());
             }

@@ -1,0 +1,86 @@
+//! Expected failures. Each sends the same requests as a program that needs the opposite result.
+
+use libc::{O_RDONLY, O_TRUNC, O_WRONLY};
+use truckee_mount::ThreadId;
+
+use crate::links::link_and_look_up_as;
+use crate::moved_directories::{create_shot, look_up_shot, open_file, replace_shot};
+use crate::page_cache::run_with_page_cache;
+use crate::process::{Process, run_on_two_mounts};
+use crate::trash::read_trash;
+
+/// The last `close` must commit.
+#[test]
+#[should_panic(expected = "the rewrite is published before its end")]
+fn close_of_a_duplicate_descriptor_keeps_the_old_contents_in_place() {
+    run_with_page_cache(async |mounts| {
+        let file = mounts.open_file("file", O_WRONLY | O_TRUNC).await;
+        file.write_bytes(0, "first").await.unwrap();
+        file.close_file().await;
+        file.write_bytes(5, "second").await.unwrap();
+        let contents = mounts.read_remotely("file").await;
+        assert!(contents == "old", "the rewrite is published before its end");
+    });
+}
+
+/// `: > file` must commit.
+#[test]
+#[should_panic(expected = "the truncation is published by a child")]
+fn child_outside_the_pid_namespace_keeps_the_old_contents_in_place() {
+    run_with_page_cache(async |mounts| {
+        let saver = Process { volume: &mounts.local, caller: ThreadId::UNMAPPED };
+        saver.open_file("file", O_WRONLY | O_TRUNC).await.unwrap().flush_file().await.unwrap();
+        let contents = mounts.read_remotely("file").await;
+        assert!(contents == "old", "the truncation is published by a child");
+    });
+}
+
+/// `cp` must overwrite.
+#[test]
+#[should_panic(expected = "the remote version is lost")]
+fn save_by_a_process_that_never_opened_the_file_keeps_a_remote_version() {
+    run_with_page_cache(async |mounts| {
+        _ = Process::new(&mounts.local, 1).write_file("file", "new").await;
+        let is_kept = mounts.read_remotely("file").await == "old"
+            || read_trash(mounts, "file").await == ["old"];
+        assert!(is_kept, "the remote version is lost");
+    });
+}
+
+/// A script's `sed` and `mv` must be protected from the file's creator.
+#[test]
+#[should_panic(expected = "an unrelated read has caused ESTALE")]
+fn export_succeeds_after_an_unrelated_read_and_a_new_exporters_save() {
+    run_on_two_mounts(async |local, remote| {
+        local.write_file("status", "local").await.unwrap();
+        Process::new(remote.volume, 3).read_file("status").await;
+        remote.write_file("status", "remote").await.unwrap();
+        local.write_file("status", "local").await.expect("an unrelated read has caused ESTALE");
+    });
+}
+
+/// Two unmapped opens by both names must share their pages.
+#[test]
+#[should_panic(expected = "Linux skips the rename")]
+fn unmapped_rename_of_an_open_file_onto_its_link_reaches_the_mount() {
+    run_with_page_cache(async |mounts| {
+        let _file = mounts.open_file("file", O_RDONLY).await;
+        let numbers = link_and_look_up_as(mounts, ThreadId::UNMAPPED).await;
+        assert_ne!(numbers[0], numbers[1], "Linux skips the rename");
+    });
+}
+
+/// An absolute walk that the rename has overtaken must set a base.
+#[test]
+#[should_panic(expected = "a file that was never read is refused")]
+fn unmapped_read_in_a_renamed_directory_is_no_base_for_its_old_path() {
+    run_on_two_mounts(async |local, remote| {
+        let local = Process { caller: ThreadId::UNMAPPED, ..local };
+        create_shot(remote).await;
+        let parent = look_up_shot(local).await;
+        replace_shot(remote, "old").await;
+        open_file(local, parent, O_RDONLY).await.unwrap();
+        let result = open_file(local, look_up_shot(local).await, O_WRONLY | O_TRUNC).await;
+        result.expect("a file that was never read is refused");
+    });
+}
