@@ -175,9 +175,12 @@ impl<'a> Inventory<'a> {
     }
 
     fn compute_page_allowance(&self) -> Duration {
-        let durations = (self.cursors.values())
-            .map(|cursor| cursor.total_duration / cursor.page_count.max(1) as u32);
-        let median = select_credible(durations, self.cursors.len() / 2);
+        // An empty server's pages take no time.
+        let cursors = self.cursors.values();
+        let long =
+            cursors.filter(|cursor| cursor.confirmed_entry_count >= MAX_LISTED_SHARES as usize);
+        let durations = long.clone().map(|cursor| cursor.total_duration / cursor.page_count as u32);
+        let median = select_credible(durations, MAX_COLLUDING_SERVERS.max(long.count() / 2));
         MIN_PAGE_ALLOWANCE.max(SLOW_PAGE_FACTOR * median)
     }
 

@@ -23,8 +23,10 @@ fn open_file_is_found_behind_many_servers_of_a_higher_rank() {
     run_simulation(async {
         let grid = start_grid(10, 10, 0);
         let modeled = ModeledFile::create(&grid, 4 * KIB).await;
-        let (old_servers, manager) = (grid.list_servers(), SimulatedManager::start(&grid));
+        let old_servers = grid.list_servers();
         (10..20).for_each(|rack_index| _ = grid.add_server(rack_index));
+        let (client, manager) = (grid.create_client(), SimulatedManager::start(&grid));
+        let file = client.open_file(modeled.file.get_capability()).await.unwrap();
         set_server_states(&grid, &old_servers, ServerState::Draining).await;
         wait_until("the shares have moved", async || manager.count_all_moves() == 10).await;
         wait_until_healthy(&grid).await;
@@ -35,12 +37,14 @@ fn open_file_is_found_behind_many_servers_of_a_higher_rank() {
             heavy_servers.iter().for_each(|server| roster.servers[*server].weight = u32::MAX)
         })
         .await;
-        assert!(modeled.file.read(0, 512 * KIB).await.unwrap().data == modeled.contents);
+        client.get_pool().probe(grid.get_server_id(10)).await.unwrap().unwrap();
+        assert_eq!(client.get_pool().get_roster().servers.len(), 160);
+        assert!(file.read(0, 512 * KIB).await.unwrap().data == modeled.contents);
     });
 }
 
-#[test]
-fn listings_of_over_sixteen_pages_are_read_to_their_end() {
+/// Scans ten servers that each take `page_delay` for a page of 20, beside `empty_count` empty servers.
+fn assert_long_listings_are_read(page_delay: Duration, empty_count: usize) {
     const FILE_COUNT: u64 = 20 * MAX_LISTED_SHARES as u64;
     run_simulation(async {
         let (grid, entropy) = (start_grid(10, 10, 0), Entropy::from_seed([1; 32]));
@@ -73,14 +77,28 @@ fn listings_of_over_sixteen_pages_are_read_to_their_end() {
             let later = summaries
                 .range((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
             let page = later.take(MAX_LISTED_SHARES as usize).map(|(_, it)| it.clone());
-            Outcome::Ready(Ok(Reply::Shares(page.collect())))
+            let reply = Reply::Shares(page.collect());
+            Outcome::Pending(Box::pin(async move {
+                sleep(page_delay).await;
+                Ok(reply)
+            }))
         });
         (0..10).for_each(|server| grid.set_interceptor(server, Some(list_shares.clone())));
-        grid.get_network().set_extra_delay(grid.get_node(0), Duration::from_millis(100));
+        (0..empty_count).for_each(|rack_index| _ = grid.add_server(rack_index));
         let operator = SimulatedManager::create(&grid, Default::default());
         let status = operator.visit_files(|_| {}).await;
         assert_eq!((status.files.total, status.unlisted_server_count), (FILE_COUNT, 0));
     });
+}
+
+#[test]
+fn listings_of_over_sixteen_pages_are_read_to_their_end() {
+    assert_long_listings_are_read(Duration::ZERO, 0);
+}
+
+#[test]
+fn slow_listings_are_read_although_most_servers_are_empty() {
+    assert_long_listings_are_read(Duration::from_secs(1), 12);
 }
 
 #[test]
