@@ -372,8 +372,16 @@ impl PageStore {
         let is_applied = match self.file.commit(edit).await {
             Ok(_) => true,
             Err(ClientError::Conflict { .. } | ClientError::Contended { .. }) => false,
-            Err(error @ ClientError::Indeterminate { pending, .. }) => {
-                self.file.resolve_write(pending).await.map_err(|_| error)?
+            Err(ClientError::Indeterminate { pending, cause }) => {
+                let (full_count, result) =
+                    (cause.count_full_disks(), self.file.resolve_write(pending).await);
+                let is_applied =
+                    result.map_err(|_| ClientError::Indeterminate { pending, cause })?;
+                // Those servers have no reserve left, so they would refuse a retry too.
+                if !is_applied && full_count > self.file.get_encoding().tolerated_liars() {
+                    return Err(ClientError::DiskFull { full_count }.into());
+                }
+                is_applied
             }
             Err(error @ ClientError::Unavailable(_)) => {
                 let version =

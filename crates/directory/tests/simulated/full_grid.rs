@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use truckee_client::Error as ClientError;
 use truckee_directory::Precondition::Any;
 use truckee_directory::{Attributes, Error};
@@ -101,5 +101,22 @@ fn files_can_be_deleted_after_removals_of_directories_have_run_out_of_space() {
         root.delete_entry(&root.get_entry(b"large").await.unwrap()).await.unwrap();
         sleep(Duration::from_secs(60)).await;
         root.remove_directory(names.next().unwrap().as_bytes()).await.unwrap();
+    });
+}
+
+#[test]
+fn removal_reports_disks_that_another_program_has_filled() {
+    run_simulation(async {
+        let options = GridOptions { server: Default::default(), ..GridOptions::default() };
+        let Fixture { grid, root } = &Fixture::from_options(options).await;
+        create_file(root, "file").await;
+        sleep(Duration::from_secs(60)).await;
+        for disk in (0..8).map(|server| grid.get_disk(server)) {
+            disk.set_capacity(disk.get_allocated_bytes());
+        }
+        let removal = timeout(Duration::from_secs(30), root.remove_file(b"file", Any));
+        let result = removal.await.expect("the removal did not return within 30 s");
+        assert_error!(result, Error::Client(ClientError::DiskFull { .. }));
+        root.get_entry(b"file").await.unwrap();
     });
 }
