@@ -11,7 +11,7 @@ credential is already revoked, `revoke` also revokes that next key. Issuing an u
 
 **What failed.** Servers could record the credentials that they admit, but would miss an unused one. Revoking an unlisted name at once would report success for a typing error.
 
-**Cost.** Each repeated `revoke` adds a key to the roster, and checks for a running manager again. A restored directory needs `admin push` before it issues a name that
-was issued and revoked since. Credentials of earlier releases keep their random keys.
+**Cost.** Each repeated `revoke` adds a key to the roster, and checks for a running manager again. `issue` asks the servers for a newer roster,
+for up to 1 s. If none answers, a restored directory can issue a key that is already revoked. Credentials of earlier releases keep their random keys.
 
 **Test.** `credentials_that_were_issued_after_the_backup_are_revoked_by_name` in `crates/cli/tests/admin.rs`.

@@ -428,9 +428,13 @@ fn credentials_that_were_issued_after_the_backup_are_revoked_by_name() {
     let backup = paths.each_ref().map(|path| fs::read(path).unwrap());
     run_credential("revoke", "ana").expect_text();
     let configs = [issue_credential("ana", "second"), issue_credential("bo", "third")];
+    issue_credential("cy", "revoked");
+    run_credential("revoke", "cy").expect_text();
     paths.iter().zip(backup).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    let reissued = issue_credential("cy", "reissued");
     let read_file = |config: &str| grid.run(&["--config", config, "get", &target, "-"]);
     configs.iter().for_each(|config| assert_eq!(read_file(config).expect_text(), "data"));
+    assert_eq!(read_file(&reissued).expect_text(), "data");
 
     run_credential("revoke", "ana").expect_text();
     run_credential("revoke", "bo").expect_failure(1, "no credential is called");

@@ -1,9 +1,11 @@
 //! `admin credential`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
+use tokio::time::timeout;
 use truckee_config::{GridDirectory, load_credentials, save_credentials, save_roster};
 use truckee_format::PublicKey;
 use truckee_protocol::{Credential, Role, Roster, ServerId, VerifiedRoster};
@@ -13,6 +15,8 @@ use super::session::AdminSession;
 use crate::output::{print_json, print_line, print_message, print_table};
 
 const MAX_NAME_BYTES: usize = 64;
+/// A credential can be issued while no server runs.
+const ROSTER_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Subcommand)]
 pub enum Action {
@@ -68,6 +72,8 @@ impl Action {
         match self {
             Self::Issue { name, manager, output } => {
                 let role = if manager { Role::Manager } else { Role::Client };
+                // The key depends on the revocations, which a restored roster may lack.
+                let _ = timeout(ROSTER_FETCH_TIMEOUT, session.probe_servers()).await;
                 issue_credential(session, issued, &name, role, output)
             }
             Self::List { json } => print_credentials(session, &issued, json),
