@@ -15,4 +15,4 @@ volumes, without their times, still counts as a block-level snapshot.
 
 **Cost.** `chown` of a stopped server's log counted as a restore, until [a later fix](new-chown-counts-as-restore.md).
 
-**Test.** `restore_over_the_existing_files_is_detected_once` in `crates/cli/tests/old_disks.rs`.
+**Test.** `restore_over_the_existing_files_is_detected_once` in `crates/cli/tests/old_disks.rs`. It fails with the fix reverted.

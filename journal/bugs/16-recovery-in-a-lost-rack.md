@@ -13,4 +13,4 @@ the rack had two shares, W rose to 8, and the plan was dropped.
 
 **Cost.** None.
 
-**Test.** `recovery_uses_one_replacement_in_the_rack_of_any_lost_server` in the manager's scenarios.
+**Test.** `recovery_uses_one_replacement_in_the_rack_of_any_lost_server` in the manager's scenarios. It fails with the fix reverted.

@@ -12,4 +12,4 @@
 
 **Cost.** One small file. A server with a new key needs an empty directory.
 
-**Test.** `server_refuses_the_data_directory_of_another_and_leaves_it_unchanged` in `testing/testkit/tests/scenarios/log_damage.rs`.
+**Test.** `server_refuses_the_data_directory_of_another_and_leaves_it_unchanged` in `testing/testkit/tests/scenarios/log_damage.rs`. It fails with the fix reverted.
