@@ -13,6 +13,8 @@ verifies the leases directly before it is sent, and is delayed while they cannot
 so it also cannot land under the next holder after an unlock. Renames and removals fail instead of passing in an outage. A pause
 between the check and the commit's arrival remains possible, because no commit is conditional on another file's lease.
 
+Reads through the locking descriptor fail as soon as a renewal has found the loss. They used to succeed until the next write or lock.
+
 **What failed.** Asking the sessions of the locked files, as the old check did, was rejected: each defers that question while its
 own commit runs, so two of them would wait for each other.
 

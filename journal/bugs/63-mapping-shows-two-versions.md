@@ -15,6 +15,9 @@ pages at a lookup, and follows a lock only while the file is locked. An `open` t
 Linux looks it up again. A `stat` by path takes effect at its thread's next page read, unless an `open` comes first or the descriptor was closed.
 `truncate` detaches a pinned inode, and a change of attributes reports the size of the pages.
 
+**What failed:** A model tester found two faults in the first version. A reader that got a new inode beside a writer missed that writer's changes, and
+a write-only descriptor kept a second writable mapping out of the shared inode. Both are fixed.
+
 **What remains, and why:** Linux has one page cache for an inode, and sends no request for `mmap` or `munmap`. In each pair the mount gets the same
 requests, and one program needs the old version while the other needs the new one:
 

@@ -11,8 +11,8 @@ root's lock, and Linux adopts no size during a truncation. The exemption of new 
 append does not have.
 
 **Fix.** Only a pending `SIGKILL` ends a write. A blocking upgrade reports a deadlock only after the longest wait of a
-non-blocking one. The probe's names are in a hidden directory that is cached at the start. Behind a blocked truncation a lock
-fails with `EAGAIN`, or waits interruptibly. A new file is exempt only under its lease, or if it was created after the loss.
+non-blocking one. The probe's names are in a hidden directory that is cached at the start. Behind a blocked truncation a notification
+raises the size. Nothing can lower it then, so after a shrink the lock fails with `EAGAIN`, or waits interruptibly: granting it would let `sendfile` pad with zeros. A new file is exempt only under its lease, or if it was created after the loss.
 
 Linux holds back the later appends and truncations of an inode, so their busy timeouts added up. While one waits, the mount now joins the
 queue of the inode's lock five times in a timeout. A call that gets the lock first counts from the time of that marker.

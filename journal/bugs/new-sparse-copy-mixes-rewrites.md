@@ -9,6 +9,7 @@ the header of another version made `get` exit with 4.
 version. Every unfinished pass kept its pin without a limit.
 
 **Fix.** A seek at the end of a pass belongs to it, and one at offset 0 starts a pass. After a rewrite the pinned version answers the seeks too.
+`cp` pads its copy to the size from `fstat`, so such a pass starts in the version of an `fstat` within the second before, and follows no rewrite of another size.
 A mount keeps the pins of the newest 64 versions of a file.
 
 **What failed.** Nothing was undone. A time limit on idle pins was rejected, because a paused pipeline would then fail after any rewrite.

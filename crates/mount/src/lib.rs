@@ -22,6 +22,7 @@ mod linux;
 mod listing;
 mod lock_contention;
 mod lock_file;
+mod lock_reservation;
 mod lock_table;
 mod lock_waits;
 mod locked_files;

@@ -7,11 +7,12 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use fuser::Errno;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use truckee_client::{ExtentFinder, PinnedReader, Prefetcher, ReadSource, Version, VersionView};
 use truckee_directory::Attributes;
 
@@ -24,6 +25,10 @@ const MAX_HASHED_BYTES: u64 = 256 << 10;
 
 /// A buffered reader consumes the first empty read with its last bytes, and reads once more.
 const MAX_EMPTY_READ_COUNT: usize = 2;
+
+/// How long a copy that skips holes takes from its `fstat` to its first seek, and on to its first read.
+/// Servers retain a replaced version for longer.
+const MAX_START_DELAY: Duration = Duration::from_secs(1);
 
 /// The versions of one file that passes keep pinned. The servers' limit is shared with other clients,
 /// and a program that has only read a header may never finish its pass.
@@ -79,6 +84,8 @@ struct Pass {
     /// It has all of those bytes, if they are at most [`MAX_HASHED_BYTES`].
     hasher: Box<blake3::Hasher>,
     is_superseded: bool,
+    /// When a seek has started it. Its program then pads the copy to the size from `fstat`.
+    seek_time: Option<Instant>,
     /// The reads at `end` that have returned nothing.
     empty_read_count: usize,
     /// The session's count at its start. Any write on this mount ends it.
@@ -87,11 +94,21 @@ struct Pass {
 
 /// The unfinished pass of one descriptor.
 #[derive(Default)]
-pub(crate) struct PassTracker(Mutex<Option<Pass>>);
+pub(crate) struct PassTracker {
+    current: Mutex<Option<Pass>>,
+    /// The version with holes that the last `fstat` has described, and when.
+    last_status: Mutex<Option<(VersionView, Instant)>>,
+}
 
 impl PassTracker {
     pub(crate) fn end_pass(&self) {
-        self.0.lock().take();
+        self.current.lock().take();
+        self.last_status.lock().take();
+    }
+
+    /// Follows an `fstat` that has described `view`, which has holes.
+    pub(crate) fn record_sparse_status(&self, view: VersionView) {
+        *self.last_status.lock() = Some((view, Instant::now()));
     }
 }
 
@@ -102,8 +119,11 @@ fn get_rewrite_time(view: &VersionView) -> Option<SystemTime> {
 impl Pass {
     /// Returns whether `newer`, another client's version, has been rewritten with other bytes.
     async fn is_superseded_by(&self, newer: &VersionView) -> Result<bool> {
+        let needs_size =
+            self.seek_time.is_some_and(|it| self.end > 0 || it.elapsed() < MAX_START_DELAY);
         Ok(get_rewrite_time(newer) != get_rewrite_time(&self.view)
             && (self.end > MAX_HASHED_BYTES
+                || (needs_size && newer.get_status().size != self.view.get_status().size)
                 || blake3::hash(&newer.read(0, self.end).await?) != self.hasher.finalize()))
     }
 
@@ -135,7 +155,7 @@ impl Pass {
 impl OpenFile {
     /// Returns the pass that a request at `offset` continues, and ends any other.
     fn find_pass(&self, offset: u64) -> Option<Pass> {
-        let slot = &mut *self.passes.0.lock();
+        let slot = &mut *self.passes.current.lock();
         let write_count = self.session.write_count.load(Ordering::Relaxed);
         slot.take_if(|pass| (pass.end, pass.write_count) != (offset, write_count));
         slot.clone()
@@ -149,6 +169,7 @@ impl OpenFile {
             end: 0,
             hasher: Box::default(),
             is_superseded: false,
+            seek_time: None,
             empty_read_count: 0,
             write_count: self.session.write_count.load(Ordering::Relaxed),
         }
@@ -184,7 +205,8 @@ impl OpenFile {
                 || self.runs.find_pin(view).unwrap_or_else(|| Arc::new(view.request_pin()));
             pass.pin = Some(session.pass_pins.share_pin(view.get_status().version, request_pin));
         }
-        *self.passes.0.lock() = Some(pass).filter(|it| it.empty_read_count < MAX_EMPTY_READ_COUNT);
+        *self.passes.current.lock() =
+            Some(pass).filter(|it| it.empty_read_count < MAX_EMPTY_READ_COUNT);
     }
 
     /// Serves the request of `thread` for `bytes`.
@@ -221,6 +243,15 @@ impl OpenFile {
 
     /// Returns the first offset from `offset` on that is data if `is_data`, and otherwise in a hole.
     pub(crate) async fn seek_in_pass(&self, offset: u64, is_data: bool) -> Result<Option<u64>> {
+        let begin_pass =
+            |view: &VersionView| Pass { seek_time: Some(Instant::now()), ..self.begin_pass(view) };
+        let last_status = self.passes.last_status.lock().take();
+        if let Some((view, time)) = last_status
+            && offset == 0
+            && time.elapsed() < MAX_START_DELAY
+        {
+            self.store_pass(begin_pass(&view));
+        }
         let (mut pass, mut result) = match self.find_pass(offset) {
             Some(pass) if pass.is_superseded => (pass, None),
             pass => {
@@ -230,7 +261,7 @@ impl OpenFile {
                     Some(mut pass) => {
                         self.follow_version(&mut pass, &view).await.map(|()| (pass, result))?
                     }
-                    None if offset == 0 => (self.begin_pass(&view), result),
+                    None if offset == 0 => (begin_pass(&view), result),
                     None => return Ok(result),
                 }
             }

@@ -298,7 +298,7 @@ fn writable_mappings_share_their_pages_across_a_rewrite() {
     let mut first_mapping = map_for_writing(&first_file);
     assert_eq!(first_mapping[0], 1);
     put_version(&grid, &root, 2);
-    run_script(&mount.get_path(""), "stat f");
+    let _appender = File::options().append(true).open(mount.get_path("f")).unwrap();
     let mut second_mapping = map_for_writing(&open_read_write(&mount.get_path("f")));
     let read_only_mapping = map_file(&File::open(mount.get_path("f")).unwrap());
     first_file.lock().unwrap();
@@ -306,6 +306,32 @@ fn writable_mappings_share_their_pages_across_a_rewrite() {
     assert_eq!(read_only_mapping[..3], [3, 4, 2]);
     first_file.unlock().unwrap();
     assert_eq!(grid.run(&["get", &format!("{root}/f"), "-"]).expect_bytes()[..3], [3, 4, 2]);
+}
+
+#[test]
+fn new_mapping_follows_a_writer_that_kept_an_older_version() {
+    let (grid, root, mount, _) = open_first_version();
+    let writer = open_read_write(&mount.get_path("f"));
+    let mut old_mapping = map_for_writing(&writer);
+    assert_eq!(old_mapping[0], 1);
+    put_version(&grid, &root, 2);
+    let mapping = map_file(&File::open(mount.get_path("f")).unwrap());
+    assert_eq!(mapping[0], 2);
+    writer.lock().and_then(|()| writer.write_all_at(&[3], 0)).unwrap();
+    assert_eq!(mapping[0], 3);
+    old_mapping[0] = 4;
+    writer.unlock().unwrap();
+    crate::common::wait_until("the mapping shows the store", || mapping[0] == 4);
+}
+
+/// A known bug: the first page read fixes the version, because Linux does not report the `mmap`.
+#[test]
+#[should_panic(expected = "the mapping has the old length and the new bytes")]
+fn untouched_mapping_shows_one_version() {
+    let (grid, root, _mount, file) = open_first_version();
+    let mapping = map_file(&file);
+    grid.run_with_input(&["put", "-", &format!("{root}/f")], &vec![2; 2 * SIZE]).expect_text();
+    assert!(mapping[0] == 1, "the mapping has the old length and the new bytes");
 }
 
 #[test]

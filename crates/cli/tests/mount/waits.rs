@@ -1,6 +1,6 @@
 //! Calls that wait for another mount, and the calls beside them.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::Write;
 use std::process::{Child, Command};
 use std::time::Duration;
@@ -67,7 +67,7 @@ fn lock_waits_neither_for_a_rename_in_the_root_nor_for_a_truncation() {
     reader.lock_shared().unwrap();
     let truncation = std::thread::spawn(move || writer.set_len(100));
     std::thread::sleep(WAIT_DURATION);
-    assert!(!matches!(table.try_lock_shared(), Err(TryLockError::Error(_))));
+    table.try_lock_shared().unwrap();
     table.unlock().and(reader.unlock()).unwrap();
     truncation.join().unwrap().unwrap();
 }

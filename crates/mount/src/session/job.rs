@@ -36,6 +36,7 @@ pub(super) enum Job {
     Save(Save),
     InvalidatePages(INodeNo),
     LockInode(INodeNo),
+    RefreshSize(INodeNo),
 }
 
 /// Changes that cannot be committed.
@@ -143,6 +144,10 @@ impl Job {
                     Event::Saved(save.write_files(write_back.recovery_directory.clone()).await)
                 }
                 Self::InvalidatePages(inode) => return session.invalidate_inodes([inode]).await,
+                // After a failure, the next `fstat` or lock corrects the size.
+                Self::RefreshSize(inode) => {
+                    return drop(write_back.kernel.refresh_size(inode).await);
+                }
                 Self::LockInode(inode) => {
                     let guard = write_back.kernel.lock_inode(inode).await;
                     if let Err(error) = &guard {

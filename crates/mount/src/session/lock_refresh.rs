@@ -50,7 +50,8 @@ impl State {
 impl Session {
     /// Returns once the kernel has the current size of `inode`. Adopting a reply makes it ignore those
     /// to all earlier requests, and later ones are current. It ignores all during a truncation, which may
-    /// wait for another client. Without `interrupt`, this then fails with `EAGAIN`.
+    /// wait for another client. A notification can then still raise the size. If it must be lowered, a call
+    /// without `interrupt` fails with `EAGAIN`.
     async fn refresh_size(
         &self,
         inode: INodeNo,
@@ -70,6 +71,13 @@ impl Session {
                 return Ok(Ok(()));
             }
             let is_blocked = |state: &State| state.is_preparing && state.exclusive_lease.is_none();
+            if kernel_size < new_size && self.inspect_state(is_blocked) {
+                // The next probe shows whether this has failed.
+                _ = self.raise_kernel_size(inode, new_size).await;
+                if kernel.refresh_size(inode).await? == Some(new_size) {
+                    return Ok(Ok(()));
+                }
+            }
             match interrupt {
                 _ if retry_delay < MAX_RETRY_DELAY => {}
                 Some(interrupt) if interrupt.is_cancelled() => return Ok(Err(Errno::EINTR.into())),

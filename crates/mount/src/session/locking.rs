@@ -15,7 +15,7 @@ use super::state::State;
 use super::{FlushScope, Session};
 use crate::errno::Result;
 use crate::kernel::{ProcessId, ThreadId};
-use crate::lock_contention::{acquire_with_blocking, acquire_without_blocking};
+use crate::lock_contention::acquire_with_blocking;
 use crate::lock_table::{HeldLock, LockKind, LockRemoval, LockRequest, MAX_LOCK_COUNT};
 
 /// How long a request that must not block waits for a holder that may already have closed its
@@ -228,7 +228,9 @@ impl Session {
                     (None, _) => return Ok(()),
                     (Some(LockBlocker::MissingLease(mode)), _) => {
                         self.inspect_state(|state| state.update_locked_ranges(Some(new.1)));
-                        let acquired = self.acquire_lock_lease(mode, is_upgrade, interrupt).await;
+                        let acquired = self
+                            .acquire_lock_lease((new.1.owner, mode), is_upgrade, interrupt)
+                            .await;
                         result = acquired.map(|acquired| lease = Some(acquired));
                     }
                     (Some(LockBlocker::LocalLock(held, revision)), Some(interrupt)) => {
@@ -275,14 +277,14 @@ impl Session {
 
     async fn acquire_lock_lease(
         self: &Arc<Self>,
-        mode: LeaseMode,
+        (owner, mode): (LockOwner, LeaseMode),
         is_upgrade: bool,
         interrupt: Option<&CancellationToken>,
     ) -> Result<Arc<Lease>, Error> {
         let file = self.get_file();
         let lease = match interrupt {
             Some(interrupt) => acquire_with_blocking(&file, mode, is_upgrade, interrupt).await?,
-            None => acquire_without_blocking(&file, mode, is_upgrade).await?,
+            None => self.lock_reservations.acquire_lease(&file, (owner, mode), is_upgrade).await?,
         };
         self.observe_status(lease.get_status()).await?;
         Ok(Arc::new(lease))

@@ -42,6 +42,7 @@ use self::event::{Event, Reply};
 pub(crate) use self::locking::RELEASE_DELAY;
 pub(crate) use self::pages::SizeRequest;
 use self::state::State;
+use crate::lock_reservation::LockReservations;
 use crate::read_pass::PassPins;
 use crate::write_back::WriteBack;
 
@@ -50,6 +51,7 @@ pub(crate) struct Session {
     file_id: FileId,
     state: Mutex<State>,
     locks_changed: Notify,
+    lock_reservations: LockReservations,
     /// An unlock holds it until it has released the lease, so the next local lock queues behind the
     /// waiters of other mounts.
     unlock_mutex: tokio::sync::Mutex<()>,
@@ -74,6 +76,7 @@ impl Session {
             file_id,
             state: Mutex::new(State::new(write_back.clone(), file, status.clone())),
             locks_changed: Notify::new(),
+            lock_reservations: LockReservations::default(),
             unlock_mutex: Default::default(),
             short_reads: Arc::default(),
             write_count: AtomicU64::new(0),

@@ -98,9 +98,12 @@ impl State {
     }
 
     /// Returns whether the pages of `inode` need not follow this mount's changes. Those of writers and
-    /// of holders of locks must.
+    /// of holders of locks must, and so must those that were opened beside a writer in another inode.
     pub(super) fn can_keep_pages(&self, inode: INodeNo) -> bool {
-        !self.follows_lock(inode) && self.list_descriptors(inode).all(|it| !it.can_write)
+        // Handles ascend in the order of their opens.
+        let descriptors = self.descriptors.values().rev();
+        !self.follows_lock(inode)
+            && descriptors.skip_while(|it| it.inode != inode).all(|it| !it.can_write)
     }
 
     /// Returns whether the pages of `inode` may stay at a version that another client has replaced.
@@ -252,6 +255,9 @@ impl State {
             } else if let Some(pages) = self.pages.get_mut(&inode).filter(|_| is_only_writer) {
                 (pages.revision, pages.pinned_reader) = ((&self.base).into(), None);
             } else if !self.can_keep_pages(inode) {
+                if self.pages[&inode].revision.size != self.base.size {
+                    self.jobs.push(Job::RefreshSize(inode));
+                }
                 self.drop_pages_in_background(inode);
             }
         }

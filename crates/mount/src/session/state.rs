@@ -395,6 +395,15 @@ impl State {
         descriptors.map(|(handle, other)| (*handle, other.can_read, other.can_write)).collect()
     }
 
+    /// Returns the descriptors of `inode` that `thread` has opened.
+    pub(crate) fn list_thread_handles(&self, inode: INodeNo, thread: ThreadId) -> Vec<FileHandle> {
+        let descriptors = self.descriptors.iter();
+        descriptors
+            .filter(|(_, it)| (it.inode, it.thread) == (inode, thread))
+            .map(|it| *it.0)
+            .collect()
+    }
+
     pub(super) fn get_lease(&self) -> Option<Arc<Lease>> {
         self.exclusive_lease.as_ref().or(self.shared_lease.as_ref()).cloned()
     }
@@ -436,7 +445,8 @@ impl State {
     pub(crate) fn check_reader(&self, handle: FileHandle, needs_base: bool) -> Result<()> {
         let has_lock = || self.locks.list_locks().any(|held| held.handle == handle);
         let is_stale = needs_base && !self.is_current(self.get_descriptor(handle)?.base);
-        if is_stale || (self.are_locks_lost && has_lock()) {
+        let is_lost = self.are_locks_lost || self.get_lease().is_some_and(|lease| lease.is_lost());
+        if is_stale || (is_lost && has_lock()) {
             return Err(Errno::ESTALE.into());
         }
         Ok(())

@@ -24,20 +24,23 @@ impl State {
         access: OpenAccMode,
         caller: ThreadId,
     ) -> Option<Arc<Node>> {
+        let is_mappable =
+            |it: &Descriptor| it.can_read && it.can_write && access == OpenAccMode::O_RDWR;
         // Linux repeats an `open` only once.
         if self.redirected_opens.remove(&caller.0).is_some()
-            || self.list_descriptors(node.number).any(|it| it.can_write)
+            || self.list_descriptors(node.number).any(is_mappable)
         {
             return None;
         }
+        let has_writer = self.list_descriptors(node.number).any(|it| it.can_write);
         let is_shared = |writer: &&Descriptor| {
-            let are_mappable = writer.can_read && access == OpenAccMode::O_RDWR;
             writer.can_write
                 && writer.node.is_writable() == node.is_writable()
                 && writer.node.get_location().entry == node.get_location().entry
-                && (are_mappable || !self.has_stale_pages(writer.inode))
+                && (is_mappable(writer) || !(has_writer || self.has_stale_pages(writer.inode)))
         };
-        let target = self.descriptors.values().find(is_shared)?.node.clone();
+        let writers = self.descriptors.values().filter(is_shared);
+        let target = writers.max_by_key(|it| (is_mappable(it), it.can_read))?.node.clone();
         if self.redirected_opens.len() == MAX_REDIRECT_COUNT {
             self.redirected_opens.pop_first();
         }

@@ -115,9 +115,25 @@ fn blocking_upgrade_outlasts_one_that_must_not_block() {
     });
 }
 
-/// Bug 70: a refused upgrade keeps no position in the queue. Each mount repeats SQLite's lock sequence.
 #[test]
-#[should_panic(expected = "a writer starved")]
+fn reservation_ends_soon_after_the_last_attempt() {
+    run_with_page_cache(async |mounts| {
+        let holder = Descriptor::open_file(&mounts.remote, "file", O_RDWR).await;
+        holder.set_lock(1, Write).await.unwrap();
+        let poller = mounts.open_file("file", O_RDWR).await;
+        let request = LockRequest::for_whole_file(Posix, LockOwner(1), Write, 1);
+        for _ in 0..20 {
+            let result = mounts.local.set_lock(poller.handle, request, false, Default::default());
+            assert!(result.await.is_err());
+        }
+        holder.set_lock(1, Unlock).await.unwrap();
+        sleep(SECOND / 4).await;
+        mounts.remote.set_lock(holder.handle, request, false, Default::default()).await.unwrap();
+    });
+}
+
+/// Each mount repeats SQLite's lock sequence without a pause.
+#[test]
 fn competing_upgrades_that_must_not_block_starve_no_mount() {
     const MOUNT_COUNT: usize = 8;
     /// The delays of SQLite's default busy handler. It repeats the last one.

@@ -107,6 +107,16 @@ fn broken_lock_stops_mapped_stores_appends_and_writes_to_empty_files() {
 }
 
 #[test]
+fn broken_lock_fails_reads_through_its_descriptor() {
+    run_with_page_cache(async |mounts| {
+        let lock_file = lock_locally(mounts).await;
+        mounts.open_with_library("lock").await.break_leases().await.unwrap();
+        sleep(3 * SECOND).await;
+        assert_eq!(lock_file.try_read(0, 1).await, Err(Errno::ESTALE));
+    });
+}
+
+#[test]
 fn append_to_a_file_that_was_created_before_the_loss_is_refused() {
     run_with_page_cache(async |mounts| {
         let _lock_file = lock_locally(mounts).await;

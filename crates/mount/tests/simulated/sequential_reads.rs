@@ -112,6 +112,22 @@ fn pass_that_skips_holes_keeps_its_version_after_a_rewrite() {
 }
 
 #[test]
+fn pass_that_skips_holes_has_the_size_from_its_fstat() {
+    run_on_two_mounts(async |local, remote| {
+        remote.write_file("f", "old").await.unwrap();
+        write_sparse_file(remote, [0, 3], "a").await;
+        let file = local.open_file("f", O_RDONLY).await.unwrap();
+        // The first request stands for the permission check of the `open`.
+        for _ in 0..2 {
+            local.volume.get_attributes(file.number, None, local.caller).await.unwrap();
+        }
+        write_sparse_file(remote, [0, 1], "b").await;
+        assert_eq!(local.volume.seek_extent(file.handle, 0, Whence::Data).await.unwrap(), 0);
+        assert_eq!(file.read_bytes(0, 1).await.unwrap(), "a");
+    });
+}
+
+#[test]
 fn passes_pin_only_the_newest_64_versions_of_a_file() {
     run_on_two_mounts(async |local, remote| {
         let mut files = Vec::new();
