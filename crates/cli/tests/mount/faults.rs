@@ -7,26 +7,25 @@ use rustix::io::Errno;
 use rustix::process::Signal;
 
 use crate::common::wait_until;
-use crate::harness::{Mount, assert_errno, close_file, read_range, retry_on_errno, start_grid};
+use crate::harness::{Mount, assert_errno, close_file, read_range, start_grid};
 
 /// Opens or creates `name`, and returns it with a lock.
 fn open_locked_file(mount: &Mount, name: &str) -> File {
-    let file = mount.open_despite_timeouts(name);
-    retry_on_errno(Errno::IO, || file.lock()).unwrap();
+    let file = mount.open_or_create(name);
+    file.lock().unwrap();
     file
 }
 
 #[test]
 fn calls_fail_during_an_outage_and_succeed_after_it() {
     let (grid, root) = start_grid();
-    let mount = Mount::start(&grid, &root, &["--timeout", "3s"]);
+    let mount = Mount::start(&grid, &root, &[]);
     for (name, contents) in [("file", "before"), ("idle", "")] {
         grid.run_with_input(&["put", "-", &format!("{root}/{name}")], contents.as_bytes())
             .expect_text();
     }
-    let [file, other, idle] =
-        ["file", "file", "idle"].map(|name| mount.open_despite_timeouts(name));
-    retry_on_errno(Errno::IO, || file.write_all_at(b"leased", 0)).unwrap();
+    let [file, other, idle] = ["file", "file", "idle"].map(|name| mount.open_or_create(name));
+    file.write_all_at(b"leased", 0).unwrap();
     grid.kill_servers(&grid.list_servers()[..8]);
 
     assert_errno(read_range(&file, 0, 100), Errno::IO);
@@ -47,13 +46,13 @@ fn calls_fail_during_an_outage_and_succeed_after_it() {
 #[test]
 fn indeterminate_commit_is_resolved_without_a_conflict() {
     let (grid, root) = start_grid();
-    let mount = Mount::start(&grid, &root, &["--timeout", "3s"]);
+    let mount = Mount::start(&grid, &root, &[]);
     let file = open_locked_file(&mount, "file");
     // Paused servers keep their connections, so the proposal is sent and gets too few replies.
     let servers = grid.list_servers();
     // After a stall the mount may have closed them, and then sends nothing.
     wait_until("a commit is indeterminate", || {
-        retry_on_errno(Errno::IO, || file.sync_all()).unwrap();
+        file.sync_all().unwrap();
         grid.signal_servers(&servers[..7], Signal::STOP);
         file.write_all_at(b"in doubt", 0).unwrap();
         let result = file.sync_all();
@@ -70,7 +69,7 @@ fn indeterminate_commit_is_resolved_without_a_conflict() {
 #[test]
 fn sigterm_during_an_outage_keeps_the_data_and_fails() {
     let (grid, root) = start_grid();
-    let mut mount = Mount::start(&grid, &root, &["--timeout", "3s"]);
+    let mut mount = Mount::start(&grid, &root, &[]);
     let file = open_locked_file(&mount, "file");
     grid.stop_servers();
     file.write_all_at(b"unsaved", 0).unwrap();

@@ -1,7 +1,6 @@
 //! Starts and stops mounts.
 //!
-//! Commands and mounts have timeouts that no stall reaches. A test of a timeout sets a short one, and
-//! repeats the calls that must succeed with [`retry_on_errno`]. Simulated tests check the defaults.
+//! A mount has the default timeouts, unless its test sets one.
 
 use std::fs::{self, File, Permissions};
 use std::io;
@@ -137,6 +136,11 @@ impl Mount {
         std::thread::scope(|scope| scope.spawn(start_mount).join().unwrap())
     }
 
+    /// Like [`Self::start_in_shared_namespace`], for a test whose calls wait past the default busy timeout.
+    pub fn start_with_long_busy_timeout(grid: &Grid, target: &str) -> Self {
+        Self::start_process(grid, target, &["--busy-timeout", "300s"], false)
+    }
+
     /// Starts a mount that sees no caller's ID.
     pub fn start_in_own_namespace(grid: &Grid, target: &str) -> Self {
         Self::start_process(grid, target, &[], true)
@@ -149,11 +153,6 @@ impl Mount {
         fs::create_dir(&mount_point).unwrap();
         let start_mount = || {
             let mut command = grid.build_command(&[&["mount", target], options].concat());
-            for name in
-                ["--timeout", "--busy-timeout"].into_iter().filter(|name| !options.contains(name))
-            {
-                command.args([name, "300s"]);
-            }
             command.arg(&mount_point).env("XDG_DATA_HOME", directory.path());
             command.stderr(File::create(directory.path().join("log")).unwrap());
             spawn_mount_process(command, has_pid_namespace)
@@ -176,11 +175,11 @@ impl Mount {
         self.directory.path().join("root").join(name)
     }
 
-    /// Opens or creates `name` for reading and writing, on a mount with a short `--timeout`.
-    pub fn open_despite_timeouts(&self, name: &str) -> File {
+    /// Opens or creates `name` for reading and writing.
+    pub fn open_or_create(&self, name: &str) -> File {
         let mut options = File::options();
         options.read(true).write(true).create(true).truncate(false);
-        retry_on_errno(Errno::IO, || options.open(self.get_path(name))).unwrap()
+        options.open(self.get_path(name)).unwrap()
     }
 
     pub fn is_mounted(&self) -> bool {

@@ -3,11 +3,10 @@
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
-use rustix::io::Errno;
 use rustix::process::Signal;
 
 use crate::common::{Grid, generate_data};
-use crate::harness::{Mount, retry_on_errno, start_grid};
+use crate::harness::{Mount, start_grid, wait_for_release};
 
 /// Writes a recovery directory in the format of release 0.1.0, and returns its path.
 fn write_old_directory(grid: &Grid, lines: &str, data: &[u8]) -> String {
@@ -24,14 +23,16 @@ fn changes_of_a_mount_stopped_in_an_outage_apply_only_to_their_base() {
     let (grid, root) = start_grid();
     let (target, other) = (&format!("{root}/scene"), &grid.put_data(b"another file, longer"));
     grid.run_with_input(&["put", "-", target], b"the old text").expect_text();
-    let mut mount = Mount::start(&grid, &root, &["--timeout", "3s"]);
-    let file = mount.open_despite_timeouts("scene");
-    retry_on_errno(Errno::IO, || file.write_all_at(b"T", 0)).unwrap();
-    retry_on_errno(Errno::IO, || file.sync_all()).unwrap();
+    let mut mount = Mount::start(&grid, &root, &[]);
+    let file = mount.open_or_create("scene");
+    file.write_all_at(b"T", 0).unwrap();
+    file.sync_all().unwrap();
     grid.kill_servers(&grid.list_servers());
     file.write_all_at(b"new", 4).unwrap();
     assert_eq!(mount.stop_process(Signal::TERM), Some(1));
     grid.restart_servers();
+    // The stopped mount's lease outlasts the restart.
+    wait_for_release(&grid, target);
     let (directory, output) = (mount.find_unsaved_path(), grid.get_path("output"));
     let (directory, output) = (directory.to_str().unwrap(), output.to_str().unwrap());
 

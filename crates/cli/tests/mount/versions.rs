@@ -14,7 +14,7 @@ use rustix::process::Signal;
 
 use crate::common::{Grid, wait_until};
 use crate::harness::{
-    Mount, assert_errno, measure_duration, open_read_write, read_range, retry_on_errno, start_grid,
+    Mount, assert_errno, measure_duration, open_read_write, read_range, start_grid,
 };
 use crate::shell::run_script;
 
@@ -210,19 +210,16 @@ fn stale_mapping_never_commits_into_the_winners_version() {
 #[test]
 fn mapped_writes_during_an_outage_are_kept() {
     let (grid, root) = start_grid();
-    let mount = Mount::start(&grid, &root, &["--timeout", "3s"]);
+    let mount = Mount::start(&grid, &root, &[]);
     // Every other page is dirtied, which takes three versions.
     let (size, servers) = (32 * MIB, grid.list_servers());
-    let file = mount.open_despite_timeouts("file");
-    retry_on_errno(Errno::IO, || {
-        nix::unistd::truncate(&mount.get_path("file"), size as i64).map_err(Into::into)
-    })
-    .unwrap();
-    retry_on_errno(Errno::IO, || file.sync_all()).unwrap();
+    let file = mount.open_or_create("file");
+    nix::unistd::truncate(&mount.get_path("file"), size as i64).unwrap();
+    file.sync_all().unwrap();
     // SAFETY: nothing else changes the file.
-    let mut mapping = retry_on_errno(Errno::IO, || unsafe { MmapMut::map_mut(&file) }).unwrap();
+    let mut mapping = unsafe { MmapMut::map_mut(&file) }.unwrap();
     // A page read that times out gives `EFAULT` here, and would raise `SIGBUS` in a load.
-    retry_on_errno(Errno::FAULT, || mapping.advise(Advice::PopulateRead)).unwrap();
+    mapping.advise(Advice::PopulateRead).unwrap();
     assert!(mapping.iter().all(|byte| *byte == 0));
     grid.signal_servers(&servers, Signal::STOP);
     (0..size).step_by(8192).for_each(|offset| mapping[offset] = 1);

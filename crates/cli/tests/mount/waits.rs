@@ -32,12 +32,12 @@ fn create_locked_file(mount: &Mount, name: &str) -> File {
 #[test]
 fn only_a_fatal_signal_ends_a_waiting_write() {
     let (grid, root) = start_grid();
-    let [first, second] = [(); 2].map(|()| Mount::start_in_shared_namespace(&grid, &root));
+    let [first, second] = [(); 2].map(|()| Mount::start_with_long_busy_timeout(&grid, &root));
     let holder = create_locked_file(&first, "log");
     let mut killed = start_script(&second, "echo killed >> log");
     send_signal(killed.id(), Signal::TERM);
     let (_, duration) = measure_duration(|| killed.wait().unwrap());
-    assert!(duration < Duration::from_secs(200), "the write has waited for its timeout");
+    assert!(duration < Duration::from_secs(10), "the write has waited for its timeout");
     let mut stopped = start_script(&second, "echo stopped >> log");
     send_signal(stopped.id(), Signal::STOP);
     std::thread::sleep(WAIT_DURATION);
@@ -50,7 +50,7 @@ fn only_a_fatal_signal_ends_a_waiting_write() {
 #[test]
 fn lock_waits_neither_for_a_rename_in_the_root_nor_for_a_truncation() {
     let (grid, root) = start_grid();
-    let [first, second] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let [first, second] = [(); 2].map(|()| Mount::start_with_long_busy_timeout(&grid, &root));
     // Opening an empty file would count as reading it, and make the truncation a stale save.
     fs::write(first.get_path("table"), "old").unwrap();
     let table = File::open(second.get_path("table")).unwrap();
@@ -78,7 +78,7 @@ fn concurrent_appends_and_truncations_wait_for_one_busy_timeout() {
     const BUSY_TIMEOUT: Duration = Duration::from_secs(5);
     let (grid, root) = start_grid();
     let first = Mount::start(&grid, &root, &[]);
-    let second = Mount::start(&grid, &root, &["--busy-timeout", "5s"]);
+    let second = Mount::start(&grid, &root, &[]);
     let _holder = create_locked_file(&first, "log");
     let open_log = || File::options().append(true).open(second.get_path("log")).unwrap();
     std::thread::scope(|scope| {
