@@ -9,3 +9,4 @@
 | The log rotation test | Its refused append had moved from `.1` to `.bak` | It runs both. With `.1` the append succeeds, and the saver's removal of the backup must fail |
 | The checker's `EINVAL` | It also accepted a link's rename onto its owner | That is the only correct result, and a test now requires it in that direction alone. A rename within one directory no longer counts as a possible cycle |
 | The checker's stale saves | It ignored a creator's base | A new program creates a file and rewrites it later. The checker rejects a success after another client's append or edit |
+| The workload's outcome of an update | Seed 149 failed: an `fsync` reported another descriptor's drop, and the update counted as never applied | The record was wrong. An update whose `close` succeeds must now be applied, whatever its `fsync` has returned |

@@ -27,3 +27,8 @@ fn seed_replays_exactly() {
 fn lookup_that_a_local_backup_rename_overtakes_causes_no_conflict() {
     run_seed(142).unwrap();
 }
+
+#[test]
+fn trash_copies_have_an_owner_and_expire() {
+    run_seed(62).unwrap();
+}

@@ -1,6 +1,6 @@
 //! A file's owning entry and a writable link to it. Linux skips a rename between two names of one inode.
 
-use fuser::{FileType, INodeNo};
+use fuser::{FileType, INodeNo, OpenFlags};
 use libc::{O_RDONLY, O_RDWR};
 use truckee_directory::{Directories, FileKind, NewEntry, Precondition};
 use truckee_mount::ThreadId;
@@ -61,9 +61,12 @@ fn concurrent_opens_of_a_closed_file_and_its_link_share_one_inode() {
     run_with_page_cache(async |mounts| {
         link_and_look_up(mounts).await;
         let [first, second] = [1, 2].map(|pid| Process::new(&mounts.local, pid));
-        let (file, link) =
-            tokio::join!(first.open_file("file", O_RDWR), second.open_file("link", O_RDWR));
-        assert_eq!(file.unwrap().number, link.unwrap().number);
+        first.open_file("file", O_RDWR).await.unwrap().close_file().await.unwrap();
+        // The second process opens the link between the first one's lookup and its `open`.
+        let found = mounts.local.look_up_entry(INodeNo::ROOT, b"file", first.caller).await.unwrap();
+        let link = second.open_file("link", O_RDWR).await.unwrap();
+        mounts.local.open_file(found.ino, OpenFlags(O_RDWR), first.caller).await.unwrap();
+        assert_eq!(found.ino, link.number);
     });
 }
 

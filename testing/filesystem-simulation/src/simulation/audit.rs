@@ -92,7 +92,7 @@ pub(super) async fn record_trash(client: &CommandClient) -> anyhow::Result<()> {
         let mut objects = Vec::new();
         for trashed in directory.list_trash().await? {
             if !trashed.entry.is_link() {
-                objects.push(fetch_object_id(directory, &trashed.entry).await?);
+                objects.extend(fetch_object_id(directory, &trashed.entry).await?);
             }
         }
         objects.sort();

@@ -92,11 +92,11 @@ impl<F: FileSystem> Process<F> {
         match (write_result, sync_result, self.file_system.close_file(file).await) {
             // A rewrite with a failed write commits nothing either, so the checker accepts no prefix.
             (Err(_), _, _) => classify_result(&write_result, |()| Outcome::Done),
-            (_, Some(Ok(())), _) => Outcome::Done,
+            // An `fsync` also reports another descriptor's drop. After its own, the `close` fails too.
+            (_, Some(Ok(())), _) | (_, _, Ok(())) => Outcome::Done,
             (_, Some(Err(Errno::STALE)), _) | (_, _, Err(Errno::STALE)) => {
                 Outcome::Refused(Refusal::Dropped)
             }
-            (_, _, Ok(())) => Outcome::Done,
             (_, _, Err(_)) => Outcome::Unknown,
         }
     }
