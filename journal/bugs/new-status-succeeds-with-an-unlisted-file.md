@@ -6,10 +6,14 @@
 
 **Cause.** `may_have_unlisted_files` made the answer no only if no live file was listed.
 
-**Fix.** It always does.
+**Fix.** It does unless earlier scans account for enough of those servers. A manager remembers the stopped servers and their files from its last scan that
+missed nothing. While those files stay listed, only servers that have stopped since can hide one. Such a scan also marks the stopped servers that no file
+needs at their witnesses, where `status` finds the marks. A mark ends when its server sends a new position.
 
-**What failed.** Nothing. A scan cannot tell this grid from one on which that file was never created.
+**What failed.** Always answering no also failed a repaired grid whose servers had died in pairs.
 
-**Cost.** A fully repaired grid with five dead servers in three racks answers no until they are marked lost.
+**Cost.** If five servers in three racks stop between two scans, the answer is no until they return or are marked lost. A scan cannot tell that grid from one
+on which a file was just created on them.
 
-**Test.** `administration::status_answers_no_while_a_file_is_only_on_stopped_servers` in the manager's scenarios, which was an expected failure.
+**Test.** `administration::status_answers_no_while_a_file_is_only_on_stopped_servers`, which was an expected failure, and the last two tests of `unlisted_files.rs`,
+in the manager's scenarios.

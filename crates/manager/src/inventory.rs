@@ -30,7 +30,7 @@ const MAX_CONCURRENT_PAGES: usize = 32;
 /// A server is asked for its next page when it has fewer entries than this in the window.
 const REFILL_ENTRY_COUNT: usize = MAX_LISTED_SHARES as usize / 4;
 /// Any server can sign placements with file keys of its own. This many may collude on one.
-const MAX_COLLUDING_SERVERS: usize = 2;
+pub(crate) const MAX_COLLUDING_SERVERS: usize = 2;
 /// The pages that a server may return without listing a file that others confirm.
 const UNCONDITIONAL_PAGE_COUNT: usize = 16;
 /// The confirmed entries that allow one more page. An endless listing therefore ends.

@@ -69,7 +69,7 @@ impl Manager {
         FuturesUnordered::from_iter(loops).next().await.expect("there are four loops")
     }
 
-    /// Probes and scans the grid once, changes nothing, and returns its status.
+    /// Probes and scans the grid once, changes no file, and returns its status.
     pub async fn survey_grid(&self) -> GridStatus {
         self.probe_grid_and_disks().await;
         self.scan_grid(true, |_| {}).await;

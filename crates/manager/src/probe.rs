@@ -120,6 +120,10 @@ impl Manager {
             _ => None,
         };
         let mut state = self.state.lock();
+        if status.is_some() {
+            state.baseline.stopped_servers.remove(&server);
+            state.stopped_in_scan.remove(&server);
+        }
         let record = state.servers.get_record_mut(server);
         if record.is_up() != status.is_some() && record.status.is_some() {
             let (server, is_up) =

@@ -16,6 +16,7 @@ use crate::plan::Planner;
 use crate::queue::Urgency;
 use crate::state::State;
 use crate::tombstones::choose_tombstone_targets;
+use crate::unlisted::ListingGap;
 use crate::{FileCounts, Manager};
 
 /// The mean rate at which regular scans read entries, which sets their interval on a large grid.
@@ -33,7 +34,7 @@ pub(crate) struct ScanSummary {
     /// The number of servers whose listing was read to its end.
     pub(crate) listed_server_count: usize,
     /// Whether the other live servers could hold a whole file.
-    pub(crate) may_have_unlisted_files: bool,
+    pub(crate) gap: ListingGap,
     pub(crate) entry_count: u64,
     pub(crate) duration: Duration,
     pub(crate) end_time: Instant,
@@ -156,6 +157,7 @@ impl Manager {
         mut visit_file: impl FnMut(FileState),
     ) {
         let start_time = Instant::now();
+        let mut baseline_check = self.start_baseline_check();
         let mut inventory = Inventory::new(self, self.list_up_servers(&self.pool.get_roster()));
         let (mut counts, mut assignments) = (FileCounts::default(), BTreeMap::new());
         let (silent_servers, mut tested_servers) = (Mutex::default(), BTreeSet::new());
@@ -171,6 +173,7 @@ impl Manager {
             files.extend(inspections.collect::<Vec<_>>().await);
             let roster = self.pool.get_roster();
             for file in files {
+                baseline_check.add_file(&file);
                 counts.add_file(&roster, &self.state.lock().servers, &file);
                 // Members are roster servers, except in a placement that a liar has invented.
                 let members = file.placement.members.iter().zip(&file.conditions);
@@ -193,7 +196,7 @@ impl Manager {
             }
         }
         let listed_servers = inventory.list_finished_servers();
-        let may_have_unlisted_files = self.may_have_unlisted_files(&listed_servers).await;
+        let gap = self.assess_listing_gap(&listed_servers, baseline_check).await;
         let (roster, mut state) = (self.pool.get_roster(), self.state.lock());
         for entry in &roster.servers {
             let record = state.servers.get_record_mut(entry.id);
@@ -207,7 +210,7 @@ impl Manager {
         let duration = start_time.elapsed();
         tracing::debug!(counts.total, counts.degraded, ?duration, "scanned the inventory");
         state.last_scan = Some(ScanSummary {
-            may_have_unlisted_files,
+            gap,
             files: counts,
             listed_server_count: listed_servers.len(),
             entry_count: inventory.entry_count,

@@ -1,6 +1,6 @@
 //! Everything that a manager remembers. All of it is bounded, and none of it is durable.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -12,6 +12,7 @@ use crate::queue::RepairQueue;
 use crate::scan::ScanSummary;
 use crate::servers::ServerTable;
 use crate::status::RepairProgress;
+use crate::unlisted::Baseline;
 
 pub(crate) struct State {
     pub(crate) servers: ServerTable,
@@ -28,6 +29,9 @@ pub(crate) struct State {
     pub(crate) lagging_members: BTreeMap<FileId, BTreeMap<ServerId, Instant>>,
     /// How often the timeout for each file's copies has doubled.
     pub(crate) timeout_doublings: BTreeMap<FileId, u32>,
+    pub(crate) baseline: Baseline,
+    /// The servers that have answered no probe since before the latest scan began.
+    pub(crate) stopped_in_scan: BTreeSet<ServerId>,
     pub(crate) last_scan: Option<ScanSummary>,
     pub(crate) progress: RepairProgress,
 }
@@ -43,6 +47,8 @@ impl State {
             deleted_sample: Vec::new(),
             lagging_members: BTreeMap::new(),
             timeout_doublings: BTreeMap::new(),
+            baseline: Baseline::default(),
+            stopped_in_scan: BTreeSet::new(),
             last_scan: None,
             progress: RepairProgress::default(),
         }

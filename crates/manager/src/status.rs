@@ -26,8 +26,10 @@ pub struct GridStatus {
     /// The servers that are not marked lost and did not list their shares.
     pub unlisted_server_count: usize,
     /// Whether those servers could hold a read quorum of a file, which would then be unreadable and
-    /// uncounted. Both answers are then no.
+    /// uncounted.
     pub may_have_unlisted_files: bool,
+    /// Whether earlier scans do not rule that out. Both answers are then no.
+    pub has_unexplained_servers: bool,
     /// The roster's serial.
     pub roster_serial: u64,
     /// The disk space of the servers that are up, as they report it.
@@ -186,11 +188,11 @@ impl GridStatus {
                 unreadable + unopenable,
                 total + unopenable
             )
-        } else if !self.is_inventory_complete || (self.may_have_unlisted_files && total == 0) {
+        } else if !self.is_inventory_complete || (self.has_unexplained_servers && total == 0) {
             format!("No: {} servers did not list their shares.", self.unlisted_server_count)
         } else if lost_after_two_racks > 0 {
             format!("No: {lost_after_two_racks} of {total} files could lose data.")
-        } else if self.may_have_unlisted_files {
+        } else if self.has_unexplained_servers {
             format!(
                 "No: {} servers did not list their shares, and may hold files that no other server has.",
                 self.unlisted_server_count
@@ -272,9 +274,10 @@ impl Manager {
         let live_count = roster.servers.iter().filter(|it| it.state != ServerState::Lost).count();
         let listed_count = scan.map_or(0, |scan| scan.listed_server_count);
         let is_inventory_complete = 2 * listed_count > live_count;
-        let may_have_unlisted_files = scan.is_some_and(|scan| scan.may_have_unlisted_files);
+        let may_have_unlisted_files = scan.is_some_and(|scan| scan.gap.is_possible);
+        let has_unexplained_servers = scan.is_some_and(|scan| scan.gap.is_unexplained);
         let data_survives_two_racks = is_inventory_complete
-            && !may_have_unlisted_files
+            && !has_unexplained_servers
             && files.lost_after_two_racks + files.deleted_lost_after_two_racks == 0;
         let forked_files = state.servers.list_forked_files(&roster);
         let up_records = (roster.servers.iter().filter(|entry| entry.state != ServerState::Lost))
@@ -298,6 +301,7 @@ impl Manager {
                 && files.deleted_unrepairable_after_two_racks == 0
                 && files.unwritable_after_two_racks + files.unopenable == 0,
             may_have_unlisted_files,
+            has_unexplained_servers,
             data_survives_two_racks,
             is_inventory_complete,
             unlisted_server_count: live_count.saturating_sub(listed_count),

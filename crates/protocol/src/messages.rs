@@ -82,6 +82,8 @@ pub enum Request {
     /// Asks for [`Reply::ReadQuorums`] of fewer than [`crate::MIN_UNREPORTED_READ_QUORUM`] servers.
     /// Only a manager may.
     GetReadQuorums(Vec<ServerId>),
+    /// Marks stopped servers that no file needs, and asks for [`Reply::EmptyServers`]. Only a manager may.
+    MarkEmptyServers(Vec<ServerId>),
 }
 
 impl Request {
@@ -371,6 +373,8 @@ pub enum Reply {
     RebuiltBytes(u64),
     /// What the server has learned as a witness of each requested server.
     ReadQuorums(Vec<crate::WitnessedQuorum>),
+    /// The marked servers that this one witnesses, each with whether it has sent no new position since.
+    EmptyServers(Vec<(ServerId, bool)>),
 }
 
 /// The hashes that turn a parent's tree root into that of its child.

@@ -40,6 +40,7 @@ impl Request {
             | Self::GetRebuiltBytes
             | Self::KeepReadQuorum(_)
             | Self::GetReadQuorums(_)
+            | Self::MarkEmptyServers(_)
             | Self::ExchangeAnnouncements(_)
             | Self::KeepPosition { .. }
             | Self::GetSyncStatus(_)

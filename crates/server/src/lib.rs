@@ -8,6 +8,7 @@ mod allocator;
 mod backlog;
 mod cache_budget;
 mod disk_watchdog;
+mod empty_servers;
 mod error;
 mod forks;
 mod health;

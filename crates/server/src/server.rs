@@ -15,6 +15,7 @@ use truckee_transport::{Handler, Pool};
 
 use crate::backlog::BACKLOG_BYTES;
 use crate::disk_watchdog::DiskWatchdog;
+use crate::empty_servers::EmptyServers;
 use crate::forks::{SuspectedForks, run_fork_checks};
 use crate::health::CatchUpFailures;
 use crate::hosted_share::HostedShare;
@@ -44,6 +45,7 @@ pub struct Server {
     pub(crate) rollback_detector: RollbackDetector,
     pub(crate) witness_table: WitnessTable,
     pub(crate) read_quorums: ReadQuorums,
+    pub(crate) empty_servers: EmptyServers,
     pub(crate) blocked_files: BlockedFiles,
     pub(crate) audit_schedule: AuditSchedule,
     pub(crate) suspected_forks: SuspectedForks,
@@ -114,6 +116,7 @@ impl Server {
             announcements: Announcements::open(disk.clone())?,
             read_quorums: ReadQuorums::open(disk.clone(), &witness_table)?,
             witness_table,
+            empty_servers: EmptyServers::open(disk.clone())?,
             rollback_detector: RollbackDetector::open(
                 key,
                 disk,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use truckee_client::{Encoding, Error};
-use truckee_protocol::{Refusal, Request};
+use truckee_protocol::{Refusal, Request, ServerState};
 use truckee_testkit::{Disk, SimulatedGrid, run_simulation};
 use truckee_transport::{Caller, Handler, Outcome};
 
@@ -78,6 +78,53 @@ fn shares_of_an_earlier_release_are_reported_after_the_upgrade() {
             sleep(Duration::from_secs(10)).await;
             stopped.iter().for_each(|server| grid.kill_server(*server));
             assert_eq!(survey_grid(&grid).await.may_have_unlisted_files, is_hidden);
+        }
+    });
+}
+
+#[test]
+fn status_answers_yes_for_dead_servers_until_they_have_run_again() {
+    run_simulation(async {
+        let grid = start_grid(25, 25, 0);
+        ModeledFile::create_many(&grid, 5, 4 * KIB).await;
+        let manager = SimulatedManager::start(&grid);
+        for pair in Vec::from_iter(0..10).chunks(2) {
+            sleep(Duration::from_secs(5)).await;
+            pair.iter().for_each(|server| grid.kill_server(*server));
+            wait_until_healthy(&grid).await;
+        }
+        sleep(Duration::from_secs(120)).await;
+        manager.client.process.kill_process();
+        (10..25).for_each(|server| grid.start_server(server));
+        sleep(Duration::from_secs(10)).await;
+        let status = survey_grid(&grid).await;
+        assert!(status.may_have_unlisted_files && status.can_lose_two_racks, "{status:?}");
+
+        // Only the returned servers get the new file.
+        grid.start_stopped_servers();
+        let others = Vec::from_iter(10..25);
+        set_server_states(&grid, &others, ServerState::Draining).await;
+        ModeledFile::create(&grid, 4 * KIB).await;
+        set_server_states(&grid, &others, ServerState::Active).await;
+        (0..10).for_each(|server| grid.kill_server(server));
+        let status = survey_grid(&grid).await;
+        assert!(status.files.total == 5 && !status.can_lose_two_racks, "{status:?}");
+    });
+}
+
+#[test]
+fn manager_notices_a_file_whose_servers_stop_one_by_one() {
+    run_simulation(async {
+        let grid = start_grid(25, 25, 0);
+        let holders = ModeledFile::create(&grid, 4 * KIB).await.list_holders(&grid).await;
+        let manager = SimulatedManager::start_with_options(&grid, Default::default());
+        for server in holders {
+            grid.kill_server(server);
+            sleep(Duration::from_secs(30)).await;
+        }
+        sleep(Duration::from_secs(120)).await;
+        for status in [manager.get_status(), survey_grid(&grid).await] {
+            assert!(status.files.total == 0 && !status.can_lose_two_racks, "{status:?}");
         }
     });
 }

@@ -106,6 +106,11 @@ impl Handler for RequestHandler {
             Request::GetReadQuorums(servers) if caller.role == Role::Manager => {
                 server.list_read_quorums(&servers).map(Answer::from)
             }
+            Request::MarkEmptyServers(servers) if caller.role == Role::Manager => {
+                let witness = server.clone();
+                let response = async move { Ok(witness.mark_empty_servers(servers).await) };
+                return Outcome::Pending(response.boxed());
+            }
             Request::KeepReadQuorum(quorum) if caller.role == Role::Server => {
                 let (witness, id) = (server.clone(), ServerId(caller.key));
                 let response = async move { witness.keep_read_quorum(id, quorum).await };
@@ -114,6 +119,7 @@ impl Handler for RequestHandler {
             Request::ListShares { .. }
             | Request::GetHealth
             | Request::GetReadQuorums(_)
+            | Request::MarkEmptyServers(_)
             | Request::KeepReadQuorum(_) => Err(Refusal::Forbidden),
             Request::KeepPosition { position, checked } => {
                 server.keep_position(caller, position, checked)

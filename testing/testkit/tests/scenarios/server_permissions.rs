@@ -144,6 +144,7 @@ fn each_request_needs_its_role_and_key() {
             (Request::GetHealth, MANAGERS),
             (Request::GetSyncStatus(None), MANAGERS),
             (Request::TrustDisk, MANAGERS),
+            (Request::MarkEmptyServers(Vec::new()), MANAGERS),
             (Request::GetReadQuorums(Vec::new()), MANAGERS),
             (Request::KeepReadQuorum(u8::MAX), "sS"),
             (Request::ExchangeAnnouncements(None), MANAGERS),
