@@ -71,8 +71,7 @@ impl Manager {
 
     /// Probes and scans the grid once, changes no file, and returns its status.
     pub async fn survey_grid(&self) -> GridStatus {
-        self.probe_grid_and_disks().await;
-        self.scan_grid(true, |_| {}).await;
+        self.run_survey().await;
         self.get_status()
     }
 

@@ -16,10 +16,43 @@ use crate::probe::PROBE_TIMEOUT;
 const DISK_TEST_TIMEOUT: Duration = Duration::from_secs(13);
 const FIRST_POLL_DELAY: Duration = Duration::from_millis(5);
 const MAX_POLL_DELAY: Duration = Duration::from_secs(1);
+/// A process that has not run for this long may see its requests time out.
+const MAX_PAUSE: Duration = Duration::from_secs(2);
+const PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_SURVEY_RESTARTS: usize = 3;
+
+/// Resolves after this process has been stopped for over `MAX_PAUSE`.
+async fn wait_for_pause() {
+    loop {
+        let start_time = Instant::now();
+        sleep(PAUSE_CHECK_INTERVAL).await;
+        if start_time.elapsed() > MAX_PAUSE {
+            return;
+        }
+    }
+}
 
 impl Manager {
+    /// Probes and scans the grid. It starts again after a pause of the process, whose timeouts say
+    /// nothing about the servers.
+    pub(crate) async fn run_survey(&self) {
+        for restart_count in 0..=MAX_SURVEY_RESTARTS {
+            let survey = async {
+                self.probe_grid_and_disks().await;
+                self.scan_grid(true, |_| {}).await;
+            };
+            tokio::select! {
+                biased;
+                () = wait_for_pause(), if restart_count < MAX_SURVEY_RESTARTS => {}
+                () = survey => return,
+            }
+            // Connections whose handshakes have timed out back off first.
+            sleep(MAX_PAUSE).await;
+        }
+    }
+
     /// Probes the grid, and waits for the disk tests that the probes start on idle servers.
-    pub(crate) async fn probe_grid_and_disks(&self) {
+    async fn probe_grid_and_disks(&self) {
         self.probe_grid(false).await;
         let deadline = Instant::now() + DISK_TEST_TIMEOUT;
         let wait_for_test = async |server| {

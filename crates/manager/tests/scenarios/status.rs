@@ -420,3 +420,24 @@ fn file_in_an_interrupted_handover_is_readable_if_a_client_can_read_it() {
         assert_eq!((files.unreadable, files.unwritable), (0, 1));
     });
 }
+
+#[test]
+fn pause_of_the_survey_marks_no_server_as_down() {
+    for delay_ms in 0..8 {
+        run_simulation(async {
+            let grid = start_grid(10, 10, delay_ms);
+            ModeledFile::create(&grid, 4 * KIB).await;
+            sleep(Duration::from_secs(2)).await;
+            let surveyor = SimulatedManager::create(&grid, build_manager_options());
+            let (process, manager) = (&surveyor.client.process, surveyor.get_manager());
+            let survey =
+                tokio::spawn(process.guard_future(async move { manager.survey_grid().await }));
+            sleep(Duration::from_millis(delay_ms)).await;
+            grid.get_network().set_paused(process.get_node(), true);
+            sleep(Duration::from_secs(35)).await;
+            grid.get_network().set_paused(process.get_node(), false);
+            let status = survey.await.unwrap();
+            assert!(status.can_lose_two_racks, "{delay_ms} ms: {}", status.describe_answer());
+        });
+    }
+}

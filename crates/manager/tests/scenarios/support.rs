@@ -68,6 +68,10 @@ impl SimulatedManager {
         Self::start_with_options(grid, build_manager_options())
     }
 
+    pub fn get_manager(&self) -> Arc<Manager> {
+        self.manager.clone()
+    }
+
     pub fn count_moves(&self, reason: MoveReason) -> u64 {
         self.get_progress().moved_shares.get(&reason).copied().unwrap_or(0)
     }
