@@ -94,3 +94,19 @@ fn read_succeeds_if_racks_fail_after_the_stagings_have_expired() {
 fn read_succeeds_if_the_needed_shares_have_missed_the_upload() {
     run_simulation(run_case(5, &[5, 6], Duration::ZERO, 7));
 }
+
+#[test]
+fn upload_without_two_racks_stays_readable_on_a_read_quorum() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, _) = create_filled_file(&grid, 12 * KIB).await;
+        wait_until_current(&file).await;
+        let (servers, data) = (grid.list_holders(&file), vec![1; LENGTH]);
+        kill_servers(&grid, &servers[8..]);
+        file.write_stream(StreamPosition::Replace, &data[..], Edit::new()).await.unwrap();
+        grid.start_stopped_servers();
+        wait_until_current(&file).await;
+        kill_servers(&grid, &servers[..4]);
+        assert_contents(&reopen_file(&grid, &file).await, &data).await;
+    });
+}

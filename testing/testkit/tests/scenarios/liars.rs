@@ -14,7 +14,7 @@ use truckee_transport::{Caller, Handler};
 
 use crate::support::{
     KIB, RACK_COUNTS, assert_contents, assert_shares_sound, create_filled_file, reopen_file,
-    start_grid, write_random_bytes,
+    start_grid, wait_until_current, write_random_bytes,
 };
 
 const FILE_BYTES: u64 = 32 * KIB;
@@ -207,4 +207,17 @@ fn known_liar_is_no_longer_asked_for_blocks_of_any_file() {
             );
         });
     }
+}
+
+#[test]
+fn acknowledged_write_is_readable_on_five_racks_without_two_and_a_silent_server() {
+    run_simulation(async {
+        let grid = start_grid(5, 0);
+        let (file, contents) = create_filled_file(&grid, 12 * KIB).await;
+        wait_until_current(&file).await;
+        let mut servers = grid.list_holders(&file);
+        servers.sort_by_key(|server| grid.get_rack(*server));
+        servers[..5].iter().for_each(|server| grid.kill_server(*server));
+        assert_contents(&reopen_file(&grid, &file).await, &contents).await;
+    });
 }
