@@ -9,6 +9,7 @@ two rounds was not detected at all.
 
 **Fix.** A client's pool runs one timer, and logs each interval in which that timer was late. `Pool::postpone_deadline` adds the logged pauses to a
 deadline. Every round that retries calls it before it ends, as do the loops that locate, create, upload, pin and back off.
+A later tester found that a paused `check` or `status` still reported servers as unreachable. Those only observe, so they repeat a step that a pause has interrupted.
 
 **What failed.** A deadline does not say when it was set, so adding every pause would lengthen later operations too. The result is therefore
 limited to one timeout after the pause, which no deadline that was set later precedes.

@@ -12,7 +12,7 @@ use truckee_protocol::{
     get_max_range_segments,
 };
 use truckee_quorum::{Event, Failure, RangeCollector, Round, TreeSource, TreeWalk, group_leaves};
-use truckee_transport::{CallError, Direction, Lane};
+use truckee_transport::{CallError, Direction, Lane, repeat_if_paused};
 
 use crate::{File, PinnedReader, Result, ShareLocation};
 
@@ -98,7 +98,7 @@ impl File {
     /// minutes while its server keeps copying.
     pub async fn check(&self) -> Result<CheckReport> {
         let root = self.fetch_latest_root().await?;
-        let states = self.inspect_shares(root.version).await?;
+        let states = repeat_if_paused(|| self.inspect_shares(root.version)).await?;
         Ok(self.build_report(root.version, root.size, states))
     }
 
@@ -109,7 +109,7 @@ impl File {
     pub async fn verify(&self, mut report_progress: impl FnMut(u64, u64)) -> Result<CheckReport> {
         let reader = self.pin_latest().await?;
         let (root, encoding) = (reader.get_root(), self.get_encoding());
-        let mut states = self.inspect_shares(root.version).await?;
+        let mut states = repeat_if_paused(|| self.inspect_shares(root.version)).await?;
         let source = self.build_source(root, Lane::Bulk);
         let mut walk = TreeWalk::from_root(&self.shared.remote, &source);
         loop {
@@ -125,7 +125,10 @@ impl File {
                 .filter(|group| group.1.is_none());
             let ranges: Vec<_> = runs.map(|(range, _)| range).collect();
             let mut results = stream::iter(ranges)
-                .map(|range| self.verify_range(&reader, &source, *shares.lock(), range))
+                .map(|range| {
+                    let (reader, source, shares) = (&reader, &source, *shares.lock());
+                    repeat_if_paused(move || self.verify_range(reader, source, shares, range))
+                })
                 .buffered(VERIFY_WINDOW);
             while let Some((range, problems)) = results.next().await {
                 problems.into_iter().for_each(|(index, state)| states[index.as_usize()] = state);

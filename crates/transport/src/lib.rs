@@ -19,7 +19,7 @@ pub use memory::MemoryNetwork;
 pub use pool::{
     BusyReport, CallError, Direction, Lane, NoticeSubscription, PAUSE_CHECK_INTERVAL,
     PauseDetector, PendingResponse, Pool, PoolOptions, ServerPenalties, Traffic, Transfer,
-    WindowPermit,
+    WindowPermit, repeat_if_paused,
 };
 pub use roster_cell::RosterCell;
 pub use serve::{

@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use truckee_config::{ClientConfig, GridDirectory};
 use truckee_manager::{GridStatus, ManagerOptions, ServerHealth};
 use truckee_protocol::Role;
+use truckee_transport::repeat_if_paused;
 
 use super::admin::print_spelling_warnings;
 use crate::options::GlobalOptions;
@@ -35,12 +36,13 @@ fn find_manager_config(options: &GlobalOptions) -> Result<PathBuf> {
 impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         let path = find_manager_config(options)?;
-        let status = run_future(Threading::Multiple, async {
+        let survey_grid = || async {
             let manager = connect_manager(&path, ManagerOptions::default())?;
             let status = manager.survey_grid().await;
             print_spelling_warnings(&manager.get_roster());
             Ok(status)
-        })?;
+        };
+        let status = run_future(Threading::Multiple, repeat_if_paused(survey_grid))?;
         if self.json {
             print_json(&status)?;
         } else {

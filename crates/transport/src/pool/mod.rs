@@ -11,6 +11,7 @@ mod window;
 
 pub use error::CallError;
 pub use notices::NoticeSubscription;
+pub use pauses::repeat_if_paused;
 pub use peer::BusyReport;
 pub use penalties::ServerPenalties;
 pub use transfer::{PAUSE_CHECK_INTERVAL, PauseDetector, Transfer};

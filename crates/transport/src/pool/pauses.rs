@@ -6,15 +6,16 @@ use std::sync::Weak;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{PAUSE_CHECK_INTERVAL, Pool};
+use super::{PAUSE_CHECK_INTERVAL, PauseDetector, Pool};
 
 /// A deadline is postponed by at most this many pauses.
 const MAX_PAUSE_COUNT: usize = 1024;
 /// The least number of checks within one timeout.
 const CHECKS_PER_TIMEOUT: u32 = 8;
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_REPETITION_COUNT: usize = 4;
 
 pub(super) struct PauseLog {
     timeout: Duration,
@@ -60,6 +61,23 @@ pub(super) async fn watch_pauses(log: Weak<Mutex<PauseLog>>) {
     }) {
         sleep(interval).await;
     }
+}
+
+/// Runs `observe` again, up to four times, if this process was paused meanwhile. It is for a read-only
+/// report on servers, in which any request that the pause has made expire would look like their fault.
+pub async fn repeat_if_paused<F: Future>(observe: impl Fn() -> F) -> F::Output {
+    for _ in 0..MAX_REPETITION_COUNT {
+        let (mut pauses, mut observation) = (PauseDetector::default(), Box::pin(observe()));
+        loop {
+            let result = timeout(PAUSE_CHECK_INTERVAL, &mut observation).await;
+            if !pauses.measure_pause(Instant::now()).is_zero() {
+                break;
+            } else if let Ok(output) = result {
+                return output;
+            }
+        }
+    }
+    Box::pin(observe()).await
 }
 
 impl Pool {

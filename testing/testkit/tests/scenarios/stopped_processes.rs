@@ -59,6 +59,15 @@ fn other_operations_succeed_after_a_pause_at_any_step() {
 }
 
 #[test]
+fn check_reports_no_fault_after_a_pause_at_any_step() {
+    assert_success_after_any_pause(async |client, file| {
+        let report = client.open_file(file.get_capability()).await?.verify(|_, _| {}).await?;
+        assert!(report.is_healthy(), "{report:?}");
+        Ok(())
+    });
+}
+
+#[test]
 fn pause_before_an_operation_does_not_delay_the_report_of_an_outage() {
     run_simulation(async {
         let grid = start_grid(10, 1);
