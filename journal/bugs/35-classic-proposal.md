@@ -12,10 +12,12 @@ also fewer than k holders.
 a client may acknowledge or read the version. Where F equals W, as for default files below ten racks, nothing changes.
 
 **What failed.** No takeover rule exists for the old writer: four holders, two silent servers and two liars that deny it are W = 8 acceptances, and
-give the same reports. Shares could record the epoch of a classic acceptance, but that helps only the moved file.
+give the same reports. Shares could record the epoch of a classic acceptance, but that helps only the moved file. The first version of the fix applied the new
+exclusion to stored proposals too. A model tester then forked a 6-of-10 file with one liar, because an earlier release had signed its root after W acceptances. A new
+prefix of the write id now marks the proposals of the new rule.
 
-**Cost.** A classic write with W but fewer than F acceptances takes a third round. If an earlier release has left such a write with its root on a few servers, a
-takeover without those servers tolerates one liar instead of two. That write was not acknowledged.
+**Cost.** A classic write with W but fewer than F acceptances takes a third round. A proposal that an earlier release has left keeps the old
+rule, and so the bug, until the file is next written.
 
-**Test.** `classic_proposals` in the testkit's scenarios, the model's family `dead-writers`, which now mixes both kinds, and its mutation
+**Test.** `classic_proposals` in the testkit's scenarios, `takeover::legacy_proposal_that_a_write_quorum_has_accepted_is_not_excluded`, the model's family `dead-writers`, which now mixes both kinds, and its mutation
 `ClassicBodySkipsConfirmation`. The simulated operator no longer intervenes for an unfinished classic proposal.

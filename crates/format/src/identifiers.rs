@@ -84,11 +84,13 @@ pub struct WriteId(pub u128);
 impl WriteId {
     /// The top 40 bits of a fast proposal's identifier.
     const FAST_PREFIX: u128 = 0xfa_57c0_de02;
+    /// The same for a classic proposal, unless it is [legacy](Self::is_legacy).
+    const CLASSIC_PREFIX: u128 = 0xc1_a551_c002;
     const RANDOM_BIT_COUNT: u32 = 88;
 
     /// Builds the identifier of a fast or a classic proposal from `random_bits`.
     pub fn new(random_bits: u128, is_fast: bool) -> Self {
-        let prefix = if is_fast { Self::FAST_PREFIX } else { 0 };
+        let prefix = if is_fast { Self::FAST_PREFIX } else { Self::CLASSIC_PREFIX };
         Self(prefix << Self::RANDOM_BIT_COUNT | random_bits & ((1 << Self::RANDOM_BIT_COUNT) - 1))
     }
 
@@ -108,6 +110,11 @@ impl WriteId {
     /// Returns whether the proposal follows the one-round rules. A classic one takes two rounds.
     pub fn is_fast(self) -> bool {
         self.0 >> Self::RANDOM_BIT_COUNT == Self::FAST_PREFIX
+    }
+
+    /// Returns whether the proposal is a classic one of an earlier release, which W acceptances decided.
+    pub fn is_legacy(self) -> bool {
+        !self.is_fast() && self.0 >> Self::RANDOM_BIT_COUNT != Self::CLASSIC_PREFIX
     }
 }
 

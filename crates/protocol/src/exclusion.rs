@@ -162,7 +162,8 @@ impl<'a> Evidence<'a> {
         // Only R reports are certain to include an honest one of W confirmers.
         self.quorums.is_read_quorum(reporters)
             && confirmers.difference(false_holders).is_empty()
-            && non_holders.count_shares() >= self.quorums.get_exclusion_threshold(&self.encoding)
+            && non_holders.count_shares()
+                >= self.quorums.get_exclusion_threshold(&self.encoding, body.write_id.is_legacy())
     }
 
     /// Returns whether fewer than k members can have the blocks of `body`. A decision leaves them on k
@@ -236,7 +237,7 @@ impl<'a> Evidence<'a> {
         });
         let max_non_holder_count =
             self.reports.len() - holders.count_shares() + self.encoding.tolerated_liars();
-        if max_non_holder_count < self.quorums.get_exclusion_threshold(&self.encoding) {
+        if max_non_holder_count < self.quorums.get_exclusion_threshold(&self.encoding, false) {
             return ShareSet::default();
         }
         self.select_holders(&proposal.body)

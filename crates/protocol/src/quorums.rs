@@ -224,9 +224,12 @@ impl Quorums {
             <= encoding.total_shares()
     }
 
-    /// Returns X = N - F + f + 1, the number of non-holders that include an honest one of any F acceptors.
-    pub fn get_exclusion_threshold(&self, encoding: &Encoding) -> usize {
-        usize::from(self.read + self.write).saturating_sub(self.get_fast_quorum(encoding))
+    /// Returns the number of non-holders that include an honest member of every quorum of acceptances:
+    /// X = N - F + f + 1, or R if the proposal [is legacy](truckee_format::WriteId::is_legacy).
+    pub fn get_exclusion_threshold(&self, encoding: &Encoding, is_legacy: bool) -> usize {
+        let quorum_size =
+            if is_legacy { self.write.into() } else { self.get_fast_quorum(encoding) };
+        usize::from(self.read + self.write).saturating_sub(quorum_size)
     }
 
     /// Returns whether `shares` has at least R members.

@@ -60,8 +60,10 @@ fn fast_thresholds_are_safe_and_decisive_for_every_encoding_and_layout() {
             };
             let [total, needed, liars, write] =
                 [total, needed, liars, quorums.write].map(usize::from);
-            let (fast, threshold) =
-                (quorums.get_fast_quorum(&encoding), quorums.get_exclusion_threshold(&encoding));
+            let (fast, threshold) = (
+                quorums.get_fast_quorum(&encoding),
+                quorums.get_exclusion_threshold(&encoding, false),
+            );
             assert!((write..=total).contains(&fast));
             assert!(
                 fast + threshold > total + liars,

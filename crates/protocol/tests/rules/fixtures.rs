@@ -81,7 +81,7 @@ pub fn build_body(parent: Option<&SignedRoot>, write_id: u128) -> ProposalBody {
         file_id: get_file_id(),
         version: parent.map_or(Version(1), |root| root.version.get_next()),
         parent: parent.map_or(Hash::HOLE, SignedRoot::compute_digest),
-        write_id: WriteId(write_id),
+        write_id: WriteId::new(write_id, WriteId(write_id).is_fast()),
         size: 0,
         deleted: false,
         metadata: Default::default(),

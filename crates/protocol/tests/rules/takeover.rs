@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use truckee_format::{ShareIndex, SignedProposal};
+use truckee_format::{ProposalBody, ShareIndex, SignedProposal, WriteId};
 use truckee_protocol::{AcceptorReport, Takeover, TakeoverStep};
 
 use crate::fixtures::*;
@@ -69,6 +69,18 @@ fn complete_proposal_survives_any_replies_with_two_liars() {
         }
     }
     assert!(recovery_count > 0);
+}
+
+/// An earlier release has signed its root after seven acceptances. Two liars deny it, and three holders are silent.
+#[test]
+fn legacy_proposal_that_a_write_quorum_has_accepted_is_not_excluded() {
+    let body = ProposalBody { write_id: WriteId(1), ..build_body(None, 1) };
+    let (mut takeover, proposal) = (start_takeover(0..10), sign_proposal(1, body));
+    add_reports(&mut takeover, 0..2, Some(&proposal));
+    add_reports(&mut takeover, 2..7, None);
+    assert_eq!(takeover.decide_step(), TakeoverStep::Wait);
+    add_reports(&mut takeover, 7..8, Some(&proposal));
+    assert!(matches!(takeover.decide_step(), TakeoverStep::Recover { .. }));
 }
 
 #[test]

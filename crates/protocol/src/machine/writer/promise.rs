@@ -55,9 +55,10 @@ impl RecordFetch {
     fn may_be_excluded(&self) -> bool {
         let PromiseRound { placement, takeover, awaited_shares, .. } = &*self.round;
         let non_holders = takeover.get_reporters().difference(self.holders).union(*awaited_shares);
+        let is_legacy = self.candidate.body.write_id.is_legacy();
         !awaited_shares.is_empty()
             && non_holders.count_shares()
-                >= placement.quorums.get_exclusion_threshold(&placement.encoding)
+                >= placement.quorums.get_exclusion_threshold(&placement.encoding, is_legacy)
     }
 }
 
