@@ -230,10 +230,11 @@ holders still count as running, and a later fault can stop more, so a rare seed 
 with five of six shares, as it may when one server is slow. Installing a liar restarted the sixth server in the same instant,
 which dropped its `Create` request. The client never resent that, and only a manager refilled the share. The harness assumed N
 shares when `create_file` returns. Excusing a share that was never created would hide a client that skips a server. So the
-faults now start once all N shares exist, and a seed fails if that takes 5 s.
+faults started only once all N shares existed.
 
 The client has since learned to repeat such a request. A plain copy could give a wiped server its vote back, so the repetition creates an
-unsynced share. That equals a restart on a disk from just after the creation, which the sync rule already covers.
+unsynced share. That equals a restart on a disk from just after the creation, which the sync rule already covers. So the faults start at once
+again, and a share that was never created still fails the seed.
 
 ## Five failures in 203,280 seeds
 

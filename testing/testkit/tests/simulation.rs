@@ -69,7 +69,7 @@ fn planner_does_not_count_stopped_holders_towards_the_rollback_bound() {
 
 /// `create_file` returns while the request to the first server that restarts is still in flight.
 #[test]
-fn faults_start_after_all_initial_shares_exist() {
+fn faults_may_start_before_all_initial_shares_exist() {
     run_seed(2_350_636).unwrap();
 }
 

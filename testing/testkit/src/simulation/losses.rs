@@ -3,16 +3,14 @@
 //! The rules follow the table of damage in docs/storage.md. Every other loss fails the seed.
 
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use truckee_store::{BlockKind, StoreError};
 
 use super::World;
 use super::world::SimulatedFile;
 use crate::rot::{BitFlip, PAGE_BYTES};
 
-const CREATION_TIMEOUT: Duration = Duration::from_secs(5);
 const LOG_PATH: &str = "log";
 /// The offset of the log's ring, after the two superblocks.
 const RING_OFFSET: u64 = 2 * PAGE_BYTES;
@@ -36,25 +34,6 @@ impl Restoration {
 }
 
 impl World {
-    /// Waits until all N shares of each initial file exist. `create_file` may return before a slow
-    /// server has its request, and a fault that drops the request would look like a lost share.
-    pub(super) async fn wait_for_initial_shares(&self) -> anyhow::Result<()> {
-        let deadline = Instant::now() + CREATION_TIMEOUT;
-        for file in &self.files {
-            let file_id = file.capability.get_file_id();
-            for server in &file.holders {
-                while !self.observer.is_share_created(file_id, self.grid.get_server_id(*server)) {
-                    anyhow::ensure!(
-                        Instant::now() < deadline,
-                        "server {server} has no share of {file_id} after {CREATION_TIMEOUT:?}"
-                    );
-                    sleep(Duration::from_millis(1)).await;
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// Returns whether `server` may have lost its share of `file` for good.
     pub(super) fn may_lack_share(&self, server: usize, file: &SimulatedFile) -> bool {
         let is_restored = self.state.lock().restorations.iter().any(|restoration| {

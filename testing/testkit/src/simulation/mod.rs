@@ -43,7 +43,6 @@ pub struct Report {
 async fn run_plan(plan: Plan) -> anyhow::Result<Report> {
     tracing::info!(?plan);
     let world = World::create(plan).await.context("creating the files")?;
-    world.wait_for_initial_shares().await?;
     if matches!(world.plan.profile, Profile::MinimalQuorums | Profile::Tolerable) {
         faults::install_liars(&world, &mut world.grid.fork_generator());
     }

@@ -44,8 +44,6 @@ struct Observations {
     proposers: BTreeMap<WriteId, Vec<PublicKey>>,
     /// Who first sent each version's root, and so collected its votes. It is `None` for a certified root.
     deciders: BTreeMap<(FileId, Version), Option<PublicKey>>,
-    /// The shares whose `Create` request has succeeded.
-    created_shares: BTreeSet<(FileId, ServerId)>,
     ledger: Ledger,
 }
 
@@ -156,10 +154,6 @@ impl Observer {
 
     pub(super) fn inspect_ledger<T>(&self, inspect: impl FnOnce(&Ledger) -> T) -> T {
         inspect(&self.observations.lock().ledger)
-    }
-
-    pub(super) fn is_share_created(&self, file_id: FileId, server: ServerId) -> bool {
-        self.observations.lock().created_shares.contains(&(file_id, server))
     }
 
     /// Returns the placements that creators and managers have sent to any server.
@@ -336,8 +330,6 @@ impl Interceptor for ObservedServer {
             _ => None,
         };
         let file_id = if let Request::File(file_id, _) = &request { Some(*file_id) } else { None };
-        let created_file_id =
-            file_id.filter(|_| matches!(request, Request::File(_, FileRequest::Create(_))));
         let has_blocks = match &request {
             Request::File(_, FileRequest::Recover(request)) => {
                 matches!(request.step, RecoveryStep::Accept(_))
@@ -353,9 +345,6 @@ impl Interceptor for ObservedServer {
         let observe_response = move |response: &Response| {
             if let Some(vote) = vote {
                 observer.observe_vote(id, vote, has_blocks, response);
-            }
-            if let (Some(file_id), Ok(_)) = (created_file_id, response) {
-                observer.observations.lock().created_shares.insert((file_id, id));
             }
             if let Ok(Reply::Share(report) | Reply::PeerShare { report, .. }) = response {
                 observer.observations.lock().ledger.record_held_blocks(&report.acceptor, id);
