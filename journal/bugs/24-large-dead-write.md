@@ -15,7 +15,24 @@ racks fail. So coordinators now finish an excluded, staged proposal at once if o
 **What failed.** Hash votes would make the version readable with five copies of its blocks, and block writes until the copies exist. They also
 need five holders, which two failed racks may not leave.
 
+For shares that have missed the upload, we built a second fix: an upload that fewer than W + L shares have sealed used a classic proposal, for which no
+reader waits. The reads of the expected failure then succeeded. But a classic root needs W servers before a client's first read. So a file that was
+uploaded during the outage of two racks was unreadable on six servers until its next write, and
+`upload_without_two_racks_stays_readable_on_a_read_quorum` failed. That needs no dead writer and no copy ends it, so the change was undone.
+
 **Cost.** A staged write that dies on four or five of ten servers is now applied instead of dropped. Either was allowed. A needed share that has
 no staging still copies the blocks while reads wait.
 
-**Test.** `large_dead_writes` in the testkit's scenarios. Its case without a staging is expected to fail.
+**Test.** `large_dead_writes` in the testkit's scenarios, and the model's family `stagings`. The case without a staging is expected to fail.
+
+## Why a reader must wait for that copy
+
+Five running servers hold the fast proposal P, three have neither P nor a staging, and two are down.
+
+| Execution | The two that are down | The liars | A read |
+|---|---|---|---|
+| A | Accepted P | One of the three, which also accepted it. The writer had F votes, and acknowledged P | Must not return the parent |
+| B | Never received it | Two of the five, which erase P after the read | Must not return P before further copies exist |
+
+The running servers answer alike in both. Once a read has returned P in B, every later read must. The two racks then return and two others fail, which can leave
+one of the k blocks. So P needs W copies first, whatever the reader's rule. A third kind of proposal, which only confirmations decide, might avoid this state. It was not built.

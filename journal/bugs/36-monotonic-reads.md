@@ -7,16 +7,36 @@ other servers down, returned the one before. The version was never acknowledged.
 
 **Cause.** Where two racks can leave fewer than W servers, a reader returns a root that only R have.
 
-**Fix.** None: reading with two racks down and monotonic reads cannot both hold there. Take five racks, so W = 8, and two racks down. The first reader
-hears six servers, of which two have the root. An acknowledged root looks the same if the four silent servers have it and two liars deny it, so the
-reader must return it. It writes the root back to all six. Now the two racks return without the root, two other racks fail, and the remaining two
-of those six are liars that deny it. The second reader hears six servers without the root, exactly as if the writer had never signed it. It must return the
-older version. In general the readers share N - 2L servers, and need more than f. With f = 2 that is L of at most 3, which ten shares reach only on
-nine racks or more.
+**Fix.** None. The proof below shows that no protocol has monotonic reads under the faults in which these reads succeed.
 
-**What failed.** Requiring W holders before a return gives monotonic reads, but fails reads with two racks down, which the grid must serve. Requiring N - L
-holders would be enough on nine racks, but one silent liar would then fail those reads.
+**What failed.** We preferred the error: a reader needed its root on N - L servers, all that two racks leave. The first read of the expected failure then failed
+as unavailable. But a reader cannot tell an acknowledged root from that one, so every file of a five-rack grid was unreadable with two racks down and one
+silent server. `liars::acknowledged_write_is_readable_on_five_racks_without_two_and_a_silent_server` failed. A single liar can be that server, and the change also
+leaves the bug for liars that answer, and on four racks. So it was undone. Requiring W holders fails every read with two racks down.
 
 **Cost.** None.
 
 **Test.** `reads_are_monotonic_on_five_racks` in `open_bugs`, which is expected to fail.
+
+## Proof
+
+Let reads have to finish on the servers S1 alone, and on S2 alone, and let at most f servers be in both. Split a write into steps that each change one server.
+Before the first step both reads return the old version, and after the last the new one.
+
+Take the first step after which one of them returns the new version, say that on S1. The step changed a server of S1, or that read would not have noticed it.
+
+| Execution | The writer dies | Then | The read on S2 |
+|---|---|---|---|
+| A | Before that step | Nothing | Returns the old version, by the choice of the step |
+| B | After it | A read on S1 returns the new version. All messages to the servers outside S1 are delayed. The servers in both sets lie, and answer as in A | Gets the same answers |
+
+So the second read of B returns the old version after the new one. The argument uses no rule of this protocol.
+
+| Racks | Such sets exist with |
+|---|---|
+| 4 | Two racks down for each read. The sets are disjoint, so nobody lies |
+| 5 or 6 | Two racks down for each read, and two liars |
+| 5 to 9 | Two racks and up to two silent servers, which leave R = 5. The sets are disjoint |
+| 10 or more | Six servers each and two liars. Here the read of an unfinished version waits for W servers instead, which two racks leave |
+
+On seven to nine racks, reads could thus be monotonic if they failed beside two racks and one silent server. We keep them available.

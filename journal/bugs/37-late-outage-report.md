@@ -9,9 +9,12 @@ none, and it fails 7 s later.
 
 **Fix.** None; the bug is open. The error does come within 10 s of the last step that a quorum took.
 
-**What failed.** No client can bound the time from the start. Until the last step these liars act exactly as slow honest servers do, with which
-the write must succeed; in the same run a `put` of a new file did succeed, after 19 s. One deadline for the whole command would fail every
-long upload. Taking the promise before the upload only makes the liars answer that one and withhold the next.
+**What failed.** We built one deadline of 9.9 s for a whole streamed write. The expected failure passed, and
+`slow_links::uploads_of_any_size_and_count_wait_for_a_slow_link` failed on a healthy grid, so it was undone.
+
+No client can bound the time from the start. In execution A, two servers are paused and two honest ones answer each step after 3 s. Every step reaches its quorum, so
+the write must succeed, which takes over 10 s. In execution B those two lie: they act alike until the last step, and then stop. At 10 s the client has
+received the same in both. If it reports an outage by then in B, it fails A. Taking the promise before the upload only changes which step is the last.
 
 **Cost.** None.
 
