@@ -1,6 +1,6 @@
 //! Watches the requests that reach the servers, to count rare branches and to fill the ledger.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
