@@ -12,10 +12,12 @@ same.
 the records of any other proposal, and of a catch-up, once half of the reserve is gone. A small catch-up is exempt if the share has been
 sent such a proposal, so that a directory's shares stay current.
 
-**What failed.** Nothing.
+**What failed.** That exemption alone left a directory's shares behind after a restart, and a model tester's next `rm` failed with another rack down.
+A share that has refused no proposal is now exempt too, if its file has grown by at most 256 KiB. Thousands of such catch-ups of ordinary files can still take
+the reserve. The store's headroom then remains for removals.
 
 **Cost.** Shares on a full server fall behind up to 128 MiB earlier. Each proposal has one more byte, unless it is sent as a delta, and one more query
 of the free space. While other servers are down, a write that needs a full server's vote is finished as a recovery, and still takes the reserve.
 
 **Test.** `writes_to_other_files_leave_the_reserve_of_a_full_server`, which was an expected failure, and
-`files_can_be_removed_after_other_files_have_filled_all_servers`, in `full_disks.rs` of the scenarios of `truckee-testkit`.
+the last two tests in `full_disks.rs` of the scenarios of `truckee-testkit`.

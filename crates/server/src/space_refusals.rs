@@ -7,6 +7,8 @@ use truckee_format::{StagingId, Version, WriteId};
 
 /// How long the blocks of a proposal that did not fit are not fetched again, unless space is freed.
 const REFETCH_INTERVAL: Duration = Duration::from_secs(60);
+/// The most that a file may have grown while its share was down, for a catch-up from the reserve.
+const MAX_MISSED_GROWTH_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]
 pub(crate) struct SpaceRefusals {
@@ -18,9 +20,18 @@ pub(crate) struct SpaceRefusals {
     pub(crate) catch_up_free_bytes: Option<u64>,
     /// The version of the last proposal whose records may use the reserve. So may a small catch-up to it.
     pub(crate) reserve_version: Version,
+    /// Whether the share has refused a proposal to keep the reserve, so its file is not a directory.
+    pub(crate) has_kept_reserve: bool,
 }
 
 impl SpaceRefusals {
+    /// Returns whether a small catch-up to `version`, which lengthens the file by `growth_bytes`, may
+    /// use the reserve. A share that was down cannot know whether it has missed a directory's change.
+    pub(crate) fn may_use_reserve(&self, version: Version, growth_bytes: u64) -> bool {
+        version <= self.reserve_version
+            || (!self.has_kept_reserve && growth_bytes <= MAX_MISSED_GROWTH_BYTES)
+    }
+
     pub(crate) fn is_catch_up_blocked(&self, get_free_bytes: impl FnOnce() -> u64) -> bool {
         self.catch_up_free_bytes.is_some_and(|free_bytes| get_free_bytes() <= free_bytes)
     }

@@ -265,9 +265,15 @@ impl<'a> Sink<'a> {
         let Repair { server, hosted, .. } = self.repair;
         let is_exempt = || {
             let share = hosted.lock(server);
-            let latest_version = get_root_version(share.store.get_latest_root());
+            let (latest, applied) = (share.store.get_latest_root(), share.store.get_applied_root());
+            let [latest_size, applied_size] =
+                [latest, applied].map(|it| it.map_or(0, |root| root.size));
+            let growth_bytes = latest_size.saturating_sub(applied_size);
             self.staging_id.is_none()
-                && latest_version <= share.state.space_refusals.reserve_version
+                && share
+                    .state
+                    .space_refusals
+                    .may_use_reserve(get_root_version(latest), growth_bytes)
         };
         if self.superseded_version.is_none() || server.leaves_reserve(byte_count) || is_exempt() {
             return Ok(());

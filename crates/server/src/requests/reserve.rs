@@ -37,6 +37,7 @@ impl LockedShare<'_> {
             return Ok(());
         }
         self.get_machine().check_vote(epoch)?;
+        self.state.space_refusals.has_kept_reserve = true;
         self.server.store.report_space_shortage();
         Err(Refusal::DiskFull)
     }

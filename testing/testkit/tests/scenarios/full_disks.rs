@@ -245,3 +245,25 @@ fn files_can_be_removed_after_other_files_have_filled_all_servers() {
         files[1].append(vec![1; 1 << 18]).await.unwrap();
     });
 }
+
+#[test]
+fn directory_stays_writable_while_full_servers_restart_in_turn() {
+    run_simulation(async {
+        let grid = start_uneven_grid(10);
+        let (directory, _) = create_filled_file(&grid, 64 * KIB).await;
+        sleep(Duration::from_secs(60)).await;
+        for server in 0..10 {
+            let (usage, disk) = (grid.get_store_usage(server), grid.get_disk(server));
+            disk.set_capacity(usage.capacity_bytes - usage.free_bytes + 2 * MIB);
+        }
+        for servers in [0..3, 3..6, 6..9] {
+            servers.for_each(|server| grid.kill_server(server));
+            directory.commit(Edit::new().append(vec![1; 4096]).use_reserve()).await.unwrap();
+            // The writer stops repeating its proposal meanwhile.
+            sleep(Duration::from_secs(30)).await;
+            grid.start_stopped_servers();
+            sleep(Duration::from_secs(15)).await;
+        }
+        assert_shares_sound(&directory).await;
+    });
+}
