@@ -9,15 +9,13 @@ from, only the newest placement that it knew.
 
 **Fix.** A former member keeps its share while a client has a pin on it. A pin remembers the placements of its lifetime and renews with all
 their members, and a fetch that the present members cannot serve asks those. Each renewal also asks one member for the placement, so an idle
-reader's pin reaches the new members while they still have its version.
+reader's pin reaches the new members while they still have its version. Listings name the pinned versions. While
+fewer than k + f members have one, its former holders count as holding a share, and `admin remove` refuses them.
 
 **What failed.** Copying pinned versions in a move was not tried: it multiplies the repair traffic by a number that any reader chooses.
 So a replaced version is lost to its reader once fewer than k of its holders run and keep their old shares. A former member also gives
 its share up when the file moves back to it, since repair must not wait for a reader.
 
-**Cost.** A drained server frees that share only after the last pin. A renewal sends one more request.
+**Cost.** A drained server frees that share only after the last pin. A renewal sends one more request. A drain lasts until such a reader has finished.
 
-**Test.** The manager's scenarios in `pinned_readers`.
-
-**Still open.** A reader of a replaced version fails once its drained holders are shut down or removed; `admin remove` ignores pins.
-The manager's `replaced_versions::pinned_version_outlasts_the_shutdown_of_its_drained_holders` is the expected failure.
+**Test.** The manager's scenarios in `pinned_readers` and `replaced_versions`.

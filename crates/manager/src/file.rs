@@ -63,6 +63,8 @@ pub(crate) struct FileState {
     pub(crate) stale_holders: Vec<ServerId>,
     /// The other servers that were members, and have not freed their data.
     pub(crate) former_holders: Vec<ServerId>,
+    /// Those that a reader of a pinned version still needs.
+    pub(crate) pin_holders: Vec<ServerId>,
     /// The servers that list the authority's tombstone, whether or not they are members.
     pub(crate) tombstone_holders: Vec<ServerId>,
     /// Whether another server holds the copy for a move, which may have been decided.

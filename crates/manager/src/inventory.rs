@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
 use tokio::time::Instant;
-use truckee_format::{FileId, ShareIndex, Version};
+use truckee_format::{Encoding, FileId, ShareIndex, Version};
 use truckee_protocol::{
-    CredentialError, Epoch, MAX_LISTED_SHARES, MembershipState, PlacementError, Reply, Request,
-    ServerId, ShareSet, ShareSummary, SignedPlacement, VerifiedRoster,
+    CredentialError, Epoch, MAX_LISTED_PINS, MAX_LISTED_SHARES, MembershipState, PlacementError,
+    Quorums, Reply, Request, ServerId, ShareSet, ShareSummary, SignedPlacement, VerifiedRoster,
 };
 use truckee_transport::Lane;
 
@@ -76,6 +76,24 @@ struct Claim {
     is_deleted: bool,
     needs_write_back: bool,
     has_open_proposal: bool,
+    pinned_versions: Vec<Version>,
+}
+
+/// Returns the former members with a pinned version that fewer than k + f `members` have pinned. A move
+/// copies only the latest version.
+fn select_pin_holders(encoding: &Encoding, members: &[&Claim], others: &[&Claim]) -> Vec<ServerId> {
+    let count_pins = |claims: &[&Claim], version| {
+        claims.iter().filter(|claim| claim.pinned_versions.contains(&version)).count()
+    };
+    // Liars alone cannot keep a server, and fewer than k shares serve no reader.
+    let min_count = encoding.needed_shares().max(encoding.tolerated_liars() + 1);
+    let is_needed = |version: &Version| {
+        let member_count = count_pins(members, *version);
+        member_count < Quorums::get_block_quorum(encoding)
+            && member_count + count_pins(others, *version) >= min_count
+    };
+    let holders = others.iter().filter(|claim| claim.pinned_versions.iter().any(is_needed));
+    holders.map(|claim| claim.server).collect()
 }
 
 #[derive(Default)]
@@ -225,6 +243,12 @@ impl<'a> Inventory<'a> {
                 is_deleted: summary.deleted,
                 needs_write_back: summary.needs_write_back,
                 has_open_proposal: summary.has_open_proposal,
+                pinned_versions: summary
+                    .pinned_versions
+                    .iter()
+                    .copied()
+                    .take(MAX_LISTED_PINS)
+                    .collect(),
             };
             let known = self.window.get(&file_id).and_then(|entry| entry.placement.as_ref());
             let is_newer = known.is_none_or(|known| known.epoch < placement.epoch);
@@ -341,6 +365,7 @@ impl<'a> Inventory<'a> {
             stored_bytes: select_credible(members.iter().map(|it| it.stored_bytes), liar_count),
             conditions,
             stale_holders: others.iter().filter(is_stale).map(|claim| claim.server).collect(),
+            pin_holders: select_pin_holders(&placement.encoding, &members, &others),
             former_holders: others.iter().filter(is_former).map(|claim| claim.server).collect(),
             tombstone_holders,
             has_revoked_signer: false,

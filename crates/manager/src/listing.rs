@@ -47,6 +47,8 @@ pub struct ListedFile {
     pub current_shares: ShareSet,
     /// The other servers that were members, and have not freed their data.
     pub former_holders: Vec<ServerId>,
+    /// Those that a reader of a pinned version still needs.
+    pub pin_holders: Vec<ServerId>,
     /// The servers that list the authority's tombstone.
     pub tombstone_holders: Vec<ServerId>,
     /// Whether its latest root may be certified, which one share cannot prove.
@@ -92,6 +94,7 @@ impl Manager {
                 joining_shares: file.select_shares(&[ShareCondition::Joining]),
                 current_shares: file.select_shares(&[ShareCondition::Sound]),
                 former_holders: file.former_holders,
+                pin_holders: file.pin_holders,
                 tombstone_holders: file.tombstone_holders,
                 needs_write_back: file.needs_write_back,
                 version: file.version,

@@ -45,6 +45,7 @@ pub(crate) struct ScanSummary {
 struct AssignedShares {
     share_count: u64,
     deleted_count: u64,
+    pinned_count: u64,
     lagging_count: u64,
     byte_count: u64,
 }
@@ -192,6 +193,9 @@ impl Manager {
                     ));
                     totals.byte_count = totals.byte_count.saturating_add(file.stored_bytes);
                 }
+                for server in &file.pin_holders {
+                    assignments.entry(*server).or_default().pinned_count += 1;
+                }
                 visit_file(file);
             }
         }
@@ -203,6 +207,7 @@ impl Manager {
             let totals = assignments.remove(&entry.id).unwrap_or_default();
             record.assigned_shares = totals.share_count;
             record.deleted_shares = totals.deleted_count;
+            record.pinned_shares = totals.pinned_count;
             record.lagging_shares = totals.lagging_count;
             record.assigned_bytes = totals.byte_count;
         }

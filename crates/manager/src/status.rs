@@ -101,7 +101,8 @@ pub struct ServerSummary {
     pub free_bytes: u64,
     /// The disk space of the shares that placements assign to it.
     pub assigned_bytes: u64,
-    /// The number of those shares, with those of deleted files. A draining server can be removed when it is 0.
+    /// The number of those shares, with those of deleted files and those that it keeps for readers of pinned
+    /// versions. A draining server can be removed when it is 0.
     pub assigned_shares: u64,
     /// Those of them that it says are missing, do not vote or are not current yet.
     pub lagging_shares: u64,
@@ -260,7 +261,9 @@ impl Manager {
                 capacity_bytes: record.status.map_or(0, |status| status.capacity_bytes),
                 free_bytes: record.status.map_or(0, |status| status.free_bytes),
                 assigned_bytes: record.assigned_bytes,
-                assigned_shares: record.assigned_shares + record.deleted_shares,
+                assigned_shares: record.assigned_shares
+                    + record.deleted_shares
+                    + record.pinned_shares,
                 lagging_shares: record.lagging_shares,
                 evidence: record.get_evidence().cloned(),
                 problem: record

@@ -28,6 +28,8 @@ pub const MAX_NODE_COUNT: usize = 8192;
 pub const MAX_ROOT_COUNT: u32 = 1024;
 /// The most entries in one [`Reply::Shares`].
 pub const MAX_LISTED_SHARES: u32 = 256;
+/// The most pinned versions in one [`ShareSummary`].
+pub const MAX_LISTED_PINS: usize = 32;
 /// How long a pin lasts unless it is renewed.
 pub const PIN_LIFETIME: Duration = Duration::from_secs(60);
 /// The most plaintext that one read or staging request covers.
@@ -446,6 +448,8 @@ pub struct ShareSummary {
     pub needs_write_back: bool,
     /// Whether it holds a proposal for a version above `latest_version`.
     pub has_open_proposal: bool,
+    /// The lowest versions that clients have pinned, at most [`MAX_LISTED_PINS`].
+    pub pinned_versions: Vec<Version>,
 }
 
 /// Everything that a peer or a manager may learn of one share.

@@ -39,6 +39,8 @@ pub(crate) struct ServerRecord {
     pub(crate) assigned_shares: u64,
     /// Its shares of deleted files, which `assigned_shares` omits.
     pub(crate) deleted_shares: u64,
+    /// Its former shares that readers of pinned versions still need.
+    pub(crate) pinned_shares: u64,
     pub(crate) lagging_shares: u64,
     pub(crate) inbound_move_count: usize,
     pub(crate) inbound_bytes: u64,

@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use truckee_format::{Version, hash_record};
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{MembershipState, PIN_LIFETIME, Refusal, Reply, Role};
+use truckee_protocol::{MAX_LISTED_PINS, MembershipState, PIN_LIFETIME, Refusal, Reply, Role};
 use truckee_store::MAX_PIN_COUNT;
 use truckee_transport::Caller;
 
@@ -20,6 +20,7 @@ const MAX_ALL_SERVERS_PIN_COUNT: usize = 64;
 /// It leaves room for other credentials, whatever servers hold.
 const MAX_CREDENTIAL_PIN_COUNT: usize = MAX_PIN_COUNT - 2 * MAX_ALL_SERVERS_PIN_COUNT;
 const SERVER_BIT: u128 = 1 << 126;
+const CLIENT_IDS: RangeInclusive<u128> = 0..=SERVER_BIT - 1;
 const SERVER_IDS: RangeInclusive<u128> = SERVER_BIT..=2 * SERVER_BIT - 1;
 
 fn hash_to_integer(domain: &str, value: &impl borsh::BorshSerialize) -> u128 {
@@ -39,7 +40,11 @@ fn derive_stored_id(caller: &Caller, pin_id: u128) -> u128 {
 
 impl LockedShare<'_> {
     pub(crate) fn has_client_pin(&self) -> bool {
-        self.store.count_pins(0..=SERVER_BIT - 1) > 0
+        self.store.count_pins(CLIENT_IDS) > 0
+    }
+
+    pub(super) fn list_client_pins(&self) -> Vec<Version> {
+        self.store.list_pinned_versions(CLIENT_IDS).into_iter().take(MAX_LISTED_PINS).collect()
     }
 
     fn check_pin_quota(&self, caller: &Caller) -> Result<(), Refusal> {

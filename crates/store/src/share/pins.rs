@@ -1,5 +1,6 @@
 //! Pins, which keep a version readable. A pin is a durable reference to that version's tree.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -84,6 +85,11 @@ impl ShareGuard<'_> {
     /// Returns the number of pins whose identifiers are in `pin_ids`.
     pub fn count_pins(&self, pin_ids: RangeInclusive<u128>) -> usize {
         self.core.state.pins.range(pin_ids).count()
+    }
+
+    /// Returns the versions of the pins whose identifiers are in `pin_ids`.
+    pub fn list_pinned_versions(&self, pin_ids: RangeInclusive<u128>) -> BTreeSet<Version> {
+        self.core.state.pins.range(pin_ids).map(|(_, pin)| pin.version).collect()
     }
 
     /// Returns the version of the permanent pin.

@@ -25,6 +25,7 @@ pub struct RetireArguments {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Risk {
     TombstoneDegraded,
+    PinnedReadFails,
     UploadFails,
     DeletionDegraded,
     DeletionLost,
@@ -75,7 +76,7 @@ impl Risk {
         } else if is_handing_over && placement.quorums.is_write_quorum(remaining) {
             Some(Self::Moving)
         } else if revoked.is_empty() && !is_handing_over {
-            None
+            file.pin_holders.iter().any(|it| servers.contains(it)).then_some(Self::PinnedReadFails)
         } else if placement.quorums.is_write_quorum(remaining) {
             Some(Self::Degraded)
         } else if placement.quorums.is_read_quorum(remaining) {
@@ -91,6 +92,10 @@ impl Risk {
         match self {
             Self::TombstoneDegraded => {
                 "tombstones would have few copies until a manager makes more"
+            }
+            Self::PinnedReadFails => {
+                "files have a reader of an earlier version that no move copies; wait until it has \
+                 finished, or has closed the file"
             }
             Self::UploadFails => "new files are being uploaded to them, and those uploads may fail",
             Self::Unopenable => {
