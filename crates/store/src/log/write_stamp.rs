@@ -34,15 +34,20 @@ impl WriteStamp {
     }
 
     /// Replaces a stamp that is older than `MAX_STAMP_AGE`. Returns its creation time in nanoseconds,
-    /// or 0 if it cannot be replaced. Blocks.
+    /// or 0 after removing one that cannot be replaced, which a backup may have. Blocks.
     pub fn refresh_stamp(&mut self) -> u128 {
         let Some(disk) = &self.disk else { return 0 };
         let replace_stamp = || {
             let nanoseconds = get_creation_nanoseconds(&*disk.create_file(NEW_STAMP_PATH).ok()?)?;
             disk.rename_file(NEW_STAMP_PATH, STAMP_PATH).ok().map(|()| nanoseconds)
         };
+        let remove_stamp = || {
+            drop(disk.remove_file(STAMP_PATH));
+            0
+        };
         let recent = self.latest.filter(|(time, _)| time.elapsed() < MAX_STAMP_AGE);
-        let latest = recent.unwrap_or_else(|| (Instant::now(), replace_stamp().unwrap_or(0)));
+        let latest = recent
+            .unwrap_or_else(|| (Instant::now(), replace_stamp().unwrap_or_else(remove_stamp)));
         self.latest.insert(latest).1
     }
 }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use truckee_store::{Disk, MemoryDisk, PowerLoss, StoreOptions};
+use truckee_store::{
+    Disk, FileSystemDisk, MemoryDisk, PowerLoss, StoreOptions, is_log_end_current,
+};
 
 use crate::fixture::*;
 
@@ -97,5 +99,24 @@ async fn long_gap_is_a_rollback_if_the_record_is_unsynced_or_absent() {
         }
         disk.open_file("log").unwrap().write_at(1 << 20, &vec![0; 20 << 20]).unwrap();
         assert!(detect_rollback(&disk).await, "has_record = {has_record}");
+    }
+}
+
+#[tokio::test]
+async fn restored_record_is_not_current() {
+    for can_replace_stamp in [true, false] {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = Arc::new(FileSystemDisk::open(directory.path()).unwrap());
+        let running = RunningStore::open(disk.clone(), StoreOptions::default()).unwrap();
+        let record_path = directory.path().join("log-end");
+        let backup = std::fs::read(&record_path).unwrap();
+        if !can_replace_stamp {
+            disk.create_directory("write-stamp.new").unwrap();
+        }
+        sleep(Duration::from_millis(50)).await;
+        running.sync_share(&running.create_share(FILE_ID)).await;
+        running.kill_process().await;
+        std::fs::write(&record_path, backup).unwrap();
+        assert!(!is_log_end_current(&*disk), "can_replace_stamp = {can_replace_stamp}");
     }
 }
