@@ -13,6 +13,7 @@ such shares that hold no change, and otherwise has the proposal finished first. 
 
 **What failed.** The first fix had the holder commit an empty version or force a recovery. A holder without the key could not end a proposal on shares that it
 did not reach, and one with it changed the version needlessly. The lock model showed that an upgrade must not raise the fence, since it may fail.
+The holder's own ballot passes its fence, so its takeover must not repeat a fenced proposal.
 
 **Cost.** A reader that cannot exclude a fenced proposal waits until the lease ends. A dead acquirer's fence can delay a write for 12 s. A holder without
 the key fails as unavailable if it has neither R non-holders nor enough shares for a recovery.
@@ -23,3 +24,7 @@ the key fails as unavailable if it has neither R non-holders nor enough shares f
 **Still open.** If three holders of a dead writer's proposal were unreachable at the acquisition, a restart of most servers spreads it, and reads fail until
 the lease ends. `fenced_proposal_that_a_restart_has_spread_blocks_no_read` is the expected failure. Shares cannot take the holder's word that the proposal
 is undecided, because a hostile reader could then hide an acknowledged write.
+
+Below ten racks, a writer that is delayed for over a second after its proposal was accepted can still sign the root under a reader's lease. To the reader, this
+run equals one in which that writer is dead, and a refusal would then last until the next write. `classic_write_with_delayed_acceptances_does_not_apply_under_a_readers_lease`
+is the expected failure.

@@ -49,6 +49,8 @@ pub(crate) struct ClientIdentity {
     next_generation: AtomicU64,
     /// The contents under a shared lease, until a ballot of this client has preempted all earlier ones.
     pub(super) leased_content: Mutex<Option<ContentId>>,
+    /// The generation of the latest lease, and its fence version.
+    fence: Mutex<(u64, Version)>,
 }
 
 fn truncate_host_name(host: &str) -> String {
@@ -69,12 +71,25 @@ impl ClientIdentity {
             host_name,
             next_generation: AtomicU64::new(1),
             leased_content: Mutex::default(),
+            fence: Mutex::new((0, LeaseClaim::NO_FENCE)),
         }
     }
 
     /// Records that this client proposes a write on top of `parent` under its own ballot.
     pub(crate) fn record_own_write(&self, parent: ContentId) {
         self.leased_content.lock().take_if(|content_id| *content_id == parent);
+    }
+
+    /// Returns the last version whose contents another client may change under this one's lease.
+    pub(crate) fn get_fence_version(&self) -> Version {
+        self.fence.lock().1
+    }
+
+    pub(super) fn set_fence_version(&self, generation: u64, version: Version) {
+        let mut fence = self.fence.lock();
+        if generation >= fence.0 {
+            *fence = (generation, version);
+        }
     }
 
     pub(crate) fn get_client_id(&self) -> ClientId {

@@ -103,6 +103,7 @@ impl SessionDriver {
     pub(super) fn apply_event(self: &Arc<Self>, event: LeaseEvent) -> Option<JoinHandle<()>> {
         let (state, mut actions) = (&mut *self.state.lock(), Vec::new());
         state.machine.handle_event(event, &mut actions);
+        self.shared.identity.set_fence_version(self.generation, state.machine.get_fence_version());
         let mut request = None;
         for action in actions {
             match action {

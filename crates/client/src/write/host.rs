@@ -122,6 +122,12 @@ impl WriterHost for Host {
         ballot
     }
 
+    fn is_fenced(&self, proposal: &truckee_format::SignedProposal) -> bool {
+        let identity = &self.context.identity;
+        proposal.body.version > identity.get_fence_version()
+            && ClientId::from_ballot(&proposal.ballot) != identity.get_client_id()
+    }
+
     fn get_counter_step(&self) -> u64 {
         self.contention.get_counter_step()
     }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use truckee_format::{Ballot, SignedBallot, Version};
+use truckee_format::{Ballot, ProposalBody, Root, SignedBallot, Version};
 
 pub use self::cache::{CACHE_LEASE_TERM, CacheGrants, CacheLeaseId, CacheLeaseRequest};
 pub use self::ranges::{LockedRanges, MAX_LOCKED_RANGES};
@@ -28,12 +28,20 @@ use crate::{Refusal, SignedCredential};
 
 /// How long a lease excludes other clients after a server last heard from its holder.
 pub const LEASE_LIFETIME: Duration = Duration::from_secs(12);
+/// How long after a successful request was sent the holder relies on its lease. The rest of
+/// [`LEASE_LIFETIME`] is for the work that it then starts.
+pub const LEASE_VALIDITY: Duration = LEASE_LIFETIME.checked_div(2).expect("the divisor is not 0");
 /// How often a holder renews its lease.
 pub const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
 /// The longest host name in a [`LeaseClaim`].
 pub const MAX_HOST_NAME_BYTES: usize = 255;
 /// The longest credential name in a claim. The hello frame that admitted the caller is no longer.
 const MAX_CREDENTIAL_NAME_BYTES: usize = 4096;
+
+/// Returns whether `body`, which follows `parent`, changes more than attributes.
+pub fn changes_contents(body: &ProposalBody, parent: Option<&Root>) -> bool {
+    body.deleted || !body.changes.is_empty() || body.size != parent.map_or(0, |root| root.size)
+}
 
 /// A random number that names one client process. It is the low half of each ballot's `writer_id`.
 #[derive(

@@ -7,7 +7,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{Version, encode_to_vec};
 
-use crate::{ClientId, LEASE_LIFETIME, LeaseClaim, LeaseRevision, LockedRanges};
+use crate::{ClientId, LEASE_LIFETIME, LEASE_VALIDITY, LeaseClaim, LeaseRevision, LockedRanges};
 
 /// The most leases that a record names. One unproven entry stands for all further ones.
 pub const MAX_RECORDED_LEASES: usize = 16;
@@ -36,6 +36,11 @@ impl RecordedLease {
             fence_version: Version(0),
             ..claim.clone()
         })
+    }
+
+    /// Returns whether this is the entry for the leases that a record does not name.
+    fn is_summary(&self) -> bool {
+        self.claim.client_id == ClientId::LEASE_EXEMPT
     }
 
     /// Makes this entry exclude whatever `other` excludes.
@@ -74,6 +79,12 @@ pub(super) fn convert_to_ms(duration: Duration) -> u32 {
     duration.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u32::MAX)
 }
 
+/// Returns the highest of `values` that more than `liar_count` of them reach, or 0.
+fn select_credible(mut values: Vec<u32>, liar_count: usize) -> u32 {
+    values.sort_unstable();
+    values.into_iter().nth_back(liar_count).unwrap_or(0)
+}
+
 impl LeaseRecord {
     /// Names the first of `leases`, with precedence for proven ones and for writers.
     pub(super) fn new(mut leases: Vec<RecordedLease>, last_break: Option<RecordedBreak>) -> Self {
@@ -99,7 +110,11 @@ impl LeaseRecord {
     /// so each period starts again when the server does.
     pub fn into_durable(mut self) -> Self {
         let lifetime_ms = convert_to_ms(LEASE_LIFETIME);
-        self.leases.iter_mut().for_each(|lease| lease.lifetime_ms = lifetime_ms);
+        for lease in &mut self.leases {
+            let is_credible = lease.is_proven || lease.is_summary();
+            lease.lifetime_ms =
+                if is_credible { lifetime_ms } else { convert_to_ms(LEASE_VALIDITY) };
+        }
         if let Some(last) = &mut self.last_break {
             last.exclusion_ms = last.duration_ms;
             last.revocation_ms = if last.revocation_ms > 0 { lifetime_ms } else { 0 };
@@ -114,22 +129,33 @@ impl LeaseRecord {
         self.leases.len() <= MAX_RECORDED_LEASES + 1 && claims.all(|it| it.check_size().is_ok())
     }
 
+    /// Removes the unproven leases that `write_quorum` of the voters' `records` lack. An honest one of so
+    /// many has every lease that a quorum has granted.
+    pub fn remove_disproved(&mut self, records: &[&Self], write_quorum: usize) {
+        self.leases.retain(|lease| {
+            let may_record = |other: &RecordedLease| {
+                other.is_summary() || other.claim.client_id == lease.claim.client_id
+            };
+            let denials = records.iter().filter(|record| !record.leases.iter().any(may_record));
+            lease.is_proven || denials.count() < write_quorum
+        });
+    }
+
     /// Combines the `records` of different peers. A lease that a quorum has granted may be in only one
-    /// of them, so the result has all. Those that at most `liar_count` peers report are unproven.
+    /// of them, so the result has all. Those that at most `liar_count` peers report are unproven,
+    /// and last only as long as a holder may rely on them.
     pub fn merge_records(records: &[&Self], liar_count: usize) -> Self {
         let breaks = Vec::from_iter(records.iter().filter_map(|it| it.last_break.as_ref()));
-        let select_credible = |get_ms: fn(&RecordedBreak) -> u32| {
-            let mut values = Vec::from_iter(breaks.iter().map(|last| get_ms(last)));
-            values.sort_unstable();
-            values.into_iter().nth_back(liar_count).unwrap_or(0)
+        let select_period = |get_ms: fn(&RecordedBreak) -> u32| {
+            select_credible(breaks.iter().map(|last| get_ms(last)).collect(), liar_count)
         };
         let count_reports = |claim| breaks.iter().filter(|last| last.claim == claim).count();
         let last_break = breaks.iter().max_by_key(|last| count_reports(last.claim.clone()));
         let last_break = last_break.map(|last| RecordedBreak {
             claim: last.claim.clone(),
-            duration_ms: select_credible(|last| last.duration_ms),
-            exclusion_ms: select_credible(|last| last.exclusion_ms),
-            revocation_ms: select_credible(|last| last.revocation_ms),
+            duration_ms: select_period(|last| last.duration_ms),
+            exclusion_ms: select_period(|last| last.exclusion_ms),
+            revocation_ms: select_period(|last| last.revocation_ms),
         });
         let last_break = last_break.filter(|last| last.exclusion_ms > 0);
         let is_revoking =
@@ -141,16 +167,22 @@ impl LeaseRecord {
             let is_current = is_revoking(&record.last_break) || !is_revoking(&last_break);
             for lease in &record.leases {
                 let key = (encode_to_vec(&lease.claim), lease.is_writer);
-                let (merged, witnesses) = reports.entry(key).or_insert((lease.clone(), Vec::new()));
+                let (merged, witnesses) =
+                    reports.entry(key).or_insert((lease.clone(), BTreeMap::new()));
                 merged.merge_lease(lease);
-                if lease.is_proven && is_current && !witnesses.contains(&position) {
-                    witnesses.push(position);
-                }
+                witnesses.insert(position, (lease.lifetime_ms, lease.is_proven && is_current));
             }
         }
-        let leases = reports.into_values().map(|(lease, witnesses)| RecordedLease {
-            is_proven: witnesses.len() > liar_count,
-            ..lease
+        let leases = reports.into_values().map(|(mut lease, witnesses)| {
+            lease.is_proven =
+                witnesses.values().filter(|(_, is_proven)| *is_proven).count() > liar_count;
+            if !lease.is_proven {
+                let lifetimes = witnesses.values().map(|(lifetime_ms, _)| *lifetime_ms).collect();
+                let limit_ms =
+                    select_credible(lifetimes, liar_count).max(convert_to_ms(LEASE_VALIDITY));
+                lease.lifetime_ms = lease.lifetime_ms.min(limit_ms);
+            }
+            lease
         });
         Self::new(leases.collect(), last_break)
     }

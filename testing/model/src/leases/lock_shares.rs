@@ -187,6 +187,8 @@ impl Shares {
         }
         let liar_count = self.placement.encoding.tolerated_liars();
         let mut record = LeaseRecord::merge_records(&Vec::from_iter(&records), liar_count);
+        records.resize(reporters.count_shares(), LeaseRecord::default());
+        record.remove_disproved(&Vec::from_iter(&records), self.placement.quorums.write.into());
         if self.mutation == Some(LockMutation::HandoverNeedsProof) {
             record.leases.retain(|lease| lease.is_proven);
         }

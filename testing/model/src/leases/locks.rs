@@ -421,8 +421,8 @@ pub fn check_lock_leases(seed: u64, mutation: Option<LockMutation>) -> LeaseRunR
             }
             Move => {
                 let count = 1 + scheduler.choose_index(share_count);
-                let silent_shares =
-                    scheduler.choose_shares(share_count, share_count - usize::from(write));
+                let silent_count = (share_count - usize::from(write)).saturating_sub(client);
+                let silent_shares = scheduler.choose_shares(share_count, silent_count);
                 run.shares.move_shares(scheduler.choose_shares(share_count, count), silent_shares);
                 // No quorum mixes epochs.
                 run.network.retain(|message| matches!(message, Message::Response { .. }));

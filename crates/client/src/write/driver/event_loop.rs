@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep_until};
 use truckee_format::SignedRoot;
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::writer::{Action, Event, Job, RecordSource};
-use truckee_protocol::{LEASE_LIFETIME, TreeProof};
+use truckee_protocol::{LEASE_LIFETIME, LEASE_VALIDITY, Refusal, TreeProof};
 use truckee_quorum::{Event as RoundEvent, Failure, TreeSource, Unavailable};
 use truckee_transport::Lane;
 
@@ -101,7 +101,23 @@ impl Driver {
         is_extended
     }
 
+    /// Leaves the operation the time for an unproven lease to end, once for each move.
+    fn extend_deadline_for_unproven_lease(&mut self) {
+        let OperationState { exchange, deadline, max_busy_deadline, unproven_lease_epoch, .. } =
+            &mut self.operation;
+        let round = &mut get_exchange(exchange).round;
+        let epoch = round.get_placement().epoch;
+        if unproven_lease_epoch.replace(epoch) != Some(epoch) {
+            let delay = (LEASE_VALIDITY + MOVE_TIMEOUT).min(2 * self.host.context.timeout);
+            *deadline = (Instant::now() + delay).min(*max_busy_deadline).max(*deadline);
+            round.set_deadline(round.get_deadline().max(*deadline));
+        }
+    }
+
     fn handle_round_event(&mut self, event: RoundEvent) {
+        if matches!(event, RoundEvent::Failed(_, Failure::Refused(Refusal::LeaseUnproven(_)))) {
+            self.extend_deadline_for_unproven_lease();
+        }
         if matches!(event, RoundEvent::Ended) && self.extend_deadline_for_lease() {
             return;
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use tokio::time::Instant;
 use truckee_format::{SignedProposal, SignedRoot};
+use truckee_protocol::Epoch;
 use truckee_protocol::LeaseClaim;
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::writer::{
@@ -57,6 +58,8 @@ struct OperationState {
     stall_timeout: Duration,
     /// Whether `deadline` was extended so that a lease could expire.
     has_awaited_lease: bool,
+    /// The last epoch in which it was extended for an unproven lease.
+    unproven_lease_epoch: Option<Epoch>,
     exchange: Option<Box<Exchange>>,
     /// The proposal of the last round, if it had one.
     proposal: Option<Arc<SignedProposal>>,
@@ -81,6 +84,7 @@ impl OperationState {
             max_busy_deadline: deadline + MAX_BUSY_WAIT,
             stall_timeout: STALL_TIMEOUT,
             has_awaited_lease: false,
+            unproven_lease_epoch: None,
             exchange: None,
             proposal: None,
             timers: Vec::new(),

@@ -6,13 +6,10 @@ use std::time::Duration;
 use truckee_format::Version;
 
 use crate::{
-    BootTime, KnownRivals, LEASE_LIFETIME, LEASE_RENEWAL_INTERVAL, LeaseClaim, LeaseMode,
+    BootTime, KnownRivals, LEASE_RENEWAL_INTERVAL, LEASE_VALIDITY, LeaseClaim, LeaseMode,
     LeaseRequest, LeaseRevision, LockedRanges, Reply,
 };
 
-/// How long after a successful request was sent the holder relies on its lease. The rest of
-/// [`LEASE_LIFETIME`] is for the work that it then starts.
-const VALIDITY_DURATION: Duration = LEASE_LIFETIME.checked_div(2).expect("the divisor is not 0");
 /// The pause after a renewal that failed.
 const RENEWAL_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -108,10 +105,15 @@ impl LeaseSession {
         self.grant.as_ref().map(|grant| grant.mode)
     }
 
+    /// Returns the last version whose contents another client may change.
+    pub fn get_fence_version(&self) -> Version {
+        self.grant.as_ref().map_or(LeaseClaim::NO_FENCE, |grant| grant.fence_version)
+    }
+
     /// Returns whether the holder may rely on the granted mode without a renewal. No other client can
     /// then have used the file since the last grant.
     pub fn is_valid(&self, now: BootTime) -> bool {
-        self.grant.as_ref().is_some_and(|grant| now < grant.request_time + VALIDITY_DURATION)
+        self.grant.as_ref().is_some_and(|grant| now < grant.request_time + LEASE_VALIDITY)
     }
 
     /// Judges a share's `reply` to a renewal, received at `now`. A share that has forgotten an expired

@@ -118,20 +118,25 @@ impl HandoverMachine {
             {
                 return Ok(None);
             }
-            match self.build_takeover(host).decide_step() {
+            let needs_reports = match self.build_takeover(host).decide_step() {
                 TakeoverStep::Wait => return Ok(None),
                 // A false holder is known only after the fetch, and more reports may then be needed.
-                TakeoverStep::Recover { candidate, .. }
-                    if !host.build_acceptor_report().covers_proposal(&candidate) =>
-                {
-                    if let Phase::Collecting { has_straggler_timer: false } = self.phase {
-                        self.phase = Phase::Collecting { has_straggler_timer: true };
-                        actions.push(RepairAction::SetTimer(Timer::Straggler));
-                    }
-                    return Ok(None);
+                TakeoverStep::Recover { candidate, .. } => {
+                    !host.build_acceptor_report().covers_proposal(&candidate)
                 }
-                TakeoverStep::Proceed | TakeoverStep::Recover { .. } => self.round.close_round(),
+                TakeoverStep::Proceed => false,
+            };
+            // They may also disprove a lease.
+            if needs_reports
+                || self.round.merge_lease_records().leases.iter().any(|it| !it.is_proven)
+            {
+                if let Phase::Collecting { has_straggler_timer: false } = self.phase {
+                    self.phase = Phase::Collecting { has_straggler_timer: true };
+                    actions.push(RepairAction::SetTimer(Timer::Straggler));
+                }
+                return Ok(None);
             }
+            self.round.close_round();
         }
         let takeover = self.build_takeover(host);
         self.grant_reads(host, &takeover);
@@ -255,7 +260,7 @@ impl RepairMachine for HandoverMachine {
         if outcome == RepairOutcome::Done {
             assert!(self.round.is_closed(), "the handover ended before its round");
             if !self.has_moved(host) && host.get_membership_state() == MembershipState::Joining {
-                host.get_machine().inherit_after_handover(&self.round.list_lease_records())?;
+                host.get_machine().inherit_after_handover(self.round.merge_lease_records())?;
             }
             // An unsynced share must still sync: it may have voted in this epoch before a rollback,
             // which the previous members cannot know.

@@ -92,6 +92,17 @@ impl PeerRound {
         self.list_reports().map(|(_, report)| &report.leases).collect()
     }
 
+    /// Returns the leases that the reports show, and do not disprove.
+    pub(super) fn merge_lease_records(&self) -> LeaseRecord {
+        let liar_count = self.placement.encoding.tolerated_liars();
+        let mut record = LeaseRecord::merge_records(&self.list_lease_records(), liar_count);
+        let voters = self.select_voters();
+        let reports = self.list_reports().filter(|(index, _)| voters.contains(*index));
+        let records = Vec::from_iter(reports.map(|(_, report)| &report.leases));
+        record.remove_disproved(&records, self.placement.quorums.write.into());
+        record
+    }
+
     /// Returns the peers that have sent a report or have no share.
     pub fn get_answered_shares(&self) -> ShareSet {
         self.select_shares(|_| true).union(self.absent_shares)

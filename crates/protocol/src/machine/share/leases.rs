@@ -5,13 +5,15 @@ use std::sync::Arc;
 use truckee_format::{SignedBallot, SignedProposal};
 
 use super::{ShareHost, ShareMachine};
-use crate::{LeaseRecord, Refusal, get_root_version};
+use crate::{LeaseRecord, Refusal, changes_contents, get_root_version};
 
 impl<H: ShareHost> ShareMachine<'_, H> {
     /// Returns whether `proposal`, which follows the latest root, changes more than attributes.
     fn changes_contents(&self, proposal: &SignedProposal) -> bool {
-        let (body, parent) = (&proposal.body, self.host.get_acceptor().latest_root);
-        body.deleted || !body.changes.is_empty() || body.size != parent.map_or(0, |root| root.size)
+        changes_contents(
+            &proposal.body,
+            self.host.get_acceptor().latest_root.map(|root| &root.content),
+        )
     }
 
     /// Returns the held proposal if it has no root and changes the contents.
@@ -37,9 +39,9 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         self.log_vote(|control| control.trailer.raise_shared_ballot(ballot))
     }
 
-    /// Inherits the leases in the `records` of a handover, unless the share's own still count: it
+    /// Inherits the leases in `record`, which merges those of a handover, unless the share's own still count: it
     /// replaces no member, and the quorums are unchanged.
-    pub fn inherit_after_handover(&mut self, records: &[&LeaseRecord]) -> Result<(), H::Error> {
+    pub fn inherit_after_handover(&mut self, record: LeaseRecord) -> Result<(), H::Error> {
         let placement = &self.host.get_control().placement;
         if self
             .get_continued_placement()
@@ -47,7 +49,6 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         {
             return Ok(());
         }
-        let record = LeaseRecord::merge_records(records, placement.encoding.tolerated_liars());
         self.host.inherit_leases(record)
     }
 

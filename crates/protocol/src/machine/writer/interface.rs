@@ -47,6 +47,11 @@ pub trait WriterHost {
         false
     }
 
+    /// Returns whether the writer's own shared lease excludes `proposal`, which changes the contents.
+    fn is_fenced(&self, _proposal: &SignedProposal) -> bool {
+        false
+    }
+
     /// Returns the version of [`Self::get_highest_root`].
     fn get_highest_version(&self) -> Version {
         get_root_version(self.get_highest_root().as_ref())

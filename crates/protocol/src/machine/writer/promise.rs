@@ -12,7 +12,7 @@ use super::{
 use crate::machine::Timer;
 use crate::{
     AcceptorReport, FileRequest, LeaseClaim, LeaseRefusals, Refusal, ShareSet, SignedPlacement,
-    Takeover, TakeoverStep, get_root_version,
+    Takeover, TakeoverStep, changes_contents, get_root_version,
 };
 
 /// The base-2 logarithm of the largest step between the counters of two consecutive ballots.
@@ -288,7 +288,7 @@ impl<H: WriterHost> Transition<'_, H> {
         if let Some(digest) = self.find_withdrawn_digest(&round) {
             return self.propose_withdrawal(*round, digest);
         }
-        let step = round.takeover.decide_step();
+        let step = self.decide_unfenced_step(&round);
         if step != TakeoverStep::Wait
             && matches!(self.machine.operation.lease_policy, LeasePolicy::Acquire(_))
         {
@@ -326,6 +326,22 @@ impl<H: WriterHost> Transition<'_, H> {
             TakeoverStep::Recover { candidate, holders } => {
                 self.recover_candidate(RecordFetch { round, candidate, holders })
             }
+        }
+    }
+
+    /// Returns the takeover's step. Shares let a holder's ballot pass its own fence, so it waits for
+    /// the reports that exclude another client's change instead of repeating that.
+    fn decide_unfenced_step(&self, round: &PromiseRound) -> TakeoverStep {
+        let parent = round.session.head.as_ref().map(|head| &head.content);
+        match round.takeover.decide_step() {
+            TakeoverStep::Recover { candidate, .. }
+                if changes_contents(&candidate.body, parent)
+                    && self.host.is_fenced(&candidate)
+                    && self.machine.operation.write.iter().all(|it| it.body != candidate.body) =>
+            {
+                TakeoverStep::Wait
+            }
+            step => step,
         }
     }
 

@@ -149,3 +149,54 @@ fn proposal_on_the_shares_where_a_shared_lease_has_expired_does_not_apply() {
         assert_contents(&fixture.rival, &fixture.contents).await;
     });
 }
+
+#[test]
+fn holders_own_takeover_applies_no_dead_writers_change_under_its_shared_lease() {
+    for is_upgrade in [false, true] {
+        run_simulation(async {
+            let fixture = Fixture::start(47).await;
+            let (grid, servers) = (&fixture.grid, &fixture.servers);
+            fixture.run_dying_writer(Edit::new().set_size(0), 3).await;
+            drop_requests(grid, &servers[..3], |it| matches!(it, FileRequest::Lease { .. }));
+            let lease = fixture.holder.acquire_lease(Shared).await.unwrap();
+            // The takeover meets all three holders of the truncation, and too few others to exclude it.
+            drop_requests(grid, &servers[..3], |_| false);
+            drop_requests(grid, &servers[7..], |it| {
+                matches!(it, FileRequest::Promise { .. } | FileRequest::PromiseWithLease { .. })
+            });
+            let result = match is_upgrade {
+                true => fixture.holder.acquire_lease(Exclusive).await.map(drop),
+                false => fixture.holder.append("own").await.map(drop),
+            };
+            assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+            drop_requests(grid, servers, |_| false);
+            fixture.holder.append("own").await.unwrap();
+            assert!(lease.verify_held().await.unwrap());
+            assert_contents(&fixture.rival, &[&fixture.contents[..], b"own"].concat()).await;
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the delayed write has committed under the lease")]
+fn classic_write_with_delayed_acceptances_does_not_apply_under_a_readers_lease() {
+    run_simulation(async {
+        let fixture = Fixture::start_with_racks(5, 48).await;
+        let (grid, file) = (&fixture.grid, fixture.open_file(false).await);
+        fixture.holder.append("first").await.unwrap();
+        // The writer receives no acceptance until the lease is granted.
+        let nodes = Vec::from_iter(fixture.servers.iter().map(|server| grid.get_node(*server)));
+        grid.get_network().block_direction(&nodes, &[fixture.client.process.get_node()]);
+        let acquire_lease = async {
+            sleep(SECOND / 10).await;
+            let lease = file.acquire_lease(Shared).await.unwrap();
+            grid.get_network().heal_partitions();
+            lease
+        };
+        let (lease, _) = tokio::join!(acquire_lease, fixture.holder.write(0, vec![1; 4096]));
+        assert!(
+            file.get_status().await.unwrap().content_id == lease.get_status().content_id,
+            "the delayed write has committed under the lease"
+        );
+    });
+}
