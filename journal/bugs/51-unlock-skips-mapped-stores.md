@@ -14,8 +14,12 @@ decision depends on the other locks any more. A downgrade that ends the exclusiv
 **What failed.** Deciding under the unlock mutex was rejected: the earlier unlock would still acknowledge stores that only the
 page cache had.
 
+Skipping the write-back at the end of a read lock, while another lock keeps the exclusive lease, was built, measured and undone. In 4 s on a loaded machine,
+one WAL reader made 49,852 queries instead of 741 (68,440 before the fix), and one writer 221 inserts instead of 235 (7,906). But Linux does not say
+whether a page is dirty, so that unlock would no longer acknowledge its owner's stores. `locking_mode=exclusive` avoids the cost.
+
 **Cost.** An unlock of a file with a writable mapping drops its cached pages, and commits if any was dirty. SQLite in WAL mode
 pays that for its `-shm` file in each transaction.
-A tester measured 330 inserts in 6 s instead of 5,500 (`synchronous=NORMAL`, a loaded machine), and readers were 13 to 24 times slower.
+Writers are 12 to 35 times slower with `synchronous=NORMAL`, and readers up to 90 times.
 
 **Test.** `lock_ends::overlapping_unlocks_publish_mapped_stores` and the two `downgrade_` tests in `crates/mount/tests/simulated`.

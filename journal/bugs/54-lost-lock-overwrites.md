@@ -18,6 +18,12 @@ Reads through the locking descriptor fail as soon as a renewal has found the los
 **What failed.** Asking the sessions of the locked files, as the old check did, was rejected: each defers that question while its
 own commit runs, so two of them would wait for each other.
 
+A fence for the commit in flight was built and undone. A mount that held any lock committed an empty version of each other file before reading it,
+and each protected commit was conditional on its exact version. The expected failure then passed. But the reader cannot know whose commit it fences:
+with two mounts that held unrelated locks, the first read made the other's `fsync` fail with `ESTALE` and drop its data. Each such read also
+changed the file's ETag, and needed the write capability. A safe form would need the lock file to record durably which files each holder is
+committing to, and every taker of the lock to fence them. That was not built.
+
 **Cost.** While one write lock cannot be renewed, the mount commits to no existing file. While one is lost, appends fail too.
 
 **Test.** `lost_locks.rs` in `crates/mount/tests/simulated`. Its `commit_in_flight_does_not_arrive_after_a_lock_break` is an

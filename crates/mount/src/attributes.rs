@@ -196,6 +196,13 @@ impl Volume {
             return Err(Errno::EACCES.into());
         }
         let session = self.write_back.find_session(node.get_file_id());
+        // The write-back of an earlier store would replace the time. During a truncation it would block.
+        if let Some(session) = &session
+            && request.mtime.is_some()
+            && request.size.is_none()
+        {
+            Box::pin(session.write_back_mappings()).await;
+        }
         let session = match (request.size.map(check_file_size).transpose()?, handle, session) {
             (Some(size), Some(handle), _) => {
                 Some(self.open_files.get_handle(handle)?.truncate_file(caller, size, change).await?)

@@ -214,6 +214,10 @@ impl Mount {
         self.wait_for_exit()
     }
 
+    pub fn has_exited(&mut self) -> bool {
+        self.process.try_wait().unwrap().is_some()
+    }
+
     pub fn wait_for_exit(&mut self) -> Option<i32> {
         self.process.wait().unwrap().code()
     }

@@ -5,11 +5,13 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
-use std::time::Duration;
+use std::process::Command;
+use std::time::{Duration, UNIX_EPOCH};
 
 use memmap2::{Mmap, MmapMut, MmapOptions, UncheckedAdvice};
 use rustix::fs::{Advice, FlockOperation, fadvise, flock};
 use rustix::io::Errno;
+use rustix::process::Signal;
 
 use crate::common::Grid;
 use crate::harness::{
@@ -345,4 +347,48 @@ fn mapping_shows_a_write_through_its_own_inode_after_a_rewrite() {
     run_script(&mount.get_path(""), "stat f");
     writer.write_all(&[3]).unwrap();
     assert_eq!((mapping[0], mapping[SIZE]), (2, 3));
+}
+
+#[test]
+fn write_back_of_an_earlier_store_keeps_an_explicit_modification_time() {
+    let (_grid, _, mount) = start_mount(&[]);
+    let (file, time) = (open_read_write(&mount.get_path("f")), UNIX_EPOCH + Duration::from_secs(9));
+    let mut mapping = map_for_writing(&file);
+    mapping[0] = 2;
+    file.set_modified(time).unwrap();
+    drop(mapping);
+    file.sync_all().unwrap();
+    assert_eq!(file.metadata().unwrap().modified().unwrap(), time);
+}
+
+/// A known bug: a thread that waits in a notification keeps the connection to the kernel open.
+#[test]
+#[should_panic(expected = "the killed mount has not exited")]
+fn mount_that_is_killed_during_an_invalidation_exits() {
+    const DELAY: Duration = Duration::from_secs(2);
+    let (grid, _, mut mount) = start_mount(&[]);
+    let (file, servers) = (open_read_write(&mount.get_path("f")), grid.list_servers());
+    let (mapping, mount_point) = (map_for_writing(&file), mount.get_path(""));
+    file.lock().unwrap();
+    assert_eq!(mapping[0], 1);
+    grid.signal_servers(&servers, Signal::STOP);
+    // This starts the read of a page, for which the invalidation of the unlock then waits.
+    fadvise(&file, SIZE as u64 - 4096, None, Advice::WillNeed).unwrap();
+    let has_exited = std::thread::scope(|scope| {
+        scope.spawn(|| file.unlock());
+        std::thread::sleep(DELAY);
+        mount.signal_process(Signal::KILL);
+        std::thread::sleep(DELAY);
+        let has_exited = mount.has_exited();
+        // It fails because `file` is open, but aborts the connection first.
+        Command::new("umount")
+            .args(["--force", "--no-canonicalize"])
+            .arg(mount_point)
+            .output()
+            .unwrap();
+        has_exited
+    });
+    grid.signal_servers(&servers, Signal::CONT);
+    mount.wait_for_exit();
+    assert!(has_exited, "the killed mount has not exited");
 }

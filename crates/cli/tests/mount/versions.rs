@@ -29,16 +29,9 @@ fn build_version(value: u8) -> Vec<u8> {
     vec![value; 2 * MIB + usize::from(value % 3) * 300_001]
 }
 
-/// Returns whether `method` may produce `data` after a gap: one call then returns a short count after a
-/// request of over 1,020 KiB, and the next call gets a newer version.
-fn is_interrupted_copy(method: &str, data: &[u8]) -> bool {
-    let prefix_length = data.iter().take_while(|byte| **byte == data[0]).count();
-    ((1020 << 10) + 1..=build_version(data[0]).len()).contains(&prefix_length)
-        && match method {
-            "read" => prefix_length == data.len(),
-            "sendfile" => false,
-            _ => !data.contains(&0) && data.len() <= build_version(data[data.len() - 1]).len(),
-        }
+/// Returns whether one `read` may return `data` after a gap: a short count after a request of over 1,020 KiB.
+fn is_interrupted_read(data: &[u8]) -> bool {
+    data.len() > 1020 << 10 && build_version(data[0]).starts_with(data)
 }
 
 #[test]
@@ -76,8 +69,9 @@ fn each_way_to_copy_a_file_gives_one_version() {
                     wait_until(&format!("{method} copies exactly one version"), || {
                         let (data, duration) = measure_duration(|| copy_file(method));
                         let is_exact = data == build_version(data[0]);
-                        let is_interrupted =
-                            duration >= MAX_REQUEST_GAP && is_interrupted_copy(method, &data);
+                        let is_interrupted = method == "read"
+                            && duration >= MAX_REQUEST_GAP
+                            && is_interrupted_read(&data);
                         assert!(is_exact || is_interrupted, "{method} mixed {} bytes", data.len());
                         is_exact
                     });

@@ -97,6 +97,8 @@ fn repeated_first_page_read_keeps_its_version() {
             }
             writer.write_bytes(0, "new").await.unwrap();
             assert_eq!(local.read_pages(reader.handle, 0, 4096, CALLER).await.unwrap(), "old");
+            let new_reader = Descriptor::open_file(&local, "file", O_RDONLY).await;
+            assert_eq!(local.read_pages(new_reader.handle, 0, 4096, CALLER).await.unwrap(), "new");
         });
     }
 }
