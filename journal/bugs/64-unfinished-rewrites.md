@@ -21,6 +21,8 @@ contents and the second the new ones. Outside the PID namespace an `open` names 
 An earlier release looked for duplicates among the caller's descriptors (see `mount-atomic-writes.md`), which made a successful `close` acknowledge nothing.
 
 A first version dropped the rewrite when any writer was killed, which failed a living parent's log. The opener now decides.
+A tester found three faults in the first copies. The release of a redirection cancelled a large one. Repeated killed saves purged the only complete version.
+And `trash restore` of a tree took copies for removed entries, so their records now carry a flag.
 
 The old version is still lost if the mount crashes during a copy that the `close` did not wait for, or if the servers have no room for it. Waiting before every
 `close` would triple the transfers of all overwrites, and refusing the `close` on full servers would keep `> file` from freeing space.

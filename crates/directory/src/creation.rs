@@ -276,7 +276,7 @@ impl Directory {
         self.begin_creation(name, kind, precondition).await?.store_and_link(write).await
     }
 
-    /// Like [`Directory::store_file`], but the regular file goes to the trash as a former entry `name`.
+    /// Like [`Directory::store_file`], but the regular file goes to the trash as a copy of `name`.
     /// The present entry is unchanged.
     pub async fn store_trashed_file(
         &self,
@@ -293,7 +293,8 @@ impl Directory {
         let capability = pending.file.get_capability().clone();
         let stored = NewEntry { kind, capability, is_owner: true }.to_stored(&sealer)?;
         let entry = Entry::new(name, stored, Some(sealer.clone()))?;
-        let trashed = TrashedEntry::new(id, entry, self.directories.describe_client(), now_ms);
+        let mut trashed = TrashedEntry::new(id, entry, self.directories.describe_client(), now_ms);
+        trashed.mark_as_copy();
         let take_over_file = move |tree: &mut Tree| {
             tree.check_active()?;
             tree.remove_unclaimed_creation(&trashed.entry.name, trashed.entry.file_id, &sealer)?;

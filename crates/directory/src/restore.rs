@@ -140,7 +140,7 @@ impl Directory {
             return Ok(BTreeMap::new());
         }
         let (mut trash, mut names) = (directory.list_restorable_entries().await?, BTreeSet::new());
-        trash.retain(|trashed| names.insert(trashed.entry.name.clone()));
+        trash.retain(|trashed| !trashed.is_copy && names.insert(trashed.entry.name.clone()));
         let build_item = |trashed: TrashedEntry| {
             ((trashed.get_removal_time(), trashed.id), (directory.clone(), trashed))
         };

@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::Entropy;
 
 use crate::entry::{KeySpace, Sealer, StoredEntry};
@@ -59,19 +59,33 @@ pub struct TrashedEntry {
     pub entry: Entry,
     /// Whether a purge has begun, so that it cannot be restored.
     pub is_purging: bool,
+    /// Whether it is a copy of a version that was overwritten in place, and never had the name.
+    pub is_copy: bool,
     /// The credential and host that removed it, as that client states them. Format 1 has none.
     pub remover: Option<String>,
     removal_time_ms: u64,
 }
 
-/// The last field of a trash record, which format 1 lacks.
-struct StoredRemover(Option<String>);
+/// The last fields of a trash record. Format 1 lacks the remover, and only a copy has the flag.
+struct RecordSuffix {
+    remover: Option<String>,
+    is_copy: bool,
+}
 
-impl BorshDeserialize for StoredRemover {
+impl BorshSerialize for RecordSuffix {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        self.remover.serialize(writer)?;
+        if self.is_copy { true.serialize(writer) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for RecordSuffix {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
         let mut bytes = Vec::new();
         reader.read_to_end(&mut bytes)?;
-        Ok(Self(if bytes.is_empty() { None } else { borsh::from_slice(&bytes)? }))
+        let rest = &mut &bytes[..];
+        let remover = if rest.is_empty() { None } else { BorshDeserialize::deserialize(rest)? };
+        Ok(Self { remover, is_copy: !rest.is_empty() && borsh::from_slice(rest)? })
     }
 }
 
@@ -85,7 +99,15 @@ impl TrashedEntry {
         if let Some(text) = &mut remover {
             text.truncate(text.floor_char_boundary(MAX_REMOVER_BYTES));
         }
-        Self { id, entry, is_purging: false, remover, removal_time_ms }
+        Self { id, entry, is_purging: false, is_copy: false, remover, removal_time_ms }
+    }
+
+    /// Sets [`Self::is_copy`], whose byte counts towards the limit of the remover.
+    pub(crate) fn mark_as_copy(&mut self) {
+        self.is_copy = true;
+        if let Some(text) = &mut self.remover {
+            text.truncate(text.floor_char_boundary(MAX_REMOVER_BYTES - 1));
+        }
     }
 
     /// Returns when the entry was removed.
@@ -105,7 +127,7 @@ impl TrashedEntry {
     }
 
     fn decode(id: TrashId, value: &[u8], sealer: &Sealer) -> Result<Self> {
-        let (name, removal_time_ms, is_purging, stored, StoredRemover(remover)): (
+        let (name, removal_time_ms, is_purging, stored, RecordSuffix { remover, is_copy }): (
             Vec<u8>,
             _,
             _,
@@ -113,7 +135,7 @@ impl TrashedEntry {
             _,
         ) = sealer.unseal_value(value)?;
         let entry = Entry::new(&name, stored, Some(sealer.clone()))?;
-        Ok(Self { id, entry, is_purging, remover, removal_time_ms })
+        Ok(Self { id, entry, is_purging, is_copy, remover, removal_time_ms })
     }
 }
 
@@ -132,9 +154,10 @@ impl Tree<'_> {
         trashed: &TrashedEntry,
         sealer: &Sealer,
     ) -> TreeResult<()> {
-        let TrashedEntry { id, entry, is_purging, remover, removal_time_ms } = trashed;
+        let TrashedEntry { id, entry, is_purging, is_copy, remover, removal_time_ms } = trashed;
+        let suffix = RecordSuffix { remover: remover.clone(), is_copy: *is_copy };
         let value =
-            sealer.seal_value(&(&entry.name, removal_time_ms, is_purging, &entry.stored, remover));
+            sealer.seal_value(&(&entry.name, removal_time_ms, is_purging, &entry.stored, suffix));
         self.put_value(&id.to_key(), value)
     }
 }

@@ -76,7 +76,7 @@ impl OpenFile {
             self.session.mark_blind_writer(self.handle);
         }
         if verdict.may_lose_changes {
-            Box::pin(self.copy_overwritten_version()).await;
+            Box::pin(self.copy_before_commit()).await;
         }
         Ok(())
     }

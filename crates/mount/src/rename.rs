@@ -236,7 +236,7 @@ impl Rename<'_> {
         };
         let precondition = match &save_base {
             _ if !self.may_replace => Precondition::Absent,
-            _ if let Some(contents) = backup_contents => require_contents(contents),
+            None if let Some(contents) = backup_contents => require_contents(contents),
             // To Linux, a link to a directory is a symbolic link, which any file can replace.
             None => (target.as_ref().filter(|target| is_directory_link(target)))
                 .map_or(Precondition::Any, |link| Precondition::File(link.file_id)),

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
@@ -33,11 +34,18 @@ const MAX_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 const MAX_ATTEMPT_COUNT: usize = 64;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
+struct FinishedCopy {
+    directory: Directory,
+    id: TrashId,
+    /// Whether the save that replaced it is known to be unfinished. It then stays until it expires.
+    has_killed_writer: Arc<AtomicBool>,
+}
+
 /// The copies of one mount.
 pub(crate) struct TrashCopies {
     tasks: TaskTracker,
     /// The finished copies of each file, the oldest first.
-    by_file: Mutex<LruCache<FileId, VecDeque<(Directory, TrashId)>>>,
+    by_file: Mutex<LruCache<FileId, VecDeque<FinishedCopy>>>,
 }
 
 impl TrashCopies {
@@ -51,14 +59,11 @@ impl TrashCopies {
     }
 
     /// Adds `copy` of `file_id`, and returns the one to purge.
-    fn add_copy(
-        &self,
-        file_id: FileId,
-        copy: (Directory, TrashId),
-    ) -> Option<(Directory, TrashId)> {
+    fn add_copy(&self, file_id: FileId, copy: FinishedCopy) -> Option<FinishedCopy> {
         let mut by_file = self.by_file.lock();
         let copies = by_file.get_or_insert_mut(file_id, VecDeque::new);
         copies.push_back(copy);
+        copies.retain(|copy| !copy.has_killed_writer.load(Ordering::Relaxed));
         (copies.len() > MAX_COPIES_PER_FILE).then(|| copies.pop_front())?
     }
 }
@@ -68,6 +73,7 @@ impl TrashCopies {
 pub(crate) struct CopyState {
     /// Whether the replaced version is needed even after the descriptor's release.
     is_required: bool,
+    has_killed_writer: Arc<AtomicBool>,
     /// The contents of the last copy, and its [`PendingCopy::first_attempt`].
     last_copy: Option<(ContentId, CancellationToken)>,
     cancellation: CancellationToken,
@@ -80,6 +86,7 @@ pub(crate) struct PendingCopy {
     reader: PinnedReader,
     directory: Directory,
     location: Arc<Location>,
+    has_killed_writer: Arc<AtomicBool>,
     cancellation: CancellationToken,
     /// It is cancelled when the first attempt has ended.
     first_attempt: CancellationToken,
@@ -126,7 +133,9 @@ impl PendingCopy {
         self.write_back.clone().trash_copies.tasks.spawn(async move {
             let copy = Box::pin(self.store_with_retries(delay));
             let Some(result) = self.cancellation.run_until_cancelled(copy).await else { return };
-            let Self { write_back, file_id, reader, directory, location, .. } = self;
+            let Self {
+                write_back, file_id, reader, directory, location, has_killed_writer, ..
+            } = self;
             drop(reader);
             let path = &location.path;
             let id = match result {
@@ -135,9 +144,9 @@ impl PendingCopy {
                     return tracing::warn!("cannot copy the old {path} to the trash: {error}");
                 }
             };
-            if let Some((directory, id)) =
-                write_back.trash_copies.add_copy(file_id, (directory, id))
-                && let Err(error) = Box::pin(directory.purge_entry(id)).await
+            let copy = FinishedCopy { directory, id, has_killed_writer };
+            if let Some(old) = write_back.trash_copies.add_copy(file_id, copy)
+                && let Err(error) = Box::pin(old.directory.purge_entry(old.id)).await
             {
                 tracing::debug!("cannot purge an earlier copy of {path}: {error}");
             }
@@ -171,13 +180,15 @@ impl OpenFile {
             reader: view.request_pin(),
             directory,
             location,
+            has_killed_writer: state.has_killed_writer.clone(),
             cancellation: state.cancellation.clone(),
         })
     }
 
     /// Copies the stored version, and waits up to the busy timeout for that. A longer copy continues
     /// from its pin.
-    async fn copy_before_commit(&self) {
+    pub(crate) async fn copy_before_commit(&self) {
+        self.copy_state.lock().is_required = true;
         if let Some(copy) = self.plan_copy() {
             copy.spawn_task(Duration::ZERO);
         }
@@ -186,33 +197,28 @@ impl OpenFile {
         _ = timeout(busy_timeout, first_attempt.cancelled()).await;
     }
 
-    /// Precedes a save over another client's version that its process may not have merged.
-    pub(crate) async fn copy_overwritten_version(&self) {
-        self.copy_state.lock().is_required = true;
-        self.copy_before_commit().await;
-    }
-
     /// Precedes a `close` by `caller`, a thread of process `pid`, that may end this descriptor's rewrite.
     /// If that may be unfinished, it copies the stored version. If only a late release would show that,
     /// it returns the copy.
     async fn prepare_rewrite_end(&self, caller: ThreadId, pid: u32) -> Option<PendingCopy> {
         let Self { session, handle, .. } = self;
-        if !session.inspect_state(|state| state.is_descriptor_used_by(*handle, pid)) {
-            return None;
-        }
+        let is_user = session.inspect_state(|state| state.is_descriptor_used_by(*handle, pid));
         let cause = match caller {
             ThreadId::UNMAPPED => CloseCause::Unknown,
             _ => self.write_back.kernel.find_close_cause(caller),
         };
         if cause == CloseCause::Signal {
-            session.record_kill(*handle, pid);
+            self.copy_state.lock().has_killed_writer.store(true, Ordering::Relaxed);
+            if is_user {
+                session.record_kill(*handle, pid);
+            }
         }
         let is_required = {
             let state = &mut *self.copy_state.lock();
             state.is_required |= !matches!(cause, CloseCause::Call | CloseCause::Exit);
             state.is_required
         };
-        if !session.inspect_state(|state| state.is_rewritten_through(*handle)) {
+        if !(is_user && session.inspect_state(|state| state.is_rewritten_through(*handle))) {
             return None;
         }
         // A redirection closes the original descriptor before its first write.
@@ -225,7 +231,7 @@ impl OpenFile {
         None
     }
 
-    /// Follows the release, which completes the rewrite unless one of its writers may have been killed.
+    /// Follows the release. It cancels a copy for which nothing but a late release has given a reason.
     pub(crate) fn cancel_unneeded_copies(&self) {
         let state = self.copy_state.lock();
         if !state.is_required {

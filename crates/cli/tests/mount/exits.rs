@@ -10,7 +10,7 @@ use rustix::process::Signal;
 
 use crate::common::{Grid, send_signal, wait_until};
 use crate::harness::{Mount, start_grid};
-use crate::shell::build_script;
+use crate::shell::{build_script, run_script};
 
 #[test]
 fn only_a_normal_exit_completes_a_rewrite() {
@@ -109,4 +109,20 @@ fn killed_save_that_a_close_has_published_leaves_the_old_contents_in_the_trash()
     let script = "coproc { exec tee file; }; echo partial >&${COPROC[1]}; read -u ${COPROC[0]}; \
         kill -9 $COPROC_PID; wait; false";
     assert_killed_save_is_restorable(&grid, &root, &mount, script);
+}
+
+#[test]
+fn restored_tree_has_no_trash_copy() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start(&grid, &root, &[]);
+    let script =
+        "mkdir queue; cd queue; echo 1 > job; echo 2 > job; mv job done; cd ..; rm -r queue";
+    run_script(&mount.get_path(""), script);
+    for options in [&[][..], &["--recursive"]] {
+        grid.run(&[&["trash", "restore", &format!("{root}/queue")], options].concat())
+            .expect_text();
+        assert_eq!(run_script(&mount.get_path("queue"), "ls; cat done"), "done\n2");
+    }
+    grid.run(&["trash", "restore", &format!("{root}/queue/job")]).expect_text();
+    grid.assert_contents(&format!("{root}/queue/job"), b"1\n");
 }

@@ -84,7 +84,7 @@ impl BaseTracker {
                 self.record_contents(reader, contents, is_whole || size == 0);
             }
         }
-        if length > 0 && offset.saturating_add(length as u64) >= size {
+        if (length > 0 || size == 0) && offset.saturating_add(length as u64) >= size {
             let table = &mut self.write_back.bases.lock();
             let contents = self.follow_own_commits(table, contents);
             table.record_end_read(self.process, &self.path, contents);

@@ -6,14 +6,17 @@ use std::sync::Arc;
 use fuser::{INodeNo, LockOwner, LockType};
 use futures::future::BoxFuture;
 use libc::{O_CREAT, O_RDWR, O_TRUNC, O_WRONLY};
+use tokio::time::sleep;
 use truckee_mount::{CloseCause, Kernel, LockKind, LockRequest, ProcessId, ThreadId};
 
-use crate::page_cache::run_with_page_cache;
+use crate::page_cache::{SECOND, run_with_page_cache};
 use crate::process::Process;
 use crate::support::EmptyKernel;
 use crate::trash::read_trash;
 
-/// A kernel in which each `close` is that of a killed process.
+const SURVIVOR_PID: u32 = 100;
+
+/// A kernel in which each `close` is that of a killed process, unless that has [`SURVIVOR_PID`].
 struct KillingKernel;
 
 impl Kernel for KillingKernel {
@@ -42,8 +45,8 @@ impl Kernel for KillingKernel {
         EmptyKernel.get_process_id(thread_id)
     }
 
-    fn find_close_cause(&self, _: ThreadId) -> CloseCause {
-        CloseCause::Signal
+    fn find_close_cause(&self, ThreadId(pid): ThreadId) -> CloseCause {
+        if pid == SURVIVOR_PID { CloseCause::Call } else { CloseCause::Signal }
     }
 }
 
@@ -100,5 +103,22 @@ fn unlock_ends_only_its_holders_rewrite() {
             output.close_file().await.and(lock.close_file().await).unwrap();
             assert_eq!(mounts.read_remotely("file").await, saver_pid.to_string());
         }
+    });
+}
+
+#[test]
+fn repeated_killed_redirections_keep_the_complete_version() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        for _ in 0..5 {
+            let shell = Process::new(&volume, SURVIVOR_PID);
+            let output = shell.open_file("file", O_WRONLY | O_TRUNC).await.unwrap();
+            output.flush_file().await.and(output.write_bytes(0, "prefix").await).unwrap();
+            // A child has inherited the descriptor.
+            volume.flush_handle(output.handle, LockOwner(1), ThreadId(1)).await.unwrap();
+            output.close_file().await.unwrap();
+        }
+        sleep(SECOND).await;
+        assert_eq!(read_trash(mounts, "file").await.last().unwrap(), "old");
     });
 }

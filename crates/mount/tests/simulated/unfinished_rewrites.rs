@@ -82,3 +82,15 @@ fn complete_rewrite_and_explicit_truncation_leave_no_trash() {
         assert_eq!(count_trash_entries(mounts).await, 0);
     });
 }
+
+#[test]
+fn release_of_a_redirection_does_not_cancel_a_slow_copy() {
+    run_with_page_cache(async |mounts| {
+        let file = mounts.open_file("file", O_WRONLY | O_TRUNC).await;
+        // The outage outlasts the wait of the `close` for the copy.
+        tokio::join!(mounts.fixture.inject_outage(SECOND * 11 / 2), file.close_file());
+        file.release_file().await;
+        sleep(15 * SECOND).await;
+        assert_eq!(read_trash(mounts, "file").await, ["old"]);
+    });
+}

@@ -1,7 +1,7 @@
 //! Makes and records the calls that a mount lacks: those of `truckee ln`, `cp`, `rm -r` and `trash`.
 
 use rustix::io::Errno;
-use truckee_client::{Edit, File, FileId, Version};
+use truckee_client::{Edit, File};
 use truckee_directory::{
     Attributes, Directory, Entry, Error, FileKind, NewEntry, Precondition, TrashId,
 };
@@ -26,26 +26,14 @@ fn convert_error(error: Error) -> Errno {
     Errno::from_raw_os_error(Failure::from(error).0.code())
 }
 
-/// Returns the owner with which `put_file` creates `file_id`. A copy keeps it, and has another ID.
-fn derive_user_id(file_id: FileId) -> Option<u32> {
-    file_id.0.0.first_chunk().map(|bytes| u32::from_le_bytes(*bytes))
-}
-
-/// Returns the model's identifier for the file of `entry`, or `None` for a mount's copy of a replaced
-/// version, which the model lacks.
+/// Returns the model's identifier for the file of `entry`.
 pub(super) async fn fetch_object_id(
     parent: &Directory,
     entry: &Entry,
-) -> truckee_directory::Result<Option<Id>> {
+) -> truckee_directory::Result<Id> {
     let status = parent.open_file(entry).await?.get_status().await?;
-    let Attributes { kind, user_id, group_id, .. } = Attributes::from_metadata(&status.metadata);
-    // Only a copy and the result of `put_file` have data in their first version.
-    let is_copy = (kind, status.version) == (FileKind::File, Version(1))
-        && status.size > 0
-        && user_id != derive_user_id(entry.file_id);
-    let id =
-        group_id.and_then(decode_object_id).expect("every file keeps the group of its creation");
-    Ok((!is_copy).then_some(id))
+    let group_id = Attributes::from_metadata(&status.metadata).group_id;
+    Ok(group_id.and_then(decode_object_id).expect("every file keeps the group of its creation"))
 }
 
 impl CommandClient {
@@ -105,11 +93,8 @@ impl CommandClient {
             let group_id = Some(encode_object_id(id));
             let attributes =
                 Attributes { mode: INITIAL_MODE, group_id, ..Attributes::new(FileKind::File) };
-            let write_file = async move |file: &File| {
-                let user_id = derive_user_id(file.get_capability().get_file_id());
-                let metadata = Attributes { user_id, ..attributes }.to_metadata();
-                file.commit(Edit::new().write(0, data).set_metadata(metadata)).await
-            };
+            let edit = Edit::new().write(0, data).set_metadata(attributes.to_metadata());
+            let write_file = async move |file: &File| file.commit(edit).await;
             parent
                 .1
                 .store_file(&name.to_bytes(), FileKind::File, Precondition::Any, write_file)
@@ -132,10 +117,11 @@ impl CommandClient {
 
     /// Restores or purges a random entry of the trash of `parent`.
     async fn change_trash(&self, parent: &OpenDirectory, random: &mut Random) -> Result<()> {
-        let trash = parent.1.list_trash().await.map_err(convert_error)?;
+        let mut trash = parent.1.list_trash().await.map_err(convert_error)?;
+        // The model lacks a mount's copies of replaced versions.
+        trash.retain(|trashed| !trashed.is_copy);
         let trashed = random.find_item(&trash).ok_or(Errno::NOENT)?;
         let object = fetch_object_id(&parent.1, &trashed.entry).await.map_err(convert_error)?;
-        let object = object.ok_or(Errno::NOENT)?;
         let build_call = match (random.generate_bool(50), trashed.entry.is_link()) {
             (true, false) => return self.purge_entry(parent, object, trashed.id).await,
             // Purging a link must change nothing in the model.

@@ -68,6 +68,7 @@ pub async fn print_trash(root: Directory, is_json: bool) -> Result<()> {
                 "path": item.format_path(),
                 "type": item.trashed.entry.kind,
                 "is_owner": item.trashed.entry.is_owner,
+                "is_copy": item.trashed.is_copy,
                 "size": size,
                 "removed_by": item.trashed.remover,
                 "removal_time": format_time(item.trashed.get_removal_time()),
