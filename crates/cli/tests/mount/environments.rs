@@ -19,7 +19,8 @@ const SHORT_RUN_FILTERS: &[&str] = &[
 ];
 
 /// These tests need a mount that tells two processes apart in an `open` or a rename, whose requests name
-/// no lock owner. Each is an expected failure below.
+/// no lock owner. Each is an expected failure below, except `script_is_refused`: it expects a stale
+/// `sed` and `mv` to succeed, which there depends on whether Linux has reused the lock owner of `sed`.
 const PER_PROCESS_FILTERS: [&str; 5] = [
     "paths::every_call_finds_a_replaced_directory",
     "saves::base_follows_attribute_changes",
@@ -106,12 +107,6 @@ fn unmapped_neighbor_of_a_stale_reader_saves() {
 #[should_panic(expected = "called `Result::unwrap()` on an `Err` value: Os { code: 116")]
 fn unmapped_exporter_saves_after_another_process_has_read() {
     assert_passes_in_another_pid_namespace("saves::saves_by_a_process_that_never_read");
-}
-
-#[test]
-#[should_panic(expected = "cannot move 't' to 'f': Stale file handle")]
-fn unmapped_script_renames_over_a_file_that_its_child_has_read() {
-    assert_passes_in_another_pid_namespace("saves::script_is_refused");
 }
 
 #[test]
