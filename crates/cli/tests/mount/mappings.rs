@@ -2,10 +2,10 @@
 
 #![expect(unsafe_code, reason = "the tests map files")]
 
+use std::ffi::CString;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
-use std::process::Command;
 use std::time::{Duration, UNIX_EPOCH};
 
 use memmap2::{Mmap, MmapMut, MmapOptions, UncheckedAdvice};
@@ -368,7 +368,8 @@ fn mount_that_is_killed_during_an_invalidation_exits() {
     const DELAY: Duration = Duration::from_secs(2);
     let (grid, _, mut mount) = start_mount(&[]);
     let (file, servers) = (open_read_write(&mount.get_path("f")), grid.list_servers());
-    let (mapping, mount_point) = (map_for_writing(&file), mount.get_path(""));
+    let mount_point = CString::new(mount.get_path("").to_str().unwrap()).unwrap();
+    let mapping = map_for_writing(&file);
     file.lock().unwrap();
     assert_eq!(mapping[0], 1);
     grid.signal_servers(&servers, Signal::STOP);
@@ -381,11 +382,9 @@ fn mount_that_is_killed_during_an_invalidation_exits() {
         std::thread::sleep(DELAY);
         let has_exited = mount.has_exited();
         // It fails because `file` is open, but aborts the connection first.
-        Command::new("umount")
-            .args(["--force", "--no-canonicalize"])
-            .arg(mount_point)
-            .output()
-            .unwrap();
+        // A child process would block while it closes its copy of `file`.
+        // SAFETY: `mount_point` is a terminated string.
+        unsafe { libc::umount2(mount_point.as_ptr(), libc::MNT_FORCE) };
         has_exited
     });
     grid.signal_servers(&servers, Signal::CONT);
