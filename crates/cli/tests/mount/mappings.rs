@@ -391,3 +391,15 @@ fn mount_that_is_killed_during_an_invalidation_exits() {
     mount.wait_for_exit();
     assert!(has_exited, "the killed mount has not exited");
 }
+
+/// A known bug: Linux gives the error of a write-back to the call that has started it.
+#[test]
+#[should_panic(expected = "the read has failed")]
+fn refused_page_fails_no_read_through_another_descriptor() {
+    let (grid, root, mount, reader) = open_first_version();
+    let mut mapping = map_for_writing(&open_read_write(&mount.get_path("f")));
+    assert_eq!(mapping[0], 1);
+    put_version(&grid, &root, 2);
+    mapping[0] = 3;
+    reader.read_exact_at(&mut [0], 0).expect("the read has failed");
+}
