@@ -297,7 +297,7 @@ impl File {
         let byte_count = range_bytes * shares.count_shares() as u64;
         let permit = remote.get_pool().acquire_permit(Direction::Download, byte_count).await;
         let placement = remote.get_placement();
-        let retry_deadline = self.get_deadline();
+        let (retry_deadline, grace_deadline) = (self.get_deadline(), Instant::now() + GRACE_PERIOD);
         let live_deadline = retry_deadline.max(Instant::now() + LIVE_SHARE_TIMEOUT);
         let mut round =
             Round::new(remote, Lane::Bulk, live_deadline).with_single_attempt(&placement);
@@ -336,6 +336,12 @@ impl File {
                     if error == CallError::TimedOut {
                         silent_shares.insert(index);
                     }
+                    round.schedule_request(index, request.clone(), INSPECTION_RETRY_DELAY)
+                }
+                // A server ends a handshake during which this process was paused.
+                Event::Failed(index, Failure::Call(CallError::Unreachable(_)))
+                    if Instant::now() < grace_deadline =>
+                {
                     round.schedule_request(index, request.clone(), INSPECTION_RETRY_DELAY)
                 }
                 Event::Failed(index, Failure::Refused(Refusal::Overloaded(_)))
