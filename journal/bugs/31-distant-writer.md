@@ -6,9 +6,10 @@
 
 **Cause.** The distant writer won each promise round. But the rival learned its ballot from a refusal and outbid it before its proposal arrived.
 
-**Fix.** A ballot's nonce carries its writer's number of backoffs as a priority. A share that promises it opens a turn, which ends when it accepts a new
+**Fix.** A ballot's nonce carries its writer's number of backoffs as a priority, raised after the first so that the turn lasts several of its round trips. A share that promises it opens a turn, which ends when it accepts a new
 body or after 50 ms times two to that power, 2.5 s at most. Meanwhile its refusals name the priority, and writers with one that is two lower wait for the
 next version. A replacement by path takes the longest turn after its first conflict, since it locks the entry between its promise and its proposal.
+A later tester found that changes of a directory starved too. They take such a turn once they have lost for 2 s.
 
 **What failed.** The first fix inferred the priority from the difference of two counters. That is also large after many past ballots, so only a
 continuously busy writer could yield, and a rival that paused or started a new client did not. Shares that refuse rivals by themselves would

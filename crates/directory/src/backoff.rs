@@ -9,6 +9,8 @@ use crate::{Error, Result};
 
 /// How long a change retries while other clients win.
 pub(crate) const CONTENTION_TIMEOUT: Duration = Duration::from_secs(600);
+/// A change that has lost for this long asks the other clients to wait.
+const STARVATION_DURATION: Duration = Duration::from_secs(2);
 const MIN_WINDOW: Duration = Duration::from_millis(1);
 const MAX_WINDOW: Duration = Duration::from_secs(20);
 
@@ -32,6 +34,12 @@ impl Backoff {
             attempt_count: 0,
             shortest_attempt: MAX_WINDOW,
         }
+    }
+
+    /// Returns whether the change has lost repeatedly for [`STARVATION_DURATION`].
+    pub(crate) fn is_starving(&self) -> bool {
+        self.attempt_count > 1
+            && Instant::now() + CONTENTION_TIMEOUT >= self.deadline + STARVATION_DURATION
     }
 
     /// Sleeps after a lost attempt, or fails with [`Error::Contended`] after the deadline.

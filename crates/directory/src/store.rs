@@ -337,6 +337,12 @@ impl PageStore {
             // A stale cache is no sign of contention.
             if is_fresh {
                 backoff.wait_for_retry().await?;
+                // Any other error concerns only the turn, or repeats in the commit.
+                if backoff.is_starving()
+                    && let Err(error @ ClientError::Unavailable(_)) = self.file.reserve_turn().await
+                {
+                    return Err(error.into());
+                }
             }
         }
     }

@@ -12,7 +12,7 @@ const FIRST_TURN_DURATION: Duration = Duration::from_millis(50);
 /// The longest wait for one ballot. It is about a third of the default timeout.
 const MAX_TURN_DURATION: Duration = Duration::from_millis(2500);
 
-/// The number of attempts that a ballot's writer has lost.
+/// It grows with the attempts that a ballot's writer has lost, and with that writer's round trip.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Priority(pub u8);
 
@@ -24,6 +24,12 @@ impl Priority {
     pub fn from_ballot(ballot: &Ballot) -> Self {
         let nonce = (ballot.writer_id >> 64) as u64;
         Self(if nonce >> 40 == PREFIX { (nonce >> 32) as u8 } else { 0 })
+    }
+
+    /// Returns the highest priority whose turn is not longer than `duration`, or 0.
+    pub fn from_duration(duration: Duration) -> Self {
+        let turn_count = duration.as_millis() / FIRST_TURN_DURATION.as_millis();
+        Self(turn_count.max(1).ilog2() as u8).min(Self::LONGEST_TURN)
     }
 
     /// Returns the nonce of a ballot with this priority, for [`crate::ClientId::build_ballot`].

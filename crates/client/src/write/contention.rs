@@ -16,6 +16,8 @@ use crate::{Error, Result};
 const MAX_CONTENDED_TIMEOUTS: u32 = 16;
 /// The base-2 logarithm of the most counters that a writer skips after a backoff.
 const MAX_SKIP_EXPONENT: u32 = 16;
+/// A takeover, a read of partial segments and a proposal fit this many hedge delays.
+const TURN_HEDGE_DELAYS: u32 = 4;
 const MIN_YIELD_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Returns a uniformly random duration below `limit`.
@@ -30,6 +32,8 @@ pub(super) struct Contention {
     start_time: Option<Instant>,
     /// The latest version after the previous backoff.
     last_version: Version,
+    /// The priority that the round trip needs, since the first backoff.
+    distance_priority: u32,
     /// The priority that the caller's earlier attempts have earned.
     min_priority: Priority,
     /// The batch's last ballot. A liar can replay a lower one, whose turn is over.
@@ -44,7 +48,8 @@ impl Contention {
     }
 
     pub(super) fn get_priority(&self) -> Priority {
-        Priority(self.backoff_count.min(MAX_SKIP_EXPONENT) as u8).max(self.min_priority)
+        Priority((self.backoff_count + self.distance_priority).min(MAX_SKIP_EXPONENT) as u8)
+            .max(self.min_priority)
     }
 
     pub(super) fn record_own_ballot(&mut self, ballot: Ballot) {
@@ -98,6 +103,7 @@ impl Contention {
         let hedge_delay = remote.estimate_hedge_delay(&remote.get_placement());
         let limit = Timer::Backoff.get_duration(hedge_delay, self.backoff_count);
         self.backoff_count += 1;
+        self.distance_priority = Priority::from_duration(TURN_HEDGE_DELAYS * hedge_delay).0.into();
         let delay = generate_delay(remote.get_entropy(), limit.min(context.timeout / 2));
         let turn_end_time = self.rival_priority.take().map(|priority| {
             Instant::now() + priority.get_turn_duration().min((deadline - Instant::now()) / 3)

@@ -6,7 +6,7 @@ use tokio::time::{sleep, timeout};
 use truckee_client::Edit;
 use truckee_testkit::run_simulation;
 
-use crate::support::{Fixture, LONG_RETENTION, create_file};
+use crate::support::{Fixture, LONG_RETENTION, create_directory, create_file};
 
 #[test]
 fn busy_rival_does_not_starve_a_distant_writer_by_path() {
@@ -42,6 +42,33 @@ fn busy_rival_does_not_starve_a_distant_writer_by_path() {
             biased;
             () = write_from_a_distance => {}
             _ = write_continuously => {}
+        }
+    });
+}
+
+#[test]
+fn busy_rival_does_not_starve_a_distant_change_of_a_directory() {
+    run_simulation(async {
+        let fixture = Fixture::start(1).await;
+        let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+        let network = fixture.grid.get_network();
+        network.set_extra_delay(client.process.get_node(), Duration::from_millis(50));
+        let change_continuously = async {
+            for index in 0.. {
+                create_file(&fixture.root, &format!("near-{index}")).await;
+                sleep(Duration::from_millis(40)).await;
+            }
+        };
+        let change_from_a_distance = async {
+            for name in ["far-0", "far-1", "far-2"] {
+                let result = timeout(Duration::from_secs(30), create_directory(&root, name)).await;
+                result.expect("create_directory did not finish within 30 s");
+            }
+        };
+        tokio::select! {
+            biased;
+            () = change_from_a_distance => {}
+            () = change_continuously => {}
         }
     });
 }

@@ -10,9 +10,12 @@ use crate::support::{KIB, create_filled_file, reopen_file, start_grid};
 
 #[test]
 fn busy_rival_does_not_starve_a_distant_writer() {
-    for (rack_count, delay_ms, offset) in [(10, 25, 0), (10, 100, 1), (5, 25, 1), (5, 100, 0)] {
+    let cases = [(10, 25, 0), (10, 100, 1), (5, 25, 1), (5, 100, 0)];
+    for (seed_offset, (rack_count, delay_ms, offset)) in
+        (0..4).flat_map(|it| cases.map(|case| (it, case)))
+    {
         run_simulation(async {
-            let grid = start_grid(rack_count, delay_ms);
+            let grid = start_grid(rack_count, delay_ms + seed_offset);
             let ((rival, _), client) =
                 (create_filled_file(&grid, 16 * KIB).await, grid.create_client());
             let file = client.open_file(rival.get_capability()).await.unwrap();
