@@ -11,6 +11,10 @@ they need five holders.
 because only it can sign a root from its own ballot. If the writer has died, or its write is staged, shrinks the file or changes a directory, hash votes finish
 the version. A truncation to size 0 may now follow that, as a deletion may.
 
+A later tester found that three full servers and one that was down made each write time out, and then apply. After 0.5 s the writer now withdraws that too, once it knows
+the server to be down or slow. A wait of 2 s failed, because the servers' recovery finished the write first.
+A mount still cannot empty such a file, because it first needs an exclusive lease.
+
 **What failed.** A plain empty version lets two liars raise the fork alarm: they refuse the proposal, and later claim the votes that decide it. So the empty
 version's write id names what it withdraws.
 

@@ -202,7 +202,8 @@ impl Edit {
     }
 
     pub(crate) fn ends_at_size_zero(&self) -> bool {
-        matches!(self.steps.last(), Some(Step::SetSize(0)))
+        let is_empty = |step: &Step| matches!(step, Step::Write { data, .. } if data.is_empty());
+        matches!(self.steps.iter().rfind(|step| !is_empty(step)), Some(Step::SetSize(0)))
     }
 
     /// Returns whether the edit must have a version to itself.

@@ -32,6 +32,8 @@ pub enum Timer {
     /// A writer's wait for the last promises, which may spare a new lease holder an empty version, or
     /// show that too many disks are full.
     FenceStraggler,
+    /// A writer's wait for a late share that could replace full ones. It is below `RecoveryStart`.
+    Withdrawal,
     /// The upper limit of the random pause of a writer that has lost to a rival.
     Backoff,
 
@@ -82,6 +84,7 @@ impl Timer {
             Self::Reacceptance => Duration::from_secs(1),
             Self::UnprovenRefusal => back_off(2000, 32_000),
             Self::FenceStraggler => hedge_delay.max(Duration::from_millis(50)),
+            Self::Withdrawal => Duration::from_millis(500),
             Self::Backoff => hedge_delay * (2 << attempt.min(11)),
 
             Self::PendingProposal => 2 * hedge_delay,

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
-use truckee_client::{Edit, Error};
+use truckee_client::{Edit, Error, StreamPosition};
 use truckee_format::{SegmentRange, Version, View};
 use truckee_protocol::{
     FileRequest, HeadRequest, RecoveryRequest, RecoveryStep, Refusal, Reply, Request, Response,
@@ -69,6 +69,27 @@ fn live_writer_withdraws_a_write_that_a_write_quorum_cannot_store() {
             assert_contents(&file, &[]).await;
         });
     }
+}
+
+#[test]
+fn write_fails_with_no_space_if_three_servers_are_full_and_one_is_down() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, contents) = create_filled_file(&grid, 64 * KIB).await;
+        wait_until_current(&file).await;
+        let servers = grid.list_holders(&file);
+        set_free_bytes(&grid, &servers[..3], FULL_DISK_FREE_BYTES);
+        grid.kill_server(servers[3]);
+        for _ in 0..3 {
+            let result = file.write(0, vec![7; 64 << 10]).await;
+            assert!(matches!(result, Err(Error::DiskFull { .. })), "{result:?}");
+        }
+        sleep(Duration::from_secs(10)).await;
+        assert_contents(&reopen_file(&grid, &file).await, &contents).await;
+        grid.start_server(servers[3]);
+        wait_until_current(&file).await;
+        file.write(0, vec![7; 64 << 10]).await.unwrap();
+    });
 }
 
 #[test]
@@ -221,7 +242,11 @@ fn file_can_be_emptied_after_a_dead_writers_proposal_has_filled_four_disks() {
             writer.propose_edit(0..6, &edit, 1).await;
             sleep(Duration::from_secs(delay)).await;
             let file = reopen_file(&writer.grid, &writer.file).await;
-            assert_eq!(file.set_size(0).await.unwrap().version, Version(3));
+            let receipt = match is_staged {
+                true => file.set_size(0).await,
+                false => file.write_stream(StreamPosition::Replace, &[][..], Edit::new()).await,
+            };
+            assert_eq!(receipt.unwrap().version, Version(3));
             assert_contents(&reopen_file(&writer.grid, &writer.file).await, &[]).await;
             file.commit(Edit::new().set_metadata([1])).await.unwrap();
             wait_until_current(&file).await;

@@ -41,6 +41,8 @@ struct Tally {
     confirmers: ShareSet,
     /// The shares that have not answered, and are not known to be slow.
     awaited_shares: ShareSet,
+    /// The shares that have refused transiently, and so are up.
+    postponing_shares: ShareSet,
     /// The shares that will cast no further vote.
     failed_shares: ShareSet,
     /// The shares whose unproven refusal a new ballot may overcome.
@@ -56,7 +58,7 @@ struct Tally {
     fast_quorum_wait: Wait,
     /// The time that the other shares get once an honest share has refused the ballot.
     preemption_wait: Wait,
-    /// The same while all objectors may be liars.
+    /// The same while all objectors may be liars, or only a late share could replace full ones.
     objection_wait: Wait,
     proof_wait: Wait,
 }
@@ -89,6 +91,15 @@ impl ProposalRound {
             && !self.tally.is_hashes_only
             && acceptors.count_shares() >= Quorums::get_block_quorum(&self.placement.encoding)
             && self.is_write_quorum(acceptors.union(self.tally.full_shares))
+    }
+
+    /// Returns whether an honest share is full, and only shares that are down or late could replace it.
+    fn awaits_replacement_of_full_shares(&self) -> bool {
+        let Tally { acceptors, awaited_shares, postponing_shares, full_shares, .. } = self.tally;
+        self.purpose != Purpose::Recovery
+            && full_shares.count_shares() > self.placement.encoding.tolerated_liars()
+            && self.is_write_quorum(acceptors.union(full_shares))
+            && !self.is_write_quorum(acceptors.union(awaited_shares).union(postponing_shares))
     }
 
     /// Returns whether W promisers claimed the body, so that it travels without records.
@@ -180,7 +191,9 @@ impl<H: WriterHost> Transition<'_, H> {
             }
             Event::Timer(Timer::Confirm) => round.tally.fast_quorum_wait.record_expiry(),
             Event::Timer(Timer::Hedge) => round.tally.preemption_wait.record_expiry(),
-            Event::Timer(Timer::UnprovenRefusal) => round.tally.objection_wait.record_expiry(),
+            Event::Timer(Timer::UnprovenRefusal | Timer::Withdrawal) => {
+                round.tally.objection_wait.record_expiry()
+            }
             Event::Timer(Timer::Straggler) => round.tally.block_wait.record_expiry(),
             Event::Timer(Timer::Proof) => round.tally.proof_wait.record_expiry(),
             // Without records, no other share can replace a holder that fails to accept or confirm.
@@ -219,7 +232,9 @@ impl<H: WriterHost> Transition<'_, H> {
     fn record_refusal(&mut self, round: &mut ProposalRound, index: ShareIndex, refusal: &Refusal) {
         let tally = &mut round.tally;
         tally.awaited_shares.remove(index);
-        if !refusal.is_transient() {
+        if refusal.is_transient() {
+            tally.postponing_shares.insert(index);
+        } else {
             tally.failed_shares.insert(index);
         }
         // Only a fence refuses an exempt ballot. The driver waits for that of a dead client to expire.
@@ -283,6 +298,8 @@ impl<H: WriterHost> Transition<'_, H> {
             if !awaits_blocks {
                 return self.send_proposal(round, RecordSource::HashesOnly);
             }
+        } else if round.awaits_replacement_of_full_shares() {
+            self.start_wait(&mut round.tally.objection_wait, Timer::Withdrawal);
         }
         Phase::Proposing(round)
     }
@@ -350,7 +367,12 @@ impl<H: WriterHost> Transition<'_, H> {
     pub(super) fn retry_proposal(&mut self, round: &ProposalRound) -> Phase {
         let operation = &mut self.machine.operation;
         if round.purpose != Purpose::Recovery {
-            let (placement, full_shares) = (&round.placement, round.tally.full_shares);
+            let (placement, mut full_shares) = (&round.placement, round.tally.full_shares);
+            if round.tally.objection_wait == Wait::Expired
+                && round.awaits_replacement_of_full_shares()
+            {
+                full_shares = placement.get_all_shares().difference(round.tally.acceptors);
+            }
             let lacks_space = operation.write.as_ref().is_some_and(|write| {
                 write.body == round.proposal.body
                     && write.needs_new_space(round.session.head.as_ref())
