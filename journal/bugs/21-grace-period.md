@@ -12,7 +12,7 @@ share inherits them from the handover's reports. There is no grace period any mo
 **What failed.** The first fix was a grace period of 3 s for every restart and move. A rival still got the lock of a holder that was paused for longer, every
 write after a restart waited 3 s, and a listing showed no lease meanwhile. A period as long as the lease exceeds the default timeout.
 Inheriting only the leases that over f members report is unsafe (mutation `HandoverNeedsProof`), so the others delay requests. For a whole 12 s, a liar's
-invention failed writes in five of 2,000 managed seeds. Such a lease now lasts only the 6 s for which a holder relies on it, W denials disprove it, and a write
+invention failed ten of 4,000 managed seeds. Such a lease now lasts only the 6 s for which a holder relies on it, W denials disprove it, and a write
 that meets it extends its deadline.
 
 **Cost.** An acquisition and a release each log a control record, and a shared acquisition waits for a sync. A restart gives a dead holder's lease
