@@ -76,7 +76,7 @@ impl Server {
 
     async fn open_admitted_stream(&self, key: u8) -> DuplexStream {
         let mut stream = self.open_stream(key, 0);
-        stream.write_all(&encode_hello(4, key)).await.unwrap();
+        stream.write_all(&encode_hello(5, key)).await.unwrap();
         assert_eq!(read_frame(&mut stream).await.unwrap()[0], 2, "expected a welcome");
         stream
     }
@@ -184,7 +184,7 @@ async fn server_closes_on_malformed_input() {
         stream.write_all(&bytes).await.unwrap();
         assert!(read_frame(&mut stream).await.is_err());
     }
-    for bytes in [vec![0, 1, 0x40, 0, 6], encode_frame(6, 1_u8), encode_hello(4, CLIENT)] {
+    for bytes in [vec![0, 1, 0x40, 0, 6], encode_frame(6, 1_u8), encode_hello(5, CLIENT)] {
         let (mut stream, start_time) = (server.open_admitted_stream(CLIENT).await, Instant::now());
         stream.write_all(&[bytes, request.clone()].concat()).await.unwrap();
         assert!(read_frame(&mut stream).await.is_err() && start_time.elapsed().is_zero());
