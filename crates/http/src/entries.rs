@@ -34,8 +34,13 @@ impl Gateway {
             return Err(Error::PermissionDenied { required: "write" }.into());
         }
         let entry = parent.get_entry(name).await?;
-        let resource = Resource { file: parent.open_file(&entry).await?, has_path: true };
-        let precondition = match conditions.check_latest(&resource).await? {
+        // A tombstoned file cannot be opened, but its entry can be removed.
+        let mut version = None;
+        if conditions.needs_status() {
+            let resource = Resource { file: parent.open_file(&entry).await?, has_path: true };
+            version = conditions.check_latest(&resource).await?;
+        }
+        let precondition = match version {
             Some(version) => Precondition::Version(entry.file_id, version),
             None => Precondition::File(entry.file_id),
         };

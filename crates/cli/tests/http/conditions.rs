@@ -195,3 +195,20 @@ fn tag_of_an_alias_does_not_match_the_next_file_of_that_alias() {
     let header = format!("If-Match: {tag}");
     gateway.send_request("PUT /alias/latest", &[&header], b"third").expect_status(204);
 }
+
+/// Returns a gateway on which `/alias/main/file` is the entry of a tombstoned file.
+fn start_with_tombstone() -> Gateway {
+    let gateway = Gateway::start(&[]);
+    gateway.send_request("PUT /alias/main/file", &[], b"old").expect_status(201);
+    let capability = gateway.grid.run(&["cap", "main:file", "--verify"]).expect_text();
+    gateway.grid.run(&["admin", "tombstone", &capability, "--force"]).expect_text();
+    gateway
+}
+
+#[test]
+fn entry_of_a_tombstoned_file_can_be_deleted() {
+    let gateway = start_with_tombstone();
+    gateway.send_request("DELETE /alias/main/file", &[], &[]).expect_status(204);
+    gateway.send_request("PUT /alias/main/file", &[], b"new").expect_status(201);
+    gateway.assert_contents("/alias/main/file", b"new");
+}

@@ -1,0 +1,15 @@
+# HTTP could not delete the entry of a tombstoned file
+
+**Found by.** A model tester.
+
+**Symptom.** `DELETE` and `PUT` of the path both gave 410, so the gateway could never use the name again.
+
+**Cause.** `DELETE` opened the file to evaluate preconditions, also when there were none.
+
+**Fix.** It opens the file only for a precondition. `PUT` still gives 410 until the entry is deleted.
+
+**What failed.** Nothing was tried and dropped.
+
+**Cost.** None.
+
+**Test.** `conditions::entry_of_a_tombstoned_file_can_be_deleted` in `crates/cli/tests/http`.
