@@ -11,6 +11,9 @@ one is not taken for new. A step counts as progress when it reaches a quorum, so
 
 **What failed.** Nothing was tried and dropped.
 
+**Open.** Another model tester showed that a slow source still delays the report, by 48 s at 256 KiB/s, because each new step restarts the timeout
+until the window is full. No fix has been tried. Its expected failure is `upload_from_a_slow_source_reports_an_outage_within_ten_seconds`.
+
 **Cost.** None on a working grid.
 
 **Test.** `outage_reports::shares_that_lag_at_an_outage_add_no_timeout`. Without the fix it takes 32 s.

@@ -1,5 +1,6 @@
 //! Expected failures. Each sends the same requests as a program that needs the opposite result.
 
+use fuser::Errno;
 use libc::{O_RDONLY, O_TRUNC, O_WRONLY};
 use truckee_mount::ThreadId;
 
@@ -82,5 +83,43 @@ fn unmapped_read_in_a_renamed_directory_is_no_base_for_its_old_path() {
         open_file(local, parent, O_RDONLY).await.unwrap();
         let result = open_file(local, look_up_shot(local).await, O_WRONLY | O_TRUNC).await;
         result.expect("a file that was never read is refused");
+    });
+}
+
+/// A known bug: the read for the copy counts as a reload, and renews the process's base version.
+#[test]
+#[should_panic(expected = "the save after a backup copy has overwritten the remote version")]
+fn stale_save_after_a_backup_copy_is_refused() {
+    run_on_two_mounts(async |local, remote| {
+        remote.write_file("f", "base").await.unwrap();
+        assert_eq!(local.read_file("f").await, "base");
+        assert_eq!(remote.read_file("f").await, "base");
+        remote.write_file("f", "remote").await.unwrap();
+
+        let contents = local.read_file("f").await;
+        local.write_file("f.bak", str::from_utf8(&contents).unwrap()).await.unwrap();
+        let result = local.write_file("f", "stale").await;
+        assert!(
+            remote.read_file("f").await != "stale",
+            "the save after a backup copy has overwritten the remote version, with {result:?}"
+        );
+        assert_eq!(result, Err(Errno::ESTALE));
+    });
+}
+
+/// A known bug: contents from a blind write refuse no process that has not read the file either.
+#[test]
+#[should_panic(expected = "the creator's save has overwritten the remote version")]
+fn stale_save_by_the_creator_after_a_blind_write_is_refused() {
+    run_on_two_mounts(async |local, remote| {
+        local.write_file("f", "base").await.unwrap();
+        remote.write_file("f", "remote").await.unwrap();
+
+        let result = local.write_file("f", "stale").await;
+        assert!(
+            remote.read_file("f").await != "stale",
+            "the creator's save has overwritten the remote version, with {result:?}"
+        );
+        assert_eq!(result, Err(Errno::ESTALE));
     });
 }

@@ -47,15 +47,25 @@ fn decision_follows_the_counts_of_holders_and_non_holders() {
 
 #[test]
 fn complete_proposal_survives_any_replies_with_two_liars() {
-    let complete = sign_proposal(2, build_body(None, 1));
+    check_survival(build_body(None, 1), 6);
+}
+
+/// An earlier release has signed its root after seven acceptances.
+#[test]
+fn complete_legacy_proposal_survives_any_replies_with_two_liars() {
+    check_survival(ProposalBody { write_id: WriteId(1), ..build_body(None, 1) }, 5);
+}
+
+fn check_survival(body: ProposalBody, honest_holder_count: u8) {
+    let complete = sign_proposal(2, body);
     let older = sign_proposal(1, build_body(None, 2));
     let (empty, mut recovery_count) = (start_takeover(0..10), 0);
-    // Shares 0..8 accepted `complete`. The liars 6 and 7 deny it, and 8..10 never received it.
+    // The two shares after the honest holders accepted `complete` and deny it. The rest never received it.
     for denial in [None, Some(&older)] {
         for reply_mask in 0..1024 {
             let mut takeover = empty.clone();
             for index in (0..10).filter(|index| reply_mask >> index & 1 == 1) {
-                let accepted = if index < 6 { Some(&complete) } else { denial };
+                let accepted = if index < honest_holder_count { Some(&complete) } else { denial };
                 add_reports(&mut takeover, index..index + 1, accepted);
             }
             match takeover.decide_step() {

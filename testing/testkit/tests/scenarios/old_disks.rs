@@ -302,7 +302,12 @@ fn running_server_stops_voting_when_shown_a_lost_position() {
         assert_eq!(status.rollback_age_seconds, Some(0));
         assert!(matches!(file.get_status().await, Err(Error::Unavailable(_))));
 
-        start_servers(&grid, &holders[6..8]);
+        // A server that had only restarted would vote once a write quorum runs.
+        start_servers(&grid, &holders[6..7]);
+        sleep(Duration::from_secs(10)).await;
+        assert!(matches!(file.get_status().await, Err(Error::Unavailable(_))));
+
+        start_servers(&grid, &holders[7..8]);
         assert_contents(&file, FIRST).await;
     });
 }

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep};
 use truckee_client::{Edit, Error, ShareState, StreamPosition};
 use truckee_protocol::{FileRequest, Request, StagingStep};
@@ -117,5 +118,32 @@ fn verification_reports_an_outage_within_ten_seconds() {
             "{shares:?}"
         );
         assert!(duration < REPORT_LIMIT, "{duration:?}");
+    });
+}
+
+/// Each new step restarts the timeout until the window is full.
+#[test]
+#[should_panic(expected = "the outage was reported after")]
+fn upload_from_a_slow_source_reports_an_outage_within_ten_seconds() {
+    run_simulation(async {
+        let grid = start_grid(10, 1);
+        let (client, (file, _)) = (grid.create_client(), create_filled_file(&grid, 1).await);
+        let file = client.open_file(file.get_capability()).await.unwrap();
+        let (mut input, source) = tokio::io::duplex(MIB as usize);
+        tokio::spawn(async move {
+            while input.write_all(&vec![1; MIB as usize / 4]).await.is_ok() {
+                sleep(Duration::from_millis(500)).await;
+            }
+        });
+        let start_outage = async {
+            sleep(Duration::from_secs(20)).await;
+            grid.get_network().isolate_nodes(&[client.process.get_node()]);
+            Instant::now()
+        };
+        let upload = file.write_stream(StreamPosition::Replace, source, Edit::new());
+        let (result, outage_time) = tokio::join!(upload, start_outage);
+        assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+        let duration = outage_time.elapsed();
+        assert!(duration < REPORT_LIMIT, "the outage was reported after {duration:?}");
     });
 }
