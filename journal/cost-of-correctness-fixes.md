@@ -31,6 +31,26 @@ Rows marked B come from a second series, of restarts only.
 
 - The ranges of the steady loads are up to 26% wide, so a cost of about 10% could hide in them. The faster reads are no claim.
 - Restarting ten busy servers takes 1.2 s longer. The cause was the search of the whole log for bug 19, which [its record](bugs/19-zeroed-log.md) has since replaced.
-- The first write after that takes 1 s longer, which is the longer grace period of bug 21.
+- The first write after that takes 1 s longer, which was the grace period of bug 21. Durable leases have since replaced it.
 - These loads never idle, lock or map a file. They therefore miss the extra round trip of bug 23, the lease costs of bugs 22 and 28, and the
   slowdown of SQLite in WAL mode by bug 51, which a model tester measured at 12 to 25 times on a loaded machine.
+
+## The later fixes
+
+3e0ac0a and 58c8fae ran in the same way, with loads of 6 s. The host was oversubscribed: the virtual CPUs waited for about twice as long as they ran, and
+a lone edit took four to eight times as long as above. So only large differences show. The durable leases and the fix of large writes came after 58c8fae.
+
+| Figure | 3e0ac0a | 58c8fae | Ratio of the medians |
+|---|---|---|---|
+| Lone 4 KiB edit p50, us | 4479, 8447, 4607 | 8191, 4287, 4927 | 1.07 |
+| Lone 4 KiB read p50, us | 1215, 1039, 735 | 1487, 1231, 1103 | 1.18 |
+| 4 KiB edits 8 x 16, /s | 3421, 4015, 3643 | 3471, 3669, 3893 | 1.01 |
+| Studio mix 8 x 16, /s | 2486, 3641, 3469 | 3324, 3663, 3445 | 0.99 |
+| put 512 MiB, ms | 5913, 4176, 3847 | 5295, 4191, 5435 | 1.27 |
+| get 512 MiB, ms | 3298, 2467, 797 | 967, 806, 772 | 0.33 |
+| Mount, 2,000 O_DSYNC overwrites, ms | 16585, 11910, 11531 | 16556, 13052, 12887 | 1.10 |
+| Mount, create 200 files, ms | 9109, 7383, 6092 | 9868, 6674, 5796 | 0.90 |
+| Mount, `> file` over those 200, ms | 6362, 5366, 4042 | 17514, 14077, 11556 | 2.62 |
+| Restart all 10 after the load, ms | 255, 174, 171 | 307, 166, 184 | 1.06 |
+
+The redirection's cost is the trash copy of [bug 64](bugs/64-unfinished-rewrites.md). The lone read's median is just above the old range. The faster `get` is no claim.
