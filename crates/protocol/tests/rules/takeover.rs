@@ -47,16 +47,16 @@ fn decision_follows_the_counts_of_holders_and_non_holders() {
 
 #[test]
 fn complete_proposal_survives_any_replies_with_two_liars() {
-    check_survival(build_body(None, 1), 6);
+    check_survival(build_body(None, 1), 6, 7);
 }
 
 /// An earlier release has signed its root after seven acceptances.
 #[test]
 fn complete_legacy_proposal_survives_any_replies_with_two_liars() {
-    check_survival(ProposalBody { write_id: WriteId(1), ..build_body(None, 1) }, 5);
+    check_survival(ProposalBody { write_id: WriteId(1), ..build_body(None, 1) }, 5, 8);
 }
 
-fn check_survival(body: ProposalBody, honest_holder_count: u8) {
+fn check_survival(body: ProposalBody, honest_holder_count: u8, sufficient_report_count: usize) {
     let complete = sign_proposal(2, body);
     let older = sign_proposal(1, build_body(None, 2));
     let (empty, mut recovery_count) = (start_takeover(0..10), 0);
@@ -69,7 +69,9 @@ fn check_survival(body: ProposalBody, honest_holder_count: u8) {
                 add_reports(&mut takeover, index..index + 1, accepted);
             }
             match takeover.decide_step() {
-                TakeoverStep::Wait => assert!(takeover.get_reporters().count_shares() < 7),
+                TakeoverStep::Wait => {
+                    assert!(takeover.get_reporters().count_shares() < sufficient_report_count)
+                }
                 TakeoverStep::Proceed => panic!("replies {reply_mask:#b} discard the proposal"),
                 TakeoverStep::Recover { candidate, .. } => {
                     assert_eq!(candidate, complete);
