@@ -16,6 +16,6 @@
 
 A model reviewer who had written none of them checked the four that are kept. It found these still looser:
 
-- Seed 142 of the file system simulation has another workload now, and may no longer reach [its race](bugs/new-lookup-overtaken-by-own-rename.md).
+- Seed 142 of the file system simulation no longer reached [its race](bugs/new-lookup-overtaken-by-own-rename.md). A directed test now does.
 - No test bounds the round trips of a save that makes a trash copy, or the background syncs of `log-end`.
 - The rule for earlier releases' two-round proposals is not in the model.

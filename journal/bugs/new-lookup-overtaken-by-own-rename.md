@@ -12,4 +12,4 @@
 
 **Cost:** One more lookup in that race.
 
-**Test:** `lookup_that_a_local_backup_rename_overtakes_causes_no_conflict` in `testing/filesystem-simulation`, which replays that seed.
+**Test:** `lookup_that_a_local_backup_rename_overtakes_causes_no_conflict` in `crates/mount/tests/simulated/overtaken_lookups.rs`. It suspends the lookup at each half round trip, and fails with `ESTALE` without the fix. Seed 142 still runs, but its workload has changed, and it passes without the fix.

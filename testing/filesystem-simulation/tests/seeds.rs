@@ -24,7 +24,7 @@ fn seed_replays_exactly() {
 }
 
 #[test]
-fn lookup_that_a_local_backup_rename_overtakes_causes_no_conflict() {
+fn backup_renames_of_seed_142_cause_no_conflict() {
     run_seed(142).unwrap();
 }
 

@@ -13,6 +13,7 @@ mod locks;
 mod lost_locks;
 mod mapped_pages;
 mod moved_directories;
+mod overtaken_lookups;
 mod page_cache;
 mod paths;
 mod process;
