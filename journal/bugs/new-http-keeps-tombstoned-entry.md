@@ -6,7 +6,8 @@
 
 **Cause.** `DELETE` opened the file to evaluate preconditions, also when there were none.
 
-**Fix.** It opens the file only for a precondition. `PUT` still gives 410 until the entry is deleted.
+**Fix.** It opens the file only for a precondition. `PUT` gives 410 until the entry is deleted. That is the documented
+answer for a file that is deleted, and it keeps a save from hiding an administrator's tombstone.
 
 **What failed.** Nothing was tried and dropped.
 

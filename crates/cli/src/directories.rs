@@ -65,7 +65,6 @@ pub async fn locate_destination(
             Some(entry) if entry.kind == FileKind::Directory => {
                 parent.open_directory(&entry).await?
             }
-            Some(_) if destination.has_trailing_slash() => return Err(Error::NotDirectory.into()),
             None if destination.has_trailing_slash() => return Err(Error::NotFound(name).into()),
             _ => return Ok((parent, name)),
         },

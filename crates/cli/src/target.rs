@@ -108,7 +108,11 @@ impl Target {
     ) -> Result<Option<(Directory, Vec<u8>)>> {
         let mut names = self.list_names()?;
         let Some(name) = names.pop() else { return Ok(None) };
-        Ok(Some((self.open_names(directories, &names).await?, name)))
+        let parent = self.open_names(directories, &names).await?;
+        if self.has_trailing_slash() {
+            parent.check_trailing_slash(&name).await?;
+        }
+        Ok(Some((parent, name)))
     }
 
     /// Like [`Target::open_parent`], for a command that needs a path.

@@ -160,3 +160,24 @@ fn copy_replaces_neither_its_source_nor_the_files_behind_a_link() {
     grid.assert_contents("main:assets/model", b"input");
     run_line(&grid, "cp film/assets/model main:film/assets").expect_text();
 }
+
+#[test]
+fn trailing_slash_never_names_a_file() {
+    let grid = start_grid();
+    grid.run_with_input(&["put", "-", "main:file"], b"saved").expect_text();
+    for line in [
+        "rm -r main:file/",
+        "delete main:file/",
+        "put - main:file/",
+        "truncate --size 0 main:file/",
+        "mv main:file/ main:new",
+    ] {
+        run_line(&grid, line).expect_failure(1, "not a directory");
+    }
+    run_line(&grid, "create main:new/").expect_failure(1, "trailing slash");
+    grid.assert_contents("main:file", b"saved");
+    for line in ["mkdir main:new/", "ls main:new/", "mv main:new/ main:old", "rm main:old/"] {
+        run_line(&grid, line).expect_text();
+    }
+    assert_eq!(run_line(&grid, "ls main:").expect_text(), "file");
+}

@@ -11,7 +11,7 @@ use std::pin::pin;
 use futures::future::{BoxFuture, maybe_done};
 use truckee_client::File;
 
-use crate::{Directory, Entry, Error, Result, validate_name};
+use crate::{Directory, Entry, Error, FileKind, Result, validate_name};
 
 /// The names that are followed at once, which bounds the recursion.
 const MAX_PARALLEL_NAMES: usize = 16;
@@ -105,6 +105,15 @@ impl Directory {
                 Err(Error::EntryChanged(names.join(&b'/')))
             }
             Err(error) => Err(error),
+        }
+    }
+
+    /// Fails with [`Error::NotDirectory`] if `name` exists and is not a directory. A path that ends with
+    /// a slash requires this of its last name.
+    pub async fn check_trailing_slash(&self, name: &[u8]) -> Result<()> {
+        match self.find_entry(name).await? {
+            Some(entry) if entry.kind != FileKind::Directory => Err(Error::NotDirectory),
+            _ => Ok(()),
         }
     }
 

@@ -19,7 +19,7 @@ use crate::conditions::Resource;
 use crate::failure::{Failure, set_header};
 use crate::file_locks::FileLocks;
 use crate::guard::{add_protective_headers, check_origin, check_token};
-use crate::route::Route;
+use crate::route::{Route, has_trailing_slash};
 use crate::{Request, Response, Result};
 
 /// The roots whose trash one gateway purges periodically.
@@ -191,7 +191,7 @@ impl Gateway {
         if matches!(request.method, Method::GET | Method::HEAD) {
             return self.read_path(request, root, &names).await;
         }
-        let target = self.resolve_target(root, names);
+        let target = self.resolve_target(root, names, has_trailing_slash(request));
         match request.method.as_str() {
             "PUT" => self.put_target(request, body, target.await?).await,
             "PATCH" => self.patch_target(request, body, target.await?).await,
@@ -202,10 +202,18 @@ impl Gateway {
         }
     }
 
-    async fn resolve_target(&self, root: Root, mut names: Vec<Vec<u8>>) -> Result<Target> {
+    async fn resolve_target(
+        &self,
+        root: Root,
+        mut names: Vec<Vec<u8>>,
+        has_trailing_slash: bool,
+    ) -> Result<Target> {
         let Some(name) = names.pop() else { return Ok(Target::Root(root)) };
         let root = self.directories.open_root(&root.capability).await?;
         let parent = Parent { directory: root.open_path(&names).await?, names };
+        if has_trailing_slash {
+            parent.directory.check_trailing_slash(&name).await?;
+        }
         self.start_trash_collector(&root);
         Ok(Target::Child(parent, name))
     }

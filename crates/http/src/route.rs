@@ -45,6 +45,11 @@ impl Route {
     }
 }
 
+/// Returns whether the path of `request` ends with a slash, which requires a directory.
+pub(crate) fn has_trailing_slash(request: &Request) -> bool {
+    request.uri.path().ends_with('/')
+}
+
 /// Returns the values of the query parameters `names`. Any other parameter is an error, because
 /// ignoring a mistyped one would change what a write does. `+` is a literal plus sign.
 pub(crate) fn parse_query<const COUNT: usize>(

@@ -18,7 +18,7 @@ use crate::conditions::{Conditions, Resource};
 use crate::failure::{Failure, build_json_response, build_response, set_header};
 use crate::gateway::{Parent, Target};
 use crate::range::parse_content_range;
-use crate::route::{parse_query, parse_value};
+use crate::route::{has_trailing_slash, parse_query, parse_value};
 use crate::{Gateway, Request, Response, Result};
 
 /// A write to an existing file.
@@ -165,6 +165,11 @@ impl Gateway {
             }
             Target::Child(parent, name) => match parent.directory.find_entry(name).await? {
                 Some(entry) => Write::open_entry(conditions, parent, entry).await?,
+                None if has_trailing_slash(request) => {
+                    return Err(Failure::from_bad_request(
+                        "PUT needs a path without a trailing slash",
+                    ));
+                }
                 None => return self.create_child(&conditions, body, parent, name).await,
             },
         };

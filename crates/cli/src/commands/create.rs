@@ -1,6 +1,6 @@
 //! `truckee create`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use truckee_client::{Edit, File};
 use truckee_directory::{Directories, DirectoryOptions, FileKind, Precondition, mark_modified};
 
@@ -33,6 +33,10 @@ impl Arguments {
             let settings = DirectoryOptions { encoding, ..Default::default() };
             let (parent, name) =
                 target.require_parent(&Directories::new(client.clone(), settings)).await?;
+            ensure!(
+                !target.has_trailing_slash(),
+                "expected a file's path, without a trailing slash"
+            );
             let set_size = async |file: &File| {
                 file.commit(mark_modified(Edit::new().set_size(self.size))).await
             };

@@ -212,3 +212,15 @@ fn entry_of_a_tombstoned_file_can_be_deleted() {
     gateway.send_request("PUT /alias/main/file", &[], b"new").expect_status(201);
     gateway.assert_contents("/alias/main/file", b"new");
 }
+
+#[test]
+fn change_with_a_trailing_slash_needs_a_directory() {
+    let gateway = Gateway::start(&[]);
+    gateway.send_request("PUT /alias/main/file", &[], b"saved").expect_status(201);
+    gateway.send_request("DELETE /alias/main/file/?recursive=true", &[], &[]).expect_status(404);
+    gateway.send_request("PUT /alias/main/file/", &[], b"new").expect_status(404);
+    gateway.assert_contents("/alias/main/file", b"saved");
+    gateway.send_request("PUT /alias/main/new/", &[], b"new").expect_status(400);
+    gateway.send_request("MKCOL /alias/main/new/", &[], &[]).expect_status(201);
+    gateway.send_request("DELETE /alias/main/new/", &[], &[]).expect_status(204);
+}
