@@ -14,7 +14,8 @@ fewer than k + f members have one, its former holders count as holding a share, 
 
 **What failed.** Copying pinned versions in a move was not tried: it multiplies the repair traffic by a number that any reader chooses.
 So a replaced version is lost to its reader once fewer than k of its holders run and keep their old shares. A former member also gives
-its share up when the file moves back to it, since repair must not wait for a reader.
+its share up when the file moves back to it, since repair must not wait for a reader. The pins first travelled in a new field of the public
+`ShareSummary`, which broke programs that build that struct. A page with pins is now a reply of its own, `SharesWithPins`.
 
 **Cost.** A drained server frees that share only after the last pin. A renewal sends one more request. A drain lasts until such a reader has finished.
 

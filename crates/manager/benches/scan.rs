@@ -74,7 +74,6 @@ impl SyntheticServer {
                 deleted: false,
                 needs_write_back: false,
                 has_open_proposal: false,
-                pinned_versions: Vec::new(),
             }
         };
         files.map(build_summary).collect()

@@ -218,8 +218,8 @@ impl<'a> Inventory<'a> {
                 && cursor.page_count < page_limit
                 && [cursor.last_file_id].into_iter().chain(file_ids).is_sorted_by(|a, b| a < b)
         };
-        let page = match reply {
-            Some(Reply::Shares(page)) if is_valid(&page) => page,
+        let (page, pins) = match reply.and_then(Reply::into_share_page) {
+            Some((page, pins)) if is_valid(&page) => (page, pins),
             _ => {
                 let (server, page_count) = (roster.get_server_name(&server), cursor.page_count);
                 tracing::warn!(server, page_count, "a share listing failed or is implausible");
@@ -243,9 +243,10 @@ impl<'a> Inventory<'a> {
                 is_deleted: summary.deleted,
                 needs_write_back: summary.needs_write_back,
                 has_open_proposal: summary.has_open_proposal,
-                pinned_versions: summary
-                    .pinned_versions
-                    .iter()
+                pinned_versions: pins
+                    .get(&file_id)
+                    .into_iter()
+                    .flatten()
                     .copied()
                     .take(MAX_LISTED_PINS)
                     .collect(),

@@ -1,5 +1,6 @@
 //! The requests that a server answers, and its replies.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,7 +29,7 @@ pub const MAX_NODE_COUNT: usize = 8192;
 pub const MAX_ROOT_COUNT: u32 = 1024;
 /// The most entries in one [`Reply::Shares`].
 pub const MAX_LISTED_SHARES: u32 = 256;
-/// The most pinned versions in one [`ShareSummary`].
+/// The most pinned versions of one file in [`Reply::SharesWithPins`].
 pub const MAX_LISTED_PINS: usize = 32;
 /// How long a pin lasts unless it is renewed.
 pub const PIN_LIFETIME: Duration = Duration::from_secs(60);
@@ -49,7 +50,7 @@ pub fn get_max_range_segments(encoding: &Encoding) -> u64 {
 pub enum Request {
     /// Asks for [`Reply::Status`].
     GetStatus,
-    /// Asks for [`Reply::Shares`]. Only a manager may.
+    /// Asks for [`Reply::Shares`] or [`Reply::SharesWithPins`]. Only a manager may.
     ListShares {
         /// Lists the files whose identifiers follow this one.
         after: Option<FileId>,
@@ -377,6 +378,19 @@ pub enum Reply {
     ReadQuorums(Vec<crate::WitnessedQuorum>),
     /// The marked servers that this one witnesses, each with whether it has sent no new position since.
     EmptyServers(Vec<(ServerId, bool)>),
+    /// Replaces [`Reply::Shares`] if a client has a pin on one of the listed shares.
+    SharesWithPins(Vec<ShareSummary>, PinnedVersions),
+}
+
+impl Reply {
+    /// Returns the page of either reply to [`Request::ListShares`], or `None` for another reply.
+    pub fn into_share_page(self) -> Option<(Vec<ShareSummary>, PinnedVersions)> {
+        match self {
+            Self::Shares(summaries) => Some((summaries, PinnedVersions::new())),
+            Self::SharesWithPins(summaries, pins) => Some((summaries, pins)),
+            _ => None,
+        }
+    }
 }
 
 /// The hashes that turn a parent's tree root into that of its child.
@@ -448,9 +462,10 @@ pub struct ShareSummary {
     pub needs_write_back: bool,
     /// Whether it holds a proposal for a version above `latest_version`.
     pub has_open_proposal: bool,
-    /// The lowest versions that clients have pinned, at most [`MAX_LISTED_PINS`].
-    pub pinned_versions: Vec<Version>,
 }
+
+/// The lowest versions of each file that clients have pinned, at most [`MAX_LISTED_PINS`].
+pub type PinnedVersions = BTreeMap<FileId, Vec<Version>>;
 
 /// Everything that a peer or a manager may learn of one share.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

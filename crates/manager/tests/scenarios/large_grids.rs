@@ -66,7 +66,6 @@ fn assert_long_listings_are_read(page_delay: Duration, empty_count: usize) {
                 deleted: false,
                 needs_write_back: false,
                 has_open_proposal: false,
-                pinned_versions: Vec::new(),
             };
             (file_id, summary)
         };

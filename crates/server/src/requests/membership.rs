@@ -8,9 +8,9 @@ use tokio::time::Instant;
 use truckee_format::{FileId, ShareIndex, Version};
 use truckee_protocol::machine::share::{Control, ShareHost};
 use truckee_protocol::{
-    Epoch, Incarnation, MAX_LISTED_SHARES, MembershipState, Refusal, Reply, Response, ShareSummary,
-    SignedManagerBallot, SignedPlacement, SignedPlacementProposal, SignedTombstone,
-    get_root_version,
+    Epoch, Incarnation, MAX_LISTED_SHARES, MembershipState, PinnedVersions, Refusal, Reply,
+    Response, ShareSummary, SignedManagerBallot, SignedPlacement, SignedPlacementProposal,
+    SignedTombstone, get_root_version,
 };
 
 use super::Answered;
@@ -207,7 +207,7 @@ impl Server {
     }
 
     pub(super) async fn list_shares(&self, mut after: Option<FileId>) -> Response {
-        let mut summaries = Vec::new();
+        let (mut summaries, mut pins) = (Vec::new(), PinnedVersions::new());
         while summaries.is_empty() {
             let file_ids = self
                 .store
@@ -220,7 +220,13 @@ impl Server {
             let mut shares = loads.buffered(CONCURRENT_LOAD_COUNT);
             while let Some(hosted) = shares.try_next().await.map_err(convert_store_error)? {
                 let Some(hosted) = hosted else { continue };
-                let mut summary = hosted.lock(self).build_summary();
+                let share = hosted.lock(self);
+                let (mut summary, pinned_versions) =
+                    (share.build_summary(), share.list_client_pins());
+                drop(share);
+                if !pinned_versions.is_empty() {
+                    pins.insert(hosted.get_file_id(), pinned_versions);
+                }
                 if summary.latest_version == Version(0) {
                     let has_upload = self.uploads.has_connected_upload(hosted.get_file_id());
                     summary.stored_bytes = summary.stored_bytes.max(has_upload.into());
@@ -228,7 +234,11 @@ impl Server {
                 summaries.push(summary);
             }
         }
-        Ok(Reply::Shares(summaries))
+        Ok(if pins.is_empty() {
+            Reply::Shares(summaries)
+        } else {
+            Reply::SharesWithPins(summaries, pins)
+        })
     }
 }
 
@@ -245,7 +255,6 @@ impl LockedShare<'_> {
             deleted: latest_root.is_some_and(|root| root.deleted)
                 || self.get_control().tombstone.is_some(),
             needs_write_back: latest_root.is_some_and(|root| root.needs_write_back()),
-            pinned_versions: self.list_client_pins(),
             has_open_proposal: (self.store.get_accepted())
                 .is_some_and(|held| held.body.version > get_root_version(latest_root)),
         }
