@@ -323,10 +323,3 @@ Each run used new seeds, on a commit with the fixes of the run before it.
 
 The last run had 200,016 plain seeds, 4,800 managed ones, 4,800 with old disks and 12,000 with old disks past the bound.
 The file system simulation passed 3,000 new seeds on commit 192a8c1.
-
-## An open failure: rollbacks during a move
-
-Managed old-disk seed 4 began to fail after changes of timing; we did not find which one. Epoch 2 is decided while three servers are rolled back, one of
-them after a wipe. Five members of epoch 1 keep their votes, and the handover needs six. So eight shares stay syncing, and the file is never repaired.
-No answer is wrong. That is the [limit](../docs/rollbacks.md#limits) for a rollback to before a move, and it is not fixed. The seed is now an expected
-failure of its own, and the test of the first 50 seeds ignores it.

@@ -74,6 +74,16 @@ impl<'a> Evidence<'a> {
                 && !self.is_obsolete(subject, body))
     }
 
+    /// Returns the non-voters that count toward R. None does while a report shows a recovery ballot of an
+    /// earlier epoch, because only voters can show that it is obsolete.
+    pub(crate) fn select_quorum_non_voters(self) -> ShareSet {
+        let mut subjects = self.reports.values().flat_map(|it| it.fast_votes.list_subjects());
+        match subjects.any(|it| it.version == self.version && it.is_recovery_before(self.epoch)) {
+            true => ShareSet::default(),
+            false => self.non_voters,
+        }
+    }
+
     /// Returns the recovery ballots of earlier epochs that the reports show, and that decided nothing.
     pub fn list_obsolete_subjects(self) -> Vec<VoteSubject> {
         let mut subjects = Vec::new();
@@ -159,8 +169,8 @@ impl<'a> Evidence<'a> {
         if non_holders.count_shares() > self.encoding.tolerated_liars() {
             non_holders = non_holders.union(self.non_voters);
         }
-        // Only R reports are certain to include an honest one of W confirmers.
-        self.quorums.is_read_quorum(reporters)
+        // Only R members are certain to include an honest one of W confirmers.
+        self.quorums.is_read_quorum(reporters.union(self.select_quorum_non_voters()))
             && confirmers.difference(false_holders).is_empty()
             && non_holders.count_shares()
                 >= self.quorums.get_exclusion_threshold(&self.encoding, body.write_id.is_legacy())

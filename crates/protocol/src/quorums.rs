@@ -275,19 +275,23 @@ impl Quorums {
                 && self.is_write_quorum(voters.union(lost)))
     }
 
-    /// Like [`Self::is_recovery_quorum`], where `abstainers` count toward W and not toward R.
+    /// Like [`Self::is_recovery_quorum`], where `abstainers` count toward W, and only the intact
+    /// `non_voters` among them count toward R.
     ///
     /// A handover needs W installations, so that no read quorum remains in the old epoch. It needs
-    /// the votes of only R members, because they share an honest server with every write quorum.
+    /// the state of only R members, because they share an honest server with every write quorum.
+    /// Over f of those must be voters, since only a voter holds what earlier epochs have decided.
     pub fn is_handover_quorum(
         &self,
         encoding: &Encoding,
         voters: ShareSet,
         abstainers: ShareSet,
+        non_voters: ShareSet,
         live: ShareSet,
     ) -> bool {
         self.is_write_quorum(voters)
-            || (self.is_read_quorum(voters.intersection(live))
+            || (voters.intersection(live).count_shares() > encoding.tolerated_liars()
+                && self.is_read_quorum(voters.union(non_voters).intersection(live))
                 && self.is_recovery_quorum(encoding, voters.union(abstainers), live))
     }
 }

@@ -154,6 +154,7 @@ impl Takeover {
             &self.encoding,
             self.get_reporters(),
             self.abstainers,
+            self.get_evidence().select_quorum_non_voters(),
             self.live,
         )
     }

@@ -1,13 +1,11 @@
 //! A sample of the randomized simulation. `truckee-simulate` runs more seeds and replays one.
 
 use truckee_testkit::{
-    Event, SeedFailure, run_managed_old_disk_seed, run_old_disk_seed, run_seed, run_seeds,
-    run_seeds_with, run_unbounded_old_disk_seed,
+    Event, run_managed_old_disk_seed, run_old_disk_seed, run_seed, run_seeds, run_seeds_with,
+    run_unbounded_old_disk_seed,
 };
 
 const SEED_COUNT: u64 = 5000;
-/// The managed old-disk seed of the expected failure below.
-const ROLLED_BACK_MOVE_SEED: u64 = 4;
 
 #[test]
 fn seeds_keep_the_promises_and_reach_every_rare_branch() {
@@ -39,8 +37,7 @@ fn seeds_with_more_than_f_old_disks_keep_the_promises() {
     let plain = run_seeds_with(run_old_disk_seed, 0..300, thread_count, |_, _| {});
     assert_eq!(plain.failures, []);
     let managed = run_seeds_with(run_managed_old_disk_seed, 0..50, thread_count, |_, _| {});
-    let failures = managed.failures.iter().filter(|it| it.seed != ROLLED_BACK_MOVE_SEED);
-    assert_eq!(Vec::from_iter(failures), Vec::<&SeedFailure>::new());
+    assert_eq!(managed.failures, []);
     let mut counts = managed.coverage.list_counts();
     assert!(counts.any(|(event, count)| event == Event::PlacementChanged && count >= 10));
 }
@@ -82,11 +79,4 @@ fn faults_may_start_before_all_initial_shares_exist() {
 fn syncing_share_receives_the_fork_proof_from_its_peers() {
     let report = run_unbounded_old_disk_seed(3_470_084).unwrap();
     assert!(report.coverage.list_counts().any(|entry| entry == (Event::ForkAlarm, 1)));
-}
-
-/// Rollbacks during a move leave five voters of the previous epoch, and its handover needs six.
-#[test]
-#[should_panic(expected = "is syncing with its peers")]
-fn file_is_repaired_after_rollbacks_during_a_move() {
-    run_managed_old_disk_seed(ROLLED_BACK_MOVE_SEED).unwrap();
 }

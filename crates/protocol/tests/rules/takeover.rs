@@ -155,6 +155,41 @@ fn abstainers_count_toward_the_write_quorum_only() {
 }
 
 #[test]
+fn intact_non_voters_count_toward_the_read_quorum_beside_over_f_voters() {
+    for voter_count in 0..=6 {
+        for intact_count in voter_count..=10 {
+            let mut takeover = start_takeover(0..10);
+            add_reports(&mut takeover, 0..voter_count, None);
+            takeover.set_abstainers(
+                collect_shares(voter_count..10),
+                collect_shares(voter_count..intact_count),
+            );
+            assert_eq!(
+                takeover.decide_step() == TakeoverStep::Proceed,
+                voter_count >= 3 && intact_count >= 6,
+                "voter_count = {voter_count}, intact_count = {intact_count}"
+            );
+        }
+    }
+}
+
+#[test]
+fn five_voters_and_three_non_voters_exclude_only_a_proposal_that_over_f_voters_lack() {
+    let proposal = sign_proposal(1, build_body(None, 1));
+    for holder_count in 1..=5 {
+        let mut takeover = start_takeover(0..10);
+        add_reports(&mut takeover, 0..holder_count, Some(&proposal));
+        add_reports(&mut takeover, holder_count..5, None);
+        takeover.set_abstainers(collect_shares(5..8), collect_shares(5..8));
+        let expected = match holder_count {
+            ..3 => TakeoverStep::Proceed,
+            _ => build_recovery(&proposal, 0..holder_count),
+        };
+        assert_eq!(takeover.decide_step(), expected, "holder_count = {holder_count}");
+    }
+}
+
+#[test]
 fn abstainer_is_a_non_holder_only_if_it_never_voted() {
     let (mut takeover, proposal) = (start_takeover(0..10), sign_proposal(1, build_body(None, 1)));
     add_reports(&mut takeover, 0..2, Some(&proposal));

@@ -191,6 +191,33 @@ fn late_member_joins_after_a_release_and_three_losses() {
     });
 }
 
+/// Only five members of epoch 1 had voted in it, so no member of epoch 2 could finish its handover.
+#[test]
+fn members_that_missed_an_epoch_count_toward_its_handover() {
+    run_simulation(async {
+        let mut fixture = Fixture::prepare_move(0).await;
+        let holders = fixture.holders.clone();
+        kill_servers(&fixture.grid, &holders[7..]);
+        fixture.install_placement(&holders[..7]).await;
+        fixture.overwrite_file().await;
+
+        let mut certificate = fixture.next.content.clone();
+        certificate.placement.epoch = certificate.placement.epoch.get_next();
+        let next = Arc::new(fixture.manager.client.key.sign_record(certificate));
+        fixture.previous = std::mem::replace(&mut fixture.next, next);
+        kill_servers(&fixture.grid, &holders[..2]);
+        fixture.install_placement(&holders[2..7]).await;
+        start_servers(&fixture.grid, &holders[7..]);
+        sleep(QUIESCENCE_TIME).await;
+        for holder in &holders[2..] {
+            assert_eq!(fixture.get_membership_state(*holder).await, MembershipState::Voting);
+        }
+        let file = reopen_file(&fixture.grid, &fixture.file).await;
+        write_random_bytes(&fixture.grid, &file, &mut fixture.model, 0, KIB).await;
+        assert_contents(&file, &fixture.model).await;
+    });
+}
+
 /// The four new members had no staging, so the writer proposed in vain until its timeout.
 #[test]
 fn staged_write_survives_a_move_after_its_upload() {
