@@ -24,11 +24,10 @@ A first version dropped the rewrite when any writer was killed, which failed a l
 A tester found three faults in the first copies. The release of a redirection cancelled a large one. Repeated killed saves purged the only complete version.
 And `trash restore` of a tree took copies for removed entries, so their records now carry a flag.
 
-The old version is still lost if the mount crashes during a copy that the `close` did not wait for, or if the servers have no room for it. Waiting before every
-`close` would triple the transfers of all overwrites, and refusing the `close` on full servers would keep `> file` from freeing space.
+A commit now [waits for its copy and fails with it](new-killed-lock-holder-publishes-rewrite.md). Only a copy that follows the commit is still lost if the mount crashes or the servers are full.
 
-**Cost.** A shell's `> file` over a file with data, and every overwrite from outside the PID namespace, first downloads and uploads the old version, for up to
-`--busy-timeout`. Up to three copies of a file stay in the trash for each mount. Every other overwrite sends a pin and its release, and waits for neither.
+**Cost.** A shell's `> file` over a file with data, and every overwrite from outside the PID namespace, first downloads and uploads the old version.
+Up to three copies of a file stay in the trash for each mount. Every other overwrite sends a pin and its release, and waits for neither.
 A log that a program has opened with `O_TRUNC` and never synced goes to the recovery directory when a signal ends the program.
 
 **Test.** `exits` in `crates/cli/tests/mount`, and `unfinished_rewrites` in `crates/mount/tests/simulated`.

@@ -243,7 +243,7 @@ impl Volume {
             self.check_unpinned(node)?;
             open_file.apply_change(caller, Change::Claim(None)).await?;
             let session = open_file.truncate_file(caller, size, change).await?;
-            session.flush_changes(FlushScope::All).await.map(|()| session)
+            session.flush_changes(FlushScope::AllThrough(open_file.handle)).await.map(|()| session)
         };
         let result = truncate.await;
         self.release_file(open_file.handle).await;

@@ -85,13 +85,19 @@ impl Refusals {
 pub(crate) struct LockReservations(Mutex<Option<Refusals>>);
 
 impl LockReservations {
-    /// Begins an attempt by `owner`. Returns the grant of its reservation, and its last refusal.
-    fn begin_attempt(&self, owner: LockOwner) -> Option<(CancellationToken, Error)> {
+    /// Begins an attempt by `owner`. Returns the grant of its reservation and its last refusal, unless
+    /// that reservation is for a stronger mode than `mode`, and so may wait for compatible holders.
+    fn begin_attempt(
+        &self,
+        owner: LockOwner,
+        mode: LeaseMode,
+    ) -> Option<(CancellationToken, Error)> {
         let slot = &mut *self.0.lock();
         slot.take_if(|refusals| !refusals.is_active());
         let refusals = slot.as_ref().filter(|refusals| refusals.owner == owner)?;
         refusals.deadline.send_replace(None);
-        Some((refusals.reservation.as_ref()?.grant.clone(), refusals.error.clone()))
+        let reservation = refusals.reservation.as_ref().filter(|_| mode >= refusals.mode)?;
+        Some((reservation.grant.clone(), refusals.error.clone()))
     }
 
     fn finish_attempt(
@@ -142,7 +148,7 @@ impl LockReservations {
         (owner, mode): (LockOwner, LeaseMode),
         is_upgrade: bool,
     ) -> Result<Lease> {
-        let result = match self.begin_attempt(owner).filter(|_| !is_upgrade) {
+        let result = match self.begin_attempt(owner, mode).filter(|_| !is_upgrade) {
             Some((grant, error)) if timeout(RELEASE_DELAY, grant.cancelled()).await.is_err() => {
                 Err(error)
             }

@@ -43,7 +43,7 @@ pub(crate) struct OpenFile {
     pub(crate) runs: RunTracker,
     pub(crate) passes: PassTracker,
     pub(crate) base: BaseTracker,
-    pub(crate) copy_state: Mutex<CopyState>,
+    pub(crate) copy_state: Arc<CopyState>,
     pub(crate) can_write: bool,
     /// The lock owners of the unmapped processes that have written it since their last `close`.
     unmapped_writers: Mutex<BTreeSet<LockOwner>>,
@@ -63,7 +63,7 @@ impl OpenFile {
         // SQLite commits by emptying its journal. Held back as a rewrite, the old journal would make the
         // next holder of the database's lock undo that commit.
         if is_emptied && self.base.is_database_journal() {
-            Box::pin(self.session.flush_changes(FlushScope::All)).await?;
+            Box::pin(self.session.flush_changes(FlushScope::AllThrough(self.handle))).await?;
         }
         Ok(())
     }
@@ -76,7 +76,7 @@ impl OpenFile {
             self.session.mark_blind_writer(self.handle);
         }
         if verdict.may_lose_changes {
-            Box::pin(self.copy_before_commit()).await;
+            Box::pin(self.copy_before_save()).await?;
         }
         Ok(())
     }
@@ -162,7 +162,8 @@ impl Volume {
             base.record_contents(process, Contents::new(node.get_file_id(), &status), true);
         }
         let descriptor = Descriptor::new(node.clone(), (caller, process), access, view);
-        let handle = self.open_files.allocate_handle();
+        let (handle, copy_state) =
+            (self.open_files.allocate_handle(), descriptor.copy_state.clone());
         let session = Session::join_file(&self.write_back, handle, descriptor, status);
         let has_own_pin = matches!(source, ReadSource::Pinned(_)) && node.get_pin().is_none();
         let page_reader = has_own_pin.then(|| {
@@ -183,7 +184,7 @@ impl Volume {
             passes: PassTracker::default(),
             base,
             write_back: self.write_back.clone(),
-            copy_state: Mutex::default(),
+            copy_state,
             can_write,
             unmapped_writers: Mutex::default(),
         });
@@ -332,12 +333,9 @@ impl Volume {
             ThreadId::UNMAPPED => open_file.check_unmapped_caller(Some(owner)).await,
             _ => Ok(()),
         };
-        let copy = self.prepare_close(&open_file, caller, process.is_some()).await;
+        self.prepare_close(&open_file, caller, process.is_some());
         let close_result =
             open_file.session.close_descriptor((handle, caller), process, owner).await;
-        if let Some(copy) = copy {
-            copy.run_unless_released();
-        }
         result.and(close_result)
     }
 
@@ -345,7 +343,7 @@ impl Volume {
     /// the background.
     pub async fn release_file(&self, handle: FileHandle) {
         if let Some(open_file) = self.open_files.remove_handle(handle) {
-            open_file.cancel_unneeded_copies();
+            open_file.copy_state.cancel_unneeded_copies();
             open_file.session.release_descriptor(handle).await;
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! Each `close` acknowledges its data, but Linux does not say whether it is the last of a rewrite. And
 //! some stale saves send the same requests as a legitimate one. Files cannot share segments, so the
-//! replaced version stays restorable only as a copy.
+//! replaced version stays restorable only as a copy. The batch of a rewrite carries its [`CopyRequest`],
+//! so every call that ends a rewrite is covered.
 
 use std::collections::VecDeque;
 use std::num::NonZeroUsize;
@@ -13,14 +14,15 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt};
 use lru::LruCache;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
-use truckee_client::{ContentId, Edit, File, FileId, PinnedReader};
+use truckee_client::{ContentId, Edit, File, FileId, FileStatus, PinnedReader};
 use truckee_directory::{Attributes, Directory, Error, TrashId};
 
+use crate::errno::Result;
 use crate::kernel::{CloseCause, ThreadId};
-use crate::nodes::Location;
+use crate::nodes::{Location, Node};
 use crate::open_file::OpenFile;
 use crate::session::RELEASE_DELAY;
 use crate::volume::Volume;
@@ -30,7 +32,9 @@ use crate::write_back::WriteBack;
 const MAX_COPIES_PER_FILE: usize = 3;
 /// The most recently copied files whose copies are counted. The others' stay until they expire.
 const MAX_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
-/// The attempts at one copy in an outage.
+/// The failed reads of the old version after which a save that waits for its copy is refused.
+const MAX_READ_FAILURE_COUNT: usize = 3;
+/// The attempts in an outage at a copy that follows the commit.
 const MAX_ATTEMPT_COUNT: usize = 64;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -68,15 +72,150 @@ impl TrashCopies {
     }
 }
 
+/// When the version that a rewrite replaces is copied.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum CopyTiming {
+    /// From a pin, at a later `close` by a process that may have been killed.
+    AfterKill,
+    /// After the commit, from a pin, unless the release of the descriptor follows.
+    AfterCommit,
+    /// Like `BeforeCommit`, but full servers do not stop the commit, which frees space.
+    BeforeTruncation,
+    /// The commit waits for the copy, and fails with it.
+    BeforeCommit,
+}
+
+#[derive(Default)]
+struct CopyProgress {
+    /// What the closes since the start of the unfinished rewrite have requested.
+    requested_timing: Option<CopyTiming>,
+    has_request: bool,
+    /// The contents of the last copy that is complete, or has begun after its commit.
+    copied_id: Option<ContentId>,
+    read_failure_count: usize,
+}
+
 /// One descriptor's part in the copies.
 #[derive(Default)]
 pub(crate) struct CopyState {
-    /// Whether the replaced version is needed even after the descriptor's release.
-    is_required: bool,
+    progress: Mutex<CopyProgress>,
     has_killed_writer: Arc<AtomicBool>,
-    /// The contents of the last copy, and its [`PendingCopy::first_attempt`].
-    last_copy: Option<(ContentId, CancellationToken)>,
+    /// It is cancelled at a `close` by a process that may have been killed.
+    possible_kill: CancellationToken,
     cancellation: CancellationToken,
+}
+
+impl CopyState {
+    /// Follows the end of the descriptor's rewrite of `node` by a call that requires `min_timing`.
+    pub(crate) fn request_copy(
+        self: &Arc<Self>,
+        node: &Arc<Node>,
+        min_timing: Option<CopyTiming>,
+    ) -> Option<CopyRequest> {
+        let progress = &mut *self.progress.lock();
+        let timing = progress.requested_timing.take().max(min_timing)?;
+        progress.has_request = true;
+        Some(CopyRequest { state: self.clone(), node: node.clone(), timing })
+    }
+
+    /// Follows the release. It cancels a copy for which nothing but a late release has given a reason.
+    pub(crate) fn cancel_unneeded_copies(&self) {
+        if !self.possible_kill.is_cancelled() {
+            self.cancellation.cancel();
+        }
+    }
+
+    /// Precedes a `close` for `cause`. `timing` is what it needs, if it may end the descriptor's rewrite.
+    fn record_close(&self, cause: CloseCause, timing: Option<CopyTiming>) {
+        self.has_killed_writer.fetch_or(cause == CloseCause::Signal, Ordering::Relaxed);
+        if !matches!(cause, CloseCause::Call | CloseCause::Exit) {
+            self.possible_kill.cancel();
+        }
+        let progress = &mut *self.progress.lock();
+        progress.requested_timing = progress.requested_timing.max(timing);
+    }
+}
+
+/// Why the copy that must precede a commit has failed.
+pub(crate) struct CopyError {
+    pub(crate) cause: Error,
+    pub(crate) is_transient: bool,
+}
+
+/// A failed read of the pinned version is an error of the source.
+fn is_read_failure(error: &Error) -> bool {
+    matches!(error, Error::Client(truckee_client::Error::Source(_)))
+}
+
+fn is_transient(error: &Error) -> bool {
+    is_read_failure(error)
+        || matches!(error, Error::Contended { .. })
+        || matches!(error, Error::Client(error) if error.is_transient())
+}
+
+/// Requests a copy of the version that a commit replaces.
+#[derive(Clone)]
+pub(crate) struct CopyRequest {
+    state: Arc<CopyState>,
+    node: Arc<Node>,
+    pub(crate) timing: CopyTiming,
+}
+
+impl CopyRequest {
+    /// Precedes a commit to `file` that replaces `base`. Returns any copy that must follow the commit.
+    /// It copies nothing if `base` is empty, unlinked or already copied.
+    pub(crate) async fn preserve_version(
+        &self,
+        write_back: &Arc<WriteBack>,
+        file: &File,
+        base: &FileStatus,
+    ) -> Result<Option<PendingCopy>, CopyError> {
+        let (location, is_unlinked) =
+            (self.node.get_location(), self.node.state.lock().is_unlinked);
+        let is_copied = self.state.progress.lock().copied_id == Some(base.content_id);
+        let is_needed = base.size > 0 && !is_unlinked && !is_copied;
+        let Some(directory) = location.directory.clone().filter(|_| is_needed) else {
+            return Ok(None);
+        };
+        let view = match file.get_newest_view() {
+            Some(view) if view.get_status().version >= base.version => view,
+            _ => {
+                file.fetch_latest_view().await.map_err(|error| self.classify_error(error.into()))?
+            }
+        };
+        let copy = PendingCopy {
+            write_back: write_back.clone(),
+            file_id: self.node.get_file_id(),
+            reader: view.request_pin(),
+            directory,
+            location,
+            state: self.state.clone(),
+            timing: self.timing,
+        };
+        let deferred_copy = match self.timing {
+            CopyTiming::AfterKill | CopyTiming::AfterCommit => Some(copy),
+            timing => {
+                match Box::pin(copy.store_copy()).await {
+                    Ok(id) => copy.record_copy(id),
+                    // The file is in the trash with its directory.
+                    Err(Error::Removed) => {}
+                    Err(Error::Client(truckee_client::Error::DiskFull { .. }))
+                        if timing == CopyTiming::BeforeTruncation => {}
+                    Err(error) => return Err(self.classify_error(error)),
+                }
+                None
+            }
+        };
+        self.state.progress.lock().copied_id = Some(base.content_id);
+        Ok(deferred_copy)
+    }
+
+    /// A version that stays unreadable must not delay the file's commits for good.
+    fn classify_error(&self, cause: Error) -> CopyError {
+        let count = &mut self.state.progress.lock().read_failure_count;
+        *count += usize::from(is_read_failure(&cause));
+        CopyError { is_transient: is_transient(&cause) && *count < MAX_READ_FAILURE_COUNT, cause }
+    }
 }
 
 /// A pinned version, and the entry under which it goes to the trash.
@@ -86,10 +225,8 @@ pub(crate) struct PendingCopy {
     reader: PinnedReader,
     directory: Directory,
     location: Arc<Location>,
-    has_killed_writer: Arc<AtomicBool>,
-    cancellation: CancellationToken,
-    /// It is cancelled when the first attempt has ended.
-    first_attempt: CancellationToken,
+    state: Arc<CopyState>,
+    timing: CopyTiming,
 }
 
 impl PendingCopy {
@@ -105,21 +242,13 @@ impl PendingCopy {
         self.directory.store_trashed_file(&self.location.entry.1, write_copy).await
     }
 
-    /// Calls [`Self::store_copy`] after `delay`, and again in an outage.
-    async fn store_with_retries(&self, delay: Duration) -> Result<TrashId, Error> {
-        sleep(delay).await;
+    /// Calls [`Self::store_copy`] after [`RELEASE_DELAY`], and again in an outage.
+    async fn store_with_retries(&self) -> Result<TrashId, Error> {
+        sleep(RELEASE_DELAY).await;
         let mut result = self.store_copy().await;
-        self.first_attempt.cancel();
         for _ in 1..MAX_ATTEMPT_COUNT {
-            let is_transient = match &result {
-                // A failed read of the pinned version is an error of the source.
-                Err(Error::Client(truckee_client::Error::Source(_)) | Error::Contended { .. }) => {
-                    true
-                }
-                Err(Error::Client(error)) => error.is_transient(),
-                _ => false,
-            };
-            if !is_transient || self.write_back.shutdown.is_cancelled() {
+            if !result.as_ref().is_err_and(is_transient) || self.write_back.shutdown.is_cancelled()
+            {
                 break;
             }
             sleep(RETRY_INTERVAL).await;
@@ -128,140 +257,114 @@ impl PendingCopy {
         result
     }
 
-    /// Starts the copy after `delay`.
-    fn spawn_task(self, delay: Duration) {
-        self.write_back.clone().trash_copies.tasks.spawn(async move {
-            let copy = Box::pin(self.store_with_retries(delay));
-            let Some(result) = self.cancellation.run_until_cancelled(copy).await else { return };
-            let Self {
-                write_back, file_id, reader, directory, location, has_killed_writer, ..
-            } = self;
-            drop(reader);
-            let path = &location.path;
-            let id = match result {
-                Ok(id) => id,
-                Err(error) => {
-                    return tracing::warn!("cannot copy the old {path} to the trash: {error}");
-                }
-            };
-            let copy = FinishedCopy { directory, id, has_killed_writer };
-            if let Some(old) = write_back.trash_copies.add_copy(file_id, copy)
-                && let Err(error) = Box::pin(old.directory.purge_entry(old.id)).await
-            {
-                tracing::debug!("cannot purge an earlier copy of {path}: {error}");
+    /// Counts the copy, which is stored as `id`, and starts to purge the file's oldest past the limit.
+    fn record_copy(self, id: TrashId) {
+        let Self { write_back, file_id, directory, location, state, .. } = self;
+        let has_killed_writer = state.has_killed_writer.clone();
+        let copy = FinishedCopy { directory, id, has_killed_writer };
+        let Some(old) = write_back.trash_copies.add_copy(file_id, copy) else { return };
+        write_back.trash_copies.tasks.spawn(async move {
+            if let Err(error) = Box::pin(old.directory.purge_entry(old.id)).await {
+                tracing::debug!("cannot purge an earlier copy of {}: {error}", location.path);
             }
         });
     }
 
-    /// Starts the copy unless the release of the descriptor follows the `close` that has just ended.
+    /// Starts the copy unless the release of the descriptor follows the commit that has just ended.
     pub(crate) fn run_unless_released(self) {
-        self.spawn_task(RELEASE_DELAY);
+        self.write_back.clone().trash_copies.tasks.spawn(async move {
+            if self.timing == CopyTiming::AfterKill {
+                tokio::select! {
+                    biased;
+                    () = self.state.possible_kill.cancelled() => {}
+                    () = self.state.cancellation.cancelled() => return,
+                    // The program can no longer finish the file.
+                    () = self.write_back.unmounting.cancelled() => {}
+                }
+            }
+            let copy = Box::pin(self.store_with_retries());
+            let result = self.state.cancellation.run_until_cancelled(copy).await;
+            match result {
+                Some(Ok(id)) => self.record_copy(id),
+                Some(Err(error)) => {
+                    let path = &self.location.path;
+                    tracing::warn!("cannot copy the old {path} to the trash: {error}");
+                }
+                None => {}
+            }
+        });
     }
 }
 
 impl OpenFile {
-    /// Pins the stored version for a copy, unless it is empty, unlinked or already being copied. The
-    /// session must hold the exclusive lease, which makes the newest known version the latest.
-    fn plan_copy(&self) -> Option<PendingCopy> {
-        let view = self.node.file.get_newest_view().filter(|view| view.get_status().size > 0)?;
-        let (location, is_unlinked) =
-            (self.node.get_location(), self.node.state.lock().is_unlinked);
-        let directory = location.directory.clone().filter(|_| !is_unlinked)?;
-        let (state, content_id) = (&mut *self.copy_state.lock(), view.get_status().content_id);
-        if state.last_copy.as_ref().is_some_and(|(copied_id, _)| *copied_id == content_id) {
-            return None;
-        }
-        let first_attempt = CancellationToken::new();
-        state.last_copy = Some((content_id, first_attempt.clone()));
-        Some(PendingCopy {
-            first_attempt,
-            write_back: self.write_back.clone(),
-            file_id: self.node.get_file_id(),
-            reader: view.request_pin(),
-            directory,
-            location,
-            has_killed_writer: state.has_killed_writer.clone(),
-            cancellation: state.cancellation.clone(),
+    /// Copies the stored version. The session must hold the exclusive lease.
+    pub(crate) async fn copy_before_save(&self) -> Result<()> {
+        let (state, node) = (self.copy_state.clone(), self.node.clone());
+        let request = CopyRequest { state, node, timing: CopyTiming::BeforeCommit };
+        let base = self.session.get_base();
+        let result = request.preserve_version(&self.write_back, &self.node.file, &base).await;
+        result.map(drop).map_err(|CopyError { cause, .. }| {
+            let path = &self.node.get_location().path;
+            tracing::error!(
+                "cannot save {path}: cannot copy the old version to the trash: {cause}"
+            );
+            cause.into()
         })
-    }
-
-    /// Copies the stored version, and waits up to the busy timeout for that. A longer copy continues
-    /// from its pin.
-    pub(crate) async fn copy_before_commit(&self) {
-        self.copy_state.lock().is_required = true;
-        if let Some(copy) = self.plan_copy() {
-            copy.spawn_task(Duration::ZERO);
-        }
-        let Some((_, first_attempt)) = self.copy_state.lock().last_copy.clone() else { return };
-        let busy_timeout = self.write_back.directories.get_options().busy_timeout;
-        _ = timeout(busy_timeout, first_attempt.cancelled()).await;
-    }
-
-    /// Precedes a `close` by `caller`, a thread of process `pid`, that may end this descriptor's rewrite.
-    /// If that may be unfinished, it copies the stored version. If only a late release would show that,
-    /// it returns the copy.
-    async fn prepare_rewrite_end(&self, caller: ThreadId, pid: u32) -> Option<PendingCopy> {
-        let Self { session, handle, .. } = self;
-        let is_user = session.inspect_state(|state| state.is_descriptor_used_by(*handle, pid));
-        let cause = match caller {
-            ThreadId::UNMAPPED => CloseCause::Unknown,
-            _ => self.write_back.kernel.find_close_cause(caller),
-        };
-        if cause == CloseCause::Signal {
-            self.copy_state.lock().has_killed_writer.store(true, Ordering::Relaxed);
-            if is_user {
-                session.record_kill(*handle, pid);
-            }
-        }
-        let is_required = {
-            let state = &mut *self.copy_state.lock();
-            state.is_required |= !matches!(cause, CloseCause::Call | CloseCause::Exit);
-            state.is_required
-        };
-        if !(is_user && session.inspect_state(|state| state.is_rewritten_through(*handle))) {
-            return None;
-        }
-        // A redirection closes the original descriptor before its first write.
-        let is_redirection =
-            session.get_size() == 0 && session.inspect_state(|state| state.has_rewrite_from_open());
-        if !(is_required || is_redirection) {
-            return self.plan_copy();
-        }
-        self.copy_before_commit().await;
-        None
-    }
-
-    /// Follows the release. It cancels a copy for which nothing but a late release has given a reason.
-    pub(crate) fn cancel_unneeded_copies(&self) {
-        let state = self.copy_state.lock();
-        if !state.is_required {
-            state.cancellation.cancel();
-        }
     }
 }
 
 impl Volume {
-    /// Precedes a `close` of `closed` by `caller`, which `may_be_user` of it. Returns any copy that
-    /// must follow the `close`.
-    pub(crate) async fn prepare_close(
+    /// Precedes a `close` of `closed` by `caller`, which `may_be_user` of it. Records what that
+    /// shows about a rewrite of the file.
+    pub(crate) fn prepare_close(
         &self,
         closed: &Arc<OpenFile>,
         caller: ThreadId,
         may_be_user: bool,
-    ) -> Option<PendingCopy> {
-        let (takes_part, locked_rewriter) = closed.session.inspect_state(|state| {
-            (
-                state.is_rewritten_through(closed.handle),
-                state.find_rewriter().filter(|_| state.has_locks()),
-            )
+    ) {
+        let session = &closed.session;
+        let (takes_part, rewriter, has_locks) = session.inspect_state(|state| {
+            (state.is_rewritten_through(closed.handle), state.find_rewriter(), state.has_locks())
         });
-        let has_copy = closed.copy_state.lock().last_copy.is_some();
-        let writer = match locked_rewriter {
-            _ if may_be_user && (takes_part || has_copy) => closed.clone(),
-            // The `close` of any descriptor removes its process's `fcntl` locks, which ends the rewrite.
-            Some(handle) => self.open_files.get_handle(handle).ok()?,
-            None => return None,
+        let has_copy = may_be_user && closed.copy_state.progress.lock().has_request;
+        // The `close` of any descriptor removes its process's `fcntl` locks, which ends the rewrite.
+        let rewriter = rewriter.filter(|_| has_locks || (may_be_user && takes_part));
+        if !has_copy && rewriter.is_none() {
+            return;
+        }
+        let cause = match caller {
+            ThreadId::UNMAPPED => CloseCause::Unknown,
+            _ => self.kernel.find_close_cause(caller),
         };
-        Box::pin(writer.prepare_rewrite_end(caller, self.kernel.get_process_id(caller).pid)).await
+        if has_copy {
+            closed.copy_state.record_close(cause, None);
+        }
+        let Some(rewriter) = rewriter.and_then(|it| self.open_files.get_handle(it).ok()) else {
+            return;
+        };
+        let pid = self.kernel.get_process_id(caller).pid;
+        if matches!(cause, CloseCause::Signal | CloseCause::PossibleSignal) {
+            session.record_killed_holder(pid);
+        }
+        if !session.inspect_state(|state| state.is_descriptor_used_by(rewriter.handle, pid)) {
+            return;
+        }
+        if cause == CloseCause::Signal {
+            session.record_kill(rewriter.handle, pid);
+        }
+        let is_empty = session.get_size() == 0;
+        // A redirection closes the original descriptor before its first write. Any other process that has
+        // used the descriptor still has it, because its `close` would have ended the rewrite.
+        let may_continue = session.inspect_state(|state| {
+            state.has_rewrite_from_open()
+                && (is_empty || state.is_descriptor_shared(rewriter.handle))
+        });
+        let timing = match cause {
+            _ if may_continue => CopyTiming::BeforeCommit,
+            CloseCause::Call | CloseCause::Exit => CopyTiming::AfterCommit,
+            CloseCause::Unknown if is_empty => CopyTiming::BeforeTruncation,
+            _ => CopyTiming::BeforeCommit,
+        };
+        rewriter.copy_state.record_close(cause, Some(timing));
     }
 }

@@ -24,6 +24,8 @@ use crate::changes::{ChangeSet, Chunk};
 use crate::locked_files::LockError;
 use crate::name_check::commit_through_nodes;
 use crate::nodes::Node;
+use crate::trash_copy::{CopyError, CopyRequest};
+use crate::write_back::WriteBack;
 
 /// A contiguous batch of this size is streamed, which codes it on several threads.
 pub(super) const MIN_STREAMED_BYTES: usize = 4 << 20;
@@ -42,6 +44,8 @@ pub(super) enum AttemptError {
     Client(Error),
     /// Nothing was sent, because of a lock on another file.
     Lock(LockError),
+    /// Nothing was sent, because the old version has no trash copy.
+    Copy(CopyError),
 }
 
 impl From<Error> for AttemptError {
@@ -60,6 +64,7 @@ pub(super) struct Attempt {
     attributes: AttributeChange,
     base_time: SystemTime,
     pattern: WritePattern,
+    copy_request: Option<CopyRequest>,
     /// Whether the commit requires the contents of `base`.
     pub(super) is_conditional: bool,
     pub(super) pending: Option<PendingAttempt>,
@@ -98,6 +103,7 @@ impl Attempt {
             attributes: batch.attributes,
             base_time: state.base_time,
             pattern,
+            copy_request: batch.copy_request.clone(),
             protection: state
                 .find_protection(&batch.pids)
                 .filter(|_| batch.kind != BatchKind::Attributes),
@@ -155,7 +161,7 @@ impl Attempt {
     /// Commits the batch, unless the pending attempt proves to be applied.
     pub(super) async fn commit_batch(
         &mut self,
-        directories: &Directories,
+        write_back: &Arc<WriteBack>,
     ) -> Result<Commit, AttemptError> {
         let mut receipt = None;
         if let Some((pending, was_conditional)) = self.pending {
@@ -166,14 +172,31 @@ impl Attempt {
         }
         let WriteReceipt { version, size, content_id, .. } = match receipt {
             Some(receipt) => receipt,
-            None => self.send_edit(directories).await?,
+            None => self.copy_and_send_edit(write_back).await?,
         };
         let status = FileStatus { version, size, content_id, ..self.base.clone() };
         Ok(Commit { parent: self.find_parent_contents(&status).await, status })
     }
 
-    async fn send_edit(&mut self, directories: &Directories) -> Result<WriteReceipt, AttemptError> {
+    async fn copy_and_send_edit(
+        &mut self,
+        write_back: &Arc<WriteBack>,
+    ) -> Result<WriteReceipt, AttemptError> {
         self.pending = None;
+        let mut deferred_copy = None;
+        if let Some(request) = &self.copy_request {
+            let copy = Box::pin(request.preserve_version(write_back, &self.file, &self.base));
+            deferred_copy = copy.await.map_err(AttemptError::Copy)?;
+        }
+        let result = self.send_edit(&write_back.directories).await;
+        // A later attempt may find this one applied, and can then no longer pin the old version.
+        if let Some(copy) = deferred_copy {
+            copy.run_unless_released();
+        }
+        result
+    }
+
+    async fn send_edit(&mut self, directories: &Directories) -> Result<WriteReceipt, AttemptError> {
         let file = match self.is_conditional {
             true => self.file.to_content_exclusive(&self.base),
             false => self.file.clone(),

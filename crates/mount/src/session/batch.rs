@@ -14,6 +14,7 @@ use crate::attribute_change::AttributeChange;
 use crate::changes::ChangeSet;
 use crate::errno::Result;
 use crate::nodes::Node;
+use crate::trash_copy::CopyRequest;
 
 /// The batches that wait for the grid, past which a write waits too.
 const MAX_READY_COUNT: usize = 2;
@@ -51,6 +52,8 @@ pub(super) struct Batch {
     pub(super) is_requested: bool,
     /// The descriptor that has truncated the file to 0 bytes, until that is acknowledged.
     pub(super) rewriter: Option<FileHandle>,
+    /// It is set at the end of a rewrite.
+    pub(super) copy_request: Option<CopyRequest>,
     /// When the series of maximal requests began with which the batch ends.
     pub(super) partial_write: Option<Instant>,
     /// The calls of that series that may have further requests.
@@ -90,7 +93,14 @@ impl Batch {
         self.waiters.drain(..).for_each(|waiter| waiter.send(outcome));
     }
 
+    /// Keeps the stricter of `request` and the present request.
+    pub(super) fn add_copy_request(&mut self, request: Option<CopyRequest>) {
+        let requests = request.into_iter().chain(self.copy_request.take());
+        self.copy_request = requests.max_by_key(|request| request.timing);
+    }
+
     fn merge_batch(&mut self, mut later: Self) {
+        self.add_copy_request(later.copy_request);
         self.kind = self.kind.max(later.kind);
         self.edit_changes().merge_changes(Arc::unwrap_or_clone(later.changes));
         self.attributes.merge_change(later.attributes);

@@ -1,13 +1,14 @@
 //! Decides when a batch is committed, and applies the outcome.
 
 use std::collections::VecDeque;
+use std::io;
 use std::mem::take;
 
 use fuser::{Errno, FileHandle};
 use truckee_client::{Error, Version};
 
 use super::admission::WaitingChange;
-use super::attempt::{Attempt, AttemptError, Commit, PendingAttempt};
+use super::attempt::{Attempt, AttemptError, Commit, PendingAttempt, to_source_error};
 use super::batch::Batch;
 use super::descriptor::{Descriptor, Revision};
 use super::event::{Change, ChangeOutcome, FlushScope, Reply};
@@ -19,6 +20,7 @@ use crate::base_versions::Contents;
 use crate::errno::{Failure, Result};
 use crate::locked_files::LockError;
 use crate::recovery::RecoveryOrigin;
+use crate::trash_copy::{CopyError, CopyTiming};
 use crate::write_back::STALL_TIMEOUT;
 
 const RECENT_VERSION_COUNT: usize = 16;
@@ -59,7 +61,7 @@ impl State {
     pub(super) fn begin_flush(&mut self, scope: FlushScope, reply: Reply<Result<()>>) {
         let is_in_scope = |handle: &FileHandle, descriptor: &Descriptor| match scope {
             FlushScope::Ready => false,
-            FlushScope::All => true,
+            FlushScope::All | FlushScope::AllThrough(_) => true,
             FlushScope::Process(pid) => descriptor.is_used_by(pid),
             FlushScope::Descriptor { handle: flushed, pid } => {
                 *handle == flushed && pid.is_some_and(|pid| descriptor.is_used_by(pid))
@@ -72,7 +74,15 @@ impl State {
                 handles.push(*handle);
             }
         }
-        self.end_rewrite(|batch| handles.iter().any(|handle| batch.writers.contains_key(handle)));
+        let pid = match scope {
+            FlushScope::Ready | FlushScope::All => None,
+            FlushScope::AllThrough(handle) => {
+                self.descriptors.get(&handle).map(|it| it.process.pid)
+            }
+            FlushScope::Process(pid) => Some(pid),
+            FlushScope::Descriptor { pid, .. } => pid,
+        };
+        self.end_rewrite(|batch| handles.iter().any(|it| batch.writers.contains_key(it)), pid);
         if !(handles.is_empty() && matches!(scope, FlushScope::Descriptor { .. })) {
             self.queue.end_partial_write();
         }
@@ -84,14 +94,22 @@ impl State {
 
     /// Declares the rewrite complete if `predicate` holds for its batch. During an unmount it is dropped
     /// instead, because its program may be closing the file after a failure of any other call.
-    pub(super) fn end_rewrite(&mut self, predicate: impl FnOnce(&Batch) -> bool) {
+    ///
+    /// Unless process `pid` has used the rewriter's descriptor, the commit waits for a trash copy.
+    pub(super) fn end_rewrite(&mut self, predicate: impl FnOnce(&Batch) -> bool, pid: Option<u32>) {
         if !self.queue.find_rewrite().is_some_and(predicate) {
             return;
         }
         if self.write_back.unmounting.is_cancelled() {
             self.drop_rewrite(Errno::ENOTCONN.into(), "the mount was stopped");
-        } else if let Some(batch) = self.queue.batches.back_mut() {
-            batch.rewriter = None;
+        } else if let Some(batch) = self.queue.batches.back_mut()
+            && let Some(rewriter) = batch.rewriter.take().and_then(|it| self.descriptors.get(&it))
+        {
+            let timing = match pid.is_some_and(|pid| rewriter.is_used_by(pid)) {
+                true => rewriter.has_truncating_open.then_some(CopyTiming::AfterKill),
+                false => Some(CopyTiming::BeforeCommit),
+            };
+            batch.add_copy_request(rewriter.copy_state.request_copy(&rewriter.node, timing));
         }
     }
 
@@ -130,6 +148,7 @@ impl State {
         let is_transient = match &result {
             Err(AttemptError::Client(error)) => error.is_transient(),
             Err(AttemptError::Lock(error)) => matches!(error, LockError::Unverified(_)),
+            Err(AttemptError::Copy(error)) => error.is_transient,
             Ok(_) => false,
         };
         if let Some((batch, WaitingChange { change, reply, .. })) = commits.unqueued_append.take() {
@@ -142,6 +161,7 @@ impl State {
                 Err(AttemptError::Client(error)) => {
                     return reply.send(Ok(ChangeOutcome::Refused(error)));
                 }
+                Err(AttemptError::Copy(_)) => unreachable!("an append has no copy request"),
                 Err(AttemptError::Lock(error)) => {
                     return reply.send(Err(error.report_refusal(&self.path)));
                 }
@@ -156,6 +176,13 @@ impl State {
             Ok(commit) => return self.record_commit(attempt, commit),
             Err(AttemptError::Lock(LockError::Lost(reason))) => {
                 return self.drop_batches(0, Errno::ESTALE.into(), &reason);
+            }
+            Err(AttemptError::Copy(CopyError { cause, .. })) => {
+                let reason = format!("cannot copy the old version to the trash: {cause}");
+                if !is_transient {
+                    return self.drop_batches(0, cause.into(), &reason);
+                }
+                to_source_error(io::Error::other(reason))
             }
             Err(AttemptError::Client(error) | AttemptError::Lock(LockError::Unverified(error))) => {
                 error

@@ -11,10 +11,12 @@ use tokio::time::Instant;
 use truckee_client::{ContentId, FileStatus, PinnedReader, Version, VersionView};
 
 use super::Session;
+use super::event::FlushScope;
 use super::state::State;
 use crate::errno::{Failure, Result};
 use crate::kernel::{Kernel, ProcessId, ThreadId, list_ancestor_pids};
 use crate::nodes::Node;
+use crate::trash_copy::CopyState;
 
 /// The separate ranges that a descriptor remembers. A further one is joined to its nearest neighbour.
 const MAX_RANGE_COUNT: usize = 4096;
@@ -67,6 +69,9 @@ pub(crate) struct Descriptor {
     /// Whether it has written outside any lock, and keeps the exclusive lease until it is closed.
     pub(super) holds_lease: bool,
     pub(super) has_locked: bool,
+    /// A process that was killed during a rewrite, while it had a lock through this descriptor.
+    killed_holder_pid: Option<u32>,
+    pub(crate) copy_state: Arc<CopyState>,
     /// Whether its `O_TRUNC` found the file empty and is not acknowledged yet. Its first change then
     /// starts the rewrite.
     pub(super) has_deferred_rewrite: bool,
@@ -107,6 +112,8 @@ impl Descriptor {
             failure: None,
             holds_lease: false,
             has_locked: false,
+            killed_holder_pid: None,
+            copy_state: Arc::default(),
             has_deferred_rewrite: false,
             has_truncating_open: false,
             is_blind_writer: false,
@@ -208,6 +215,12 @@ impl State {
         self.get_descriptor(handle).is_ok_and(|descriptor| descriptor.is_used_by(pid))
     }
 
+    /// Returns whether a process other than its opener has written `handle`.
+    pub(crate) fn is_descriptor_shared(&self, handle: FileHandle) -> bool {
+        self.get_descriptor(handle)
+            .is_ok_and(|it| it.writer_pids.values().any(|pid| *pid != it.process.pid))
+    }
+
     /// Returns the descriptor that has begun the unfinished rewrite.
     pub(crate) fn find_rewriter(&self) -> Option<FileHandle> {
         self.queue.find_rewrite()?.rewriter
@@ -219,18 +232,26 @@ impl State {
         rewriter.is_some_and(|rewriter| rewriter.has_truncating_open)
     }
 
-    /// Returns whether there is a rewrite, and none of `holders` or their descendants takes part in it.
-    /// Each holder is the descriptor and the PID of a lock.
-    pub(super) fn has_unrelated_rewrite(&self, holders: &[(FileHandle, u32)]) -> bool {
-        let Some(batch) = self.queue.find_rewrite() else { return false };
+    /// Returns what the unlock of `holders` commits, each the descriptor and the PID of a lock. That
+    /// includes a rewrite only if a holder takes part in it, or a descendant of one that was not killed.
+    pub(super) fn choose_unlock_scope(&self, holders: &[(FileHandle, u32)]) -> FlushScope {
+        let Some(batch) = self.queue.find_rewrite() else { return FlushScope::All };
         let kernel = &*self.write_back.kernel;
         let mut writers = self.descriptors.iter().filter(|it| batch.writers.contains_key(it.0));
-        !writers.any(|(handle, writer)| {
+        let own_writer =
+            writers.clone().find(|(_, it)| holders.iter().any(|(_, pid)| it.is_used_by(*pid)));
+        if let Some((handle, _)) = own_writer {
+            return FlushScope::AllThrough(*handle);
+        }
+        let is_related = writers.any(|(handle, writer)| {
             let ancestors: Vec<_> = list_ancestor_pids(kernel, writer.process.pid).collect();
             holders.iter().any(|(lock_handle, pid)| {
-                lock_handle == handle || writer.is_used_by(*pid) || ancestors.contains(pid)
+                let locked = self.get_descriptor(*lock_handle);
+                let is_killed = locked.is_ok_and(|it| it.killed_holder_pid == Some(*pid));
+                lock_handle == handle || (ancestors.contains(pid) && !is_killed)
             })
-        })
+        });
+        if is_related { FlushScope::All } else { FlushScope::Ready }
     }
 
     /// Returns whether `handle` takes part in an unfinished rewrite.
@@ -240,6 +261,14 @@ impl State {
 }
 
 impl Session {
+    /// Precedes a `close` by the killed process `pid`, whose unlocks then end no descendant's rewrite.
+    pub(crate) fn record_killed_holder(&self, pid: u32) {
+        let state = &mut *self.state.lock();
+        for held in state.locks.list_locks().filter(|held| held.lock.pid == pid) {
+            state.descriptors.entry(held.handle).and_modify(|it| it.killed_holder_pid = Some(pid));
+        }
+    }
+
     /// Precedes a truncation to 0 through `handle`, by its `O_TRUNC` if `is_open`.
     pub(crate) fn record_truncation(&self, handle: FileHandle, is_open: bool) {
         let state = &mut *self.state.lock();

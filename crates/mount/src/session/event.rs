@@ -76,14 +76,14 @@ pub(super) enum ChangeOutcome {
 pub(crate) enum FlushScope {
     /// All but an unfinished rewrite.
     Ready,
+    /// A rewrite that it ends counts as unfinished.
     All,
+    /// Like `All`, for a call through this descriptor, whose process may finish its own rewrite.
+    AllThrough(FileHandle),
     /// All but a rewrite in which the process with this PID takes no part.
     Process(u32),
     /// All that is complete, and what process `pid` may have begun through `handle`.
-    Descriptor {
-        handle: FileHandle,
-        pid: Option<u32>,
-    },
+    Descriptor { handle: FileHandle, pid: Option<u32> },
 }
 
 /// Commits resume when it is dropped.

@@ -132,7 +132,7 @@ impl Job {
                     Event::Compared { handle, current, is_unchanged }
                 }
                 Self::Commit(mut attempt) => {
-                    let result = Box::pin(attempt.commit_batch(&write_back.directories)).await;
+                    let result = Box::pin(attempt.commit_batch(&write_back)).await;
                     Event::Committed(attempt, result)
                 }
                 Self::Spill(original) => {

@@ -189,11 +189,13 @@ impl Session {
     async fn commit_locked_changes(self: &Arc<Self>, holders: &[(FileHandle, u32)]) -> Result<()> {
         // A rewrite that began outside the lock, or in an unrelated process, keeps the lease, and stays
         // incomplete.
-        let has_holder = self.inspect_state(|state| {
-            state.descriptors.values().any(|writer| writer.holds_lease)
-                || state.has_unrelated_rewrite(holders)
+        let scope = self.inspect_state(|state| {
+            match state.descriptors.values().any(|writer| writer.holds_lease) {
+                true => FlushScope::Ready,
+                false => state.choose_unlock_scope(holders),
+            }
         });
-        self.flush_changes(if has_holder { FlushScope::Ready } else { FlushScope::All }).await
+        self.flush_changes(scope).await
     }
 
     /// Returns once the queue has every earlier store into a shared mapping, or it was refused.

@@ -300,6 +300,7 @@ impl State {
     }
 
     fn remove_descriptor(&mut self, handle: FileHandle) {
+        self.end_rewrite(|batch| batch.rewriter == Some(handle), None);
         let Some(Descriptor { inode, .. }) = self.descriptors.remove(&handle) else { return };
         // The kernel drops the pages at the next open.
         if self.list_descriptors(inode).next().is_none() {
@@ -311,7 +312,6 @@ impl State {
         self.lock_followers.remove(&handle);
         self.drops.remove_descriptor(handle);
         self.end_large_append(handle);
-        self.end_rewrite(|batch| batch.rewriter == Some(handle));
         if self.queue.batches.iter().any(|batch| batch.writers.contains_key(&handle)) {
             self.queue.request_commit();
         }

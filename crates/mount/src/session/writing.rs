@@ -245,7 +245,7 @@ impl Session {
             }
         }
         if !self.apply_change((handle, caller), Change::Write(request)).await? && is_durable {
-            let result = self.flush_changes(FlushScope::All).await;
+            let result = self.flush_changes(FlushScope::AllThrough(handle)).await;
             self.wait_for_saves().await;
             self.inspect_state(|state| {
                 state.report_writer_failure(handle).and(result).and(state.check_writer(handle))

@@ -14,10 +14,11 @@ use crate::process::Process;
 use crate::support::EmptyKernel;
 use crate::trash::read_trash;
 
-const SURVIVOR_PID: u32 = 100;
+pub const SURVIVOR_PID: u32 = 100;
 
 /// A kernel in which each `close` is that of a killed process, unless that has [`SURVIVOR_PID`].
-struct KillingKernel;
+/// The parent of each process has the next lower PID.
+pub struct KillingKernel;
 
 impl Kernel for KillingKernel {
     fn invalidate_attributes(&self, number: INodeNo) -> io::Result<()> {
@@ -43,6 +44,10 @@ impl Kernel for KillingKernel {
 
     fn get_process_id(&self, thread_id: ThreadId) -> ProcessId {
         EmptyKernel.get_process_id(thread_id)
+    }
+
+    fn get_parent_pid(&self, pid: u32) -> Option<u32> {
+        (pid > 1).then(|| pid - 1)
     }
 
     fn find_close_cause(&self, ThreadId(pid): ThreadId) -> CloseCause {

@@ -105,6 +105,11 @@ impl<'a> Process<'a> {
 }
 
 impl File<'_> {
+    /// Returns the same open file description, as process `pid` uses it.
+    pub fn to_inherited(&self, pid: u32) -> Self {
+        Self { process: Process::new(self.process.volume, pid), ..*self }
+    }
+
     pub async fn read_bytes(&self, offset: u64, length: u32) -> Result<Bytes> {
         let Process { volume, caller } = self.process;
         Box::pin(volume.read_file(self.handle, offset, length, caller)).await.map_err(to_errno)
