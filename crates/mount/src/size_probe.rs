@@ -66,6 +66,17 @@ fn detach_thread() -> io::Result<u32> {
     }
 }
 
+/// Runs `call` on a thread without descriptors, with that thread's ID, and waits for its result.
+///
+/// `call` must not log or wake a task, which dropping a channel's sender also does: both write to a descriptor.
+fn run_detached<T: Send>(call: impl FnOnce(u32) -> T + Send) -> io::Result<T> {
+    std::thread::scope(|scope| {
+        let thread =
+            std::thread::Builder::new().spawn_scoped(scope, || detach_thread().map(call))?;
+        thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))
+    })
+}
+
 impl SizeProbe {
     pub(crate) fn new(mount_point: PathBuf) -> Self {
         Self { mount_point, probes: Mutex::default() }
@@ -84,13 +95,18 @@ impl SizeProbe {
     ) -> impl Future<Output = io::Result<T>> {
         let (sender, receiver) = oneshot::channel();
         let run_call = move || {
-            let (thread_id, number) = (detach_thread()?, probe.target);
+            let number = probe.target;
             let mut path = self.mount_point.join(DIRECTORY_NAME);
             path.extend((number != DIRECTORY_NUMBER).then(|| number.0.to_string()));
-            self.probes.lock().insert(thread_id, probe);
-            let result = call(&path);
-            self.probes.lock().remove(&thread_id);
-            Ok(result?)
+            // The probe returns to this thread, which drops its sender.
+            let mut probe = Some(probe);
+            let result = run_detached(|thread_id| {
+                self.probes.lock().extend(probe.take().map(|probe| (thread_id, probe)));
+                let result = call(&path);
+                probe = self.probes.lock().remove(&thread_id);
+                result
+            });
+            Ok(result??)
         };
         let thread = std::thread::Builder::new().spawn(move || _ = sender.send(run_call()));
         async move {
@@ -169,5 +185,52 @@ impl Volume {
         let file_attr = self.describe_node(number)?;
         self.nodes.lock().count_lookup(number)?;
         Ok(FileAttr { ino: number, ..file_attr })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::pin::pin;
+    use std::sync::{Barrier, mpsc};
+    use std::task::{Context, Wake, Waker};
+
+    use super::*;
+
+    /// Writes to a descriptor, as Tokio's waker does, and reports the result.
+    struct DescriptorWaker {
+        writer: io::PipeWriter,
+        result_sender: mpsc::Sender<io::Result<()>>,
+    }
+
+    impl Wake for DescriptorWaker {
+        fn wake(self: Arc<Self>) {
+            _ = self.result_sender.send((&self.writer).write_all(&[1]));
+        }
+    }
+
+    #[test]
+    fn probe_wakes_tasks_from_a_thread_with_descriptors() {
+        static POLL_BARRIER: Barrier = Barrier::new(2);
+        let (_reader, writer) = io::pipe().unwrap();
+        let (result_sender, result_receiver) = mpsc::channel();
+        let waker = Waker::from(Arc::new(DescriptorWaker { writer, result_sender }));
+        let mut context = Context::from_waker(&waker);
+        let (guard_sender, guard_receiver) = oneshot::channel();
+        let probe = Probe { target: INodeNo::ROOT, guard_sender: Some(guard_sender) };
+        let mut completion =
+            pin!(Arc::new(SizeProbe::new(PathBuf::new())).run_probe(probe, |_| {
+                POLL_BARRIER.wait();
+                Ok(())
+            }));
+        let mut guard_receiver = pin!(guard_receiver);
+        assert!(completion.as_mut().poll(&mut context).is_pending());
+        assert!(guard_receiver.as_mut().poll(&mut context).is_pending());
+
+        POLL_BARRIER.wait();
+
+        for _ in 0..2 {
+            result_receiver.recv().unwrap().expect("the waker's descriptor is open");
+        }
     }
 }
