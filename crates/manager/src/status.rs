@@ -62,7 +62,7 @@ pub enum ServerHealth {
     Lost,
     /// A manager has caught it dropping or altering data.
     Quarantined,
-    /// Its disk completes no write, or its store has stopped. It is treated as down.
+    /// Its disk hangs or fails a test write, or its store has stopped. It is treated as down.
     Hung,
     /// It has been down for the grace period.
     Dead,

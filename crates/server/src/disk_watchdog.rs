@@ -1,12 +1,13 @@
-//! Detects a disk that neither completes nor fails its writes.
+//! Detects a disk that hangs, or fails its writes while the store is idle.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
-use truckee_store::{Disk, Store};
+use truckee_store::{Disk, Store, is_disk_failure};
 
 use crate::rollback::state_file::save_state_file;
 
@@ -30,6 +31,8 @@ struct State {
     /// The consecutive samples at which a write was pending, and none had completed.
     stalled_sample_count: u64,
     last_progress_time: Option<Instant>,
+    /// The error of the last probe, if it shows a disk failure.
+    probe_error: Option<io::Error>,
 }
 
 impl DiskWatchdog {
@@ -54,7 +57,11 @@ impl DiskWatchdog {
         if let Some(error) = store.get_failure() {
             return Some(format!("its store has stopped: {error}"));
         }
-        let sample_count = self.state.lock().stalled_sample_count;
+        let state = self.state.lock();
+        if let Some(error) = &state.probe_error {
+            return Some(format!("its disk has failed a test write: {error}"));
+        }
+        let sample_count = state.stalled_sample_count;
         let seconds = sample_count * SAMPLE_INTERVAL.as_secs();
         (sample_count >= HUNG_SAMPLE_COUNT)
             .then(|| format!("its disk has completed no write for {seconds} s"))
@@ -91,10 +98,19 @@ impl DiskWatchdog {
         loop {
             self.probe_request.notified().await;
             self.state.lock().is_probing = true;
-            // An error is a completion too. The store reports those of its own writes.
-            drop(save_state_file(&self.disk, PROBE_PATH, ()).await);
+            let result = save_state_file(&self.disk, PROBE_PATH, ()).await;
+            let probe_error = result.err().filter(is_disk_failure);
+            let has_failed = probe_error.is_some();
+            if let (Some(error), None) = (&probe_error, &self.state.lock().probe_error) {
+                tracing::error!(%error, path = PROBE_PATH, "the disk has failed a test write");
+            }
             *self.state.lock() =
-                State { last_progress_time: Some(Instant::now()), ..State::default() };
+                State { last_progress_time: Some(Instant::now()), probe_error, ..State::default() };
+            if has_failed {
+                // Only a successful probe clears `probe_error`.
+                sleep(SAMPLE_INTERVAL).await;
+                self.probe_request.notify_one();
+            }
         }
     }
 }

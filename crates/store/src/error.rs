@@ -148,3 +148,10 @@ pub(crate) fn check_node(node: NodeId) -> Result<()> {
 pub fn is_data_loss(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::NotFound || Errno::from_io_error(error) == Some(Errno::IO)
 }
+
+/// Returns whether `error`, from writing a new file, would also affect open and allocated files.
+pub fn is_disk_failure(error: &io::Error) -> bool {
+    use io::ErrorKind::{OutOfMemory, PermissionDenied, QuotaExceeded, StorageFull};
+    !matches!(error.kind(), StorageFull | QuotaExceeded | OutOfMemory | PermissionDenied)
+        && !matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
+}

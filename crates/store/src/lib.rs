@@ -38,7 +38,7 @@ pub use disk::{
 };
 #[cfg(feature = "memory-disk")]
 pub use disk::{DiskCounters, DiskSnapshot, MemoryDisk, PowerLoss};
-pub use error::{Result, StoreError, is_data_loss};
+pub use error::{Result, StoreError, is_data_loss, is_disk_failure};
 pub use log::{LOG_PATH, LogPosition, is_log_end_current};
 pub use options::{
     MAX_CONTROL_BYTES, MAX_HISTORIC_ROOT_COUNT, MAX_INLINE_BYTES, MAX_NODE_COUNT, MAX_PIN_COUNT,

@@ -375,6 +375,28 @@ fn first_status_finds_idle_disks_that_have_hung() {
 }
 
 #[test]
+fn first_status_finds_idle_disks_that_fail_writes() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        ModeledFile::create(&grid, 4 * KIB).await;
+        sleep(Duration::from_secs(120)).await;
+        (0..8).for_each(|server| grid.get_disk(server).halt_after(0));
+        // A server without free inodes or descriptors still writes its open files.
+        grid.get_disk(8).set_file_limit(0);
+        grid.get_disk(9).exhaust_descriptors_after(0);
+        for _ in 0..2 {
+            let status = survey_grid(&grid).await;
+            assert_eq!(count_servers(&status, ServerHealth::Hung), 8);
+            assert!(!status.can_lose_two_racks);
+            assert!(status.servers[0].get_cause().unwrap().contains("has no power"));
+        }
+        (0..10).for_each(|server| grid.get_disk(server).cancel_faults());
+        sleep(Duration::from_secs(2)).await;
+        assert!(survey_grid(&grid).await.can_lose_two_racks);
+    });
+}
+
+#[test]
 fn servers_that_answer_no_file_request_do_not_count() {
     run_simulation(async {
         let grid = start_grid(10, 10, 0);
