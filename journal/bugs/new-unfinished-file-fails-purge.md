@@ -6,10 +6,11 @@
 
 **Cause.** No manager moves a file without a version, and the purge needed a write quorum to delete it.
 
-**Fix.** If a read finds no version and the roster leaves no write quorum, the purge only removes the creation record.
+**Fix.** If a read finds no version and the roster leaves no write quorum, the purge only removes the creation record. If it leaves no read
+quorum either, the purge asks every server for a root instead.
 
-**What failed.** Nothing.
+**What failed.** The read alone still failed with five or more servers replaced.
 
-**Cost.** With five or more of its servers replaced within that hour, the file has no read quorum either, and the purge fails until the hour ends.
+**Cost.** If only unreachable servers have a root of such a file, the purge does not free it.
 
-**Test.** `creations::the_record_of_a_file_without_a_version_and_a_write_quorum_is_removed` in `truckee-directory`.
+**Test.** The two tests `creations::the_record_of_a_file_without_a_version_*` in `truckee-directory`.

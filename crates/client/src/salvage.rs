@@ -78,6 +78,13 @@ pub struct SalvagedVersion {
     read_key: ReadKey,
 }
 
+/// Returns whether some server has a share of `file_id`, and none that answers has a root of it.
+pub(crate) async fn has_only_empty_shares(pool: Pool, file_id: FileId, timeout: Duration) -> bool {
+    let mut survivors = Survivors { pool, file_id, timeout, holders: Vec::new() };
+    survivors.find_holders().await.is_ok()
+        && survivors.holders.iter().all(|holder| holder.roots.is_empty())
+}
+
 impl Client {
     /// Asks every server of the roster for its share of the file, and returns the newest version
     /// that they can supply. Shares may be unsynced, retired or at different versions.

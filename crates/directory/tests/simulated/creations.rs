@@ -128,8 +128,8 @@ fn the_record_of_a_file_that_servers_have_discarded_is_removed() {
     });
 }
 
-#[test]
-fn the_record_of_a_file_without_a_version_and_a_write_quorum_is_removed() {
+/// Kills a creator before its first write, and removes `removed_count` of the file's servers.
+fn assert_record_is_removed_without_servers(removed_count: usize) {
     run_simulation(async {
         let fixture = Fixture::start(0).await;
         (10..40).for_each(|rack_index| _ = fixture.grid.add_server(rack_index));
@@ -140,7 +140,7 @@ fn the_record_of_a_file_without_a_version_and_a_write_quorum_is_removed() {
         client.process.kill_process();
         drop(creation);
         fixture.grid.update_roster(|roster| {
-            for server in &holders[..4] {
+            for server in &holders[..removed_count] {
                 let id = fixture.grid.get_server_id(*server);
                 roster.servers.retain(|entry| entry.id != id);
             }
@@ -149,6 +149,16 @@ fn the_record_of_a_file_without_a_version_and_a_write_quorum_is_removed() {
         purge_trash(&later_root).await;
         assert!(list_creations(&later_root).await.is_empty());
     });
+}
+
+#[test]
+fn the_record_of_a_file_without_a_version_and_a_write_quorum_is_removed() {
+    assert_record_is_removed_without_servers(4);
+}
+
+#[test]
+fn the_record_of_a_file_without_a_version_and_a_read_quorum_is_removed() {
+    (5..=7).for_each(assert_record_is_removed_without_servers);
 }
 
 #[test]
