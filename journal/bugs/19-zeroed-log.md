@@ -16,7 +16,8 @@ A record or a trailer that shares the batch's sync can outlast a torn batch, so 
 
 **Cost.** Each group commit waits for one write to the page cache, on another thread. A busy server makes ten more syncs a second, and one for each 8 MiB of log.
 A power loss within 100 ms of a write, on a disk that also loses that synced write, is left to the witnesses. A second sync in each commit would not close
-that: a disk that drops its last synced writes drops the later record too.
+that: a disk that drops its last synced writes drops the later record too. It then holds the same bytes as after a power loss just before the write.
 
 **Test.** `log_end.rs` and `start_up.rs` in the store's tests, and `zeroed_log_ends_on_most_servers_hide_no_write` in
-`testing/testkit/tests/scenarios/log_damage.rs`, which was an expected failure.
+`testing/testkit/tests/scenarios/log_damage.rs`, which was an expected failure. In `log_end.rs`, `synced_write_that_the_disk_drops_in_a_power_loss_is_a_rollback`
+is the expected failure for those 100 ms, and `record_is_synced_once_in_100_ms_and_once_for_8_mib` bounds the cost.

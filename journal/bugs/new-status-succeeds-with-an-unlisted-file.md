@@ -13,7 +13,7 @@ needs at their witnesses, where `status` finds the marks. A mark ends when its s
 **What failed.** Always answering no also failed a repaired grid whose servers had died in pairs.
 
 **Cost.** If five servers in three racks stop between two scans, the answer is no until they return or are marked lost. A scan cannot tell that grid from one
-on which a file was just created on them.
+on which a file was just written to them and to two liars that do not list it: the running servers list the same files.
 
-**Test.** `administration::status_answers_no_while_a_file_is_only_on_stopped_servers`, which was an expected failure, and the last two tests of `unlisted_files.rs`,
-in the manager's scenarios.
+**Test.** `administration::status_answers_no_while_a_file_is_only_on_stopped_servers`, which was an expected failure, and `unlisted_files.rs`,
+in the manager's scenarios. Its last two tests run those two grids; `status_answers_yes_after_five_servers_have_stopped_between_two_scans` is an expected failure.

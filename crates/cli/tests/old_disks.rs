@@ -3,6 +3,7 @@
 mod common;
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
@@ -112,4 +113,49 @@ fn change_of_owner_is_no_restore() {
     grid.restart_servers();
     let log = fs::read_to_string(directory.with_file_name("server.log")).unwrap();
     assert!(!log.contains("is a copy"), "a change of the owner counts as a restore");
+}
+
+fn run_program(program: &str, options: &str, paths: &[&Path]) {
+    assert!(Command::new(program).args(options.split(' ')).args(paths).status().unwrap().success());
+}
+
+/// Kills a server, removes the files that no earlier release writes, and calls `change_directory`
+/// with its data directory and a backup from before its last write. Returns whether its next start
+/// reports a restore.
+fn detect_restore_at_upgrade(change_directory: impl Fn(&Path, &Path)) -> bool {
+    let grid = Grid::start_with_options(&["--servers", "10", "--racks", "10", "--no-manager"]);
+    let target = grid.put_data(b"original");
+    grid.wait_until_current(&target);
+    let servers = &grid.list_servers()[..1];
+    back_up_disks(servers);
+    grid.run_with_input(&["put", "-", &target], b"replaced").expect_text();
+    grid.wait_until_current(&target);
+    grid.kill_servers(servers);
+    let directory = &servers[0].data_directory;
+    let backup_directory = directory.with_extension("backup");
+    for name in ["log-end", "write-stamp", "server-id"] {
+        fs::remove_file(directory.join(name)).unwrap();
+        fs::remove_file(backup_directory.join(name)).unwrap();
+    }
+    std::thread::sleep(Duration::from_millis(200));
+    change_directory(directory, &backup_directory);
+    grid.restart_servers();
+    fs::read_to_string(directory.with_file_name("server.log")).unwrap().contains("is a copy")
+}
+
+#[test]
+fn restore_in_place_before_an_upgrade_is_detected() {
+    assert!(detect_restore_at_upgrade(|directory, backup_directory| {
+        run_program("cp", "-a --sparse=never", &[&backup_directory.join("."), directory]);
+    }));
+}
+
+/// The restore in the test above leaves the same times and allocations.
+#[test]
+#[should_panic(expected = "a change of the owner counts as a restore")]
+fn change_of_owner_before_an_upgrade_is_no_restore() {
+    let is_restore = detect_restore_at_upgrade(|directory, _| {
+        run_program("chown", &format!("-R {}", rustix::process::geteuid().as_raw()), &[directory]);
+    });
+    assert!(!is_restore, "a change of the owner counts as a restore");
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use truckee_client::{Encoding, Error};
-use truckee_protocol::{Refusal, Request, ServerState};
+use truckee_manager::GridStatus;
+use truckee_protocol::{Refusal, Reply, Request, ServerState};
 use truckee_testkit::{Disk, SimulatedGrid, run_simulation};
 use truckee_transport::{Caller, Handler, Outcome};
 
@@ -126,5 +127,58 @@ fn manager_notices_a_file_whose_servers_stop_one_by_one() {
         for status in [manager.get_status(), survey_grid(&grid).await] {
             assert!(status.files.total == 0 && !status.can_lose_two_racks, "{status:?}");
         }
+    });
+}
+
+/// Stops five of 25 servers between two scans, and returns the status once the listed files are repaired.
+/// With `has_hidden_file`, a file was just created on those five and on two servers that do not list it.
+async fn survey_after_five_stops(has_hidden_file: bool) -> GridStatus {
+    let grid = start_grid(25, 25, 0);
+    ModeledFile::create_many(&grid, 3, 4 * KIB).await;
+    let _manager = SimulatedManager::start(&grid);
+    sleep(Duration::from_secs(30)).await;
+    let file = grid.create_client().allocate_file(Encoding::THREE_OF_TEN).await.unwrap();
+    let (holders, file_id) = (grid.list_holders(&file), file.get_capability().get_file_id());
+    // Three members miss the write. Without it, the file has no version, and nothing needs it.
+    let (hiding_servers, stopped_servers) = holders.split_at(5);
+    for (position, server) in hiding_servers.iter().enumerate() {
+        let intercept = move |handler: &dyn Handler, caller: &Caller, request| match request {
+            Request::File(id, _) if id == file_id && position < 3 => {
+                Outcome::Ready(Err(Refusal::NoSuchShare))
+            }
+            Request::ListShares { .. } => match handler.handle_request(caller, request) {
+                Outcome::Ready(Ok(Reply::Shares(mut page))) => {
+                    page.retain(|summary| summary.placement.file_id != file_id);
+                    Outcome::Ready(Ok(Reply::Shares(page)))
+                }
+                outcome => outcome,
+            },
+            _ => handler.handle_request(caller, request),
+        };
+        grid.set_interceptor(*server, Some(Arc::new(intercept)));
+    }
+    if has_hidden_file {
+        file.write(0, "acknowledged").await.unwrap();
+    }
+    stopped_servers.iter().for_each(|server| grid.kill_server(*server));
+    wait_until_healthy(&grid).await;
+    sleep(Duration::from_secs(120)).await;
+    let status = survey_grid(&grid).await;
+    assert!(status.files.total == 3 && status.files.degraded == 0, "{status:?}");
+    status
+}
+
+#[test]
+fn status_answers_no_if_five_stopped_servers_and_two_liars_hide_a_file() {
+    run_simulation(async { assert!(!survey_after_five_stops(true).await.can_lose_two_racks) });
+}
+
+/// The running servers list the same files as in the test above.
+#[test]
+#[should_panic(expected = "the answer is no although every file is healthy")]
+fn status_answers_yes_after_five_servers_have_stopped_between_two_scans() {
+    run_simulation(async {
+        let status = survey_after_five_stops(false).await;
+        assert!(status.can_lose_two_racks, "the answer is no although every file is healthy");
     });
 }

@@ -120,3 +120,57 @@ async fn restored_record_is_not_current() {
         assert!(!is_log_end_current(&*disk), "can_replace_stamp = {can_replace_stamp}");
     }
 }
+
+/// The disk holds the same bytes as after a power loss just before the write.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the start has not noticed the lost write")]
+async fn synced_write_that_the_disk_drops_in_a_power_loss_is_a_rollback() {
+    let disk = MemoryDisk::new(1);
+    let (running, _) = commit_batches(&disk, 2, 2000).await;
+    sleep(Duration::from_millis(150)).await;
+    let (share, mut old_log) =
+        (running.store.get_share(FILE_ID).unwrap().unwrap(), vec![0; 1 << 20]);
+    disk.open_file("log").unwrap().read_at(0, &mut old_log).unwrap();
+    share.lock().set_control(vec![9; 2000].into()).unwrap();
+    running.sync_share(&share).await;
+    drop(share);
+    sleep(Duration::from_millis(50)).await;
+    running.kill_process().await;
+    disk.lose_power(PowerLoss::DropUnsynced);
+    let log = disk.open_file("log").unwrap();
+    log.write_at(0, &old_log).and_then(|()| log.sync_data()).unwrap();
+    assert!(detect_rollback(&disk).await, "the start has not noticed the lost write");
+}
+
+#[tokio::test(start_paused = true)]
+async fn record_is_synced_once_in_100_ms_and_once_for_8_mib() {
+    // The first case commits for 1 s. The second writes 23 MB without a pause.
+    for (batch_count, batch_bytes, interval_ms, expected_counts) in
+        [(1000, 100, 1, 9..=11), (115, 200_000, 0, 2..=3)]
+    {
+        let disk = MemoryDisk::new(1);
+        let (running, _) = commit_batches(&disk, 1, 100).await;
+        let share = running.store.get_share(FILE_ID).unwrap().unwrap();
+        sleep(Duration::from_secs(2)).await;
+        let initial_count = disk.count_file_syncs("log-end");
+        for value in 0..batch_count {
+            share.lock().set_control(vec![value as u8; batch_bytes].into()).unwrap();
+            running.sync_share(&share).await;
+            if interval_ms > 0 {
+                sleep(Duration::from_millis(interval_ms)).await;
+            }
+        }
+        sleep(Duration::from_millis(200)).await;
+        let sync_count = disk.count_file_syncs("log-end") - initial_count;
+        assert!(
+            expected_counts.contains(&sync_count),
+            "{sync_count} syncs for {batch_count} batches"
+        );
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(
+            disk.count_file_syncs("log-end") - initial_count,
+            sync_count,
+            "an idle store syncs"
+        );
+    }
+}
