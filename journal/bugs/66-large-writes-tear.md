@@ -17,8 +17,8 @@ with aligned buffers four appenders failed each other with `EBUSY`.
 
 **What remains, and why.** A crash can leave the start of an append or `O_SYNC` write of over 1 MiB. Its success is an acknowledgement, and
 the first request of a 2 MiB call equals the only request of a 1 MiB call. The lock tells them apart only after the reply. Without a commit
-before that reply a crash loses the acknowledged call, and with one it tears the other. A large write is also cut if another thread syncs the
-file meanwhile, or writes elsewhere in it once 48 MiB wait: a version can hold only one streamed range.
+before that reply a crash loses the acknowledged call, and with one it tears the other. [A later fix](new-large-writes-still-tear.md) covers `writev`
+and calls beside other threads.
 
 **Cost.** Each append of over 1,020 KiB takes and releases the lease, and starts a thread. One that lasts longer than `--busy-timeout` fails
 other machines' writes with `EBUSY`, and one whose mount dies blocks them for 12 s. A single write of over about 192 MiB passes through the local disk.

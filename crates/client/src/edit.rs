@@ -222,7 +222,7 @@ impl Edit {
 
     /// Fails if a step changes bytes that an earlier one has staged, since those are already coded.
     pub(crate) fn check_steps_after_staging(&self, segment_bytes: u64) -> Result<()> {
-        let mut staged = 0..0;
+        let mut staged: Vec<Range<u64>> = Vec::new();
         for step in &self.steps {
             let changed = match step {
                 Step::Write { offset, data } => *offset..offset.saturating_add(data.len() as u64),
@@ -230,11 +230,11 @@ impl Edit {
                 Step::SetSize(size) => *size..u64::MAX,
                 Step::Append(_) => continue,
                 Step::Staged { changes, end } => {
-                    staged = locate_staged_bytes(changes, *end, segment_bytes);
+                    staged.push(locate_staged_bytes(changes, *end, segment_bytes));
                     continue;
                 }
             };
-            if changed.start.max(staged.start) < changed.end.min(staged.end) {
+            if staged.iter().any(|it| changed.start.max(it.start) < changed.end.min(it.end)) {
                 let reason =
                     "a later step of the edit changes its staged bytes; commit it separately";
                 return Err(Error::Rejected { reason });

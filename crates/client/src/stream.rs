@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use truckee_protocol::get_max_range_segments;
 
 use crate::edit::Step;
 use crate::write::{ChangeList, Stager};
-use crate::{Edit, Error, File, Result, WriteReceipt};
+use crate::{Edit, Error, File, Result, VersionView, WriteReceipt};
 
 /// A stream that ends within this many bytes is committed as an ordinary edit.
 pub const MAX_UNSTAGED_BYTES: usize = 4 << 20;
@@ -169,6 +170,61 @@ impl File {
         let edit = Edit { steps: Vec::new(), ..settings }.set_size(0);
         Ok(uploader.finish_edit(edit, tail).await?.set_size(size))
     }
+
+    /// Uploads changes of any size in bounded memory, and returns the edit that applies them and sets the
+    /// size to `size`. `settings` is as for [`File::write_stream`].
+    ///
+    /// `extents` yields the replaced ranges, each with its data or with `None` for zeros. Segments that
+    /// they replace in part are completed from `base`, so commit the edit only on those contents.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::Source`] unless the ranges are ascending, disjoint and as long as their data.
+    pub async fn stage_extents(
+        &self,
+        base: &VersionView,
+        size: u64,
+        mut extents: impl Stream<Item = io::Result<(Range<u64>, Option<Bytes>)>> + Unpin,
+        settings: Edit,
+    ) -> Result<Edit> {
+        Error::check_limit("the file size", size, MAX_FILE_BYTES)?;
+        let mut uploader = SegmentUploader::begin(self, 0).await?;
+        let mut edit = Edit { steps: Vec::new(), ..settings };
+        // A staged segment would extend the file to its end, so a partial last one is sent inline.
+        let staged_end = size - size % uploader.segment_bytes as u64;
+        // `buffer` has the bytes from `uploader.offset` on.
+        let (mut buffer, mut min_offset) = (BytesMut::new(), 0);
+        while let Some(extent) = uploader.wait_for_source(extents.next()).await? {
+            let (Range { start, end }, mut data) =
+                extent.map_err(|error| Error::Source(Arc::new(error)))?;
+            if !(min_offset..=end).contains(&start)
+                || data.as_ref().is_some_and(|data| data.len() as u64 != end - start)
+            {
+                let message = format!(
+                    "the range {start}..{end} starts before {min_offset} or differs from its data's length"
+                );
+                return Err(Error::Source(Arc::new(io::Error::other(message))));
+            }
+            min_offset = end;
+            let split_offset = staged_end.clamp(start, end);
+            if start < split_offset {
+                uploader.keep_old_bytes((&mut buffer, &mut edit), base, start).await?;
+                let (offset, head) = match &mut data {
+                    Some(data) => (start, data.split_to((split_offset - start) as usize)),
+                    None => (split_offset, Bytes::new()),
+                };
+                uploader.append_extent(&mut buffer, offset, &head).await?;
+            }
+            edit = match data {
+                _ if split_offset == end => edit,
+                Some(tail) => edit.write(split_offset, tail),
+                None => edit.zero(split_offset, end - split_offset),
+            };
+        }
+        uploader.keep_old_bytes((&mut buffer, &mut edit), base, staged_end).await?;
+        uploader.append_segments(buffer).await?;
+        Ok(uploader.finish_edit(edit, Bytes::new()).await?.set_size(size))
+    }
 }
 
 /// Codes consecutive whole segments on several threads, and sends them to one staging.
@@ -232,6 +288,50 @@ impl<'a> SegmentUploader<'a> {
         Ok(())
     }
 
+    /// Advances the end of `buffer` to `offset`. The bytes in between come from `base` if they share a
+    /// segment with either end. The other segments are left out of the staging and of `edit`.
+    async fn keep_old_bytes(
+        &mut self,
+        (buffer, edit): (&mut BytesMut, &mut Edit),
+        base: &VersionView,
+        offset: u64,
+    ) -> Result<()> {
+        let run_end = self.offset + buffer.len().next_multiple_of(self.segment_bytes) as u64;
+        let segment = offset / self.segment_bytes as u64;
+        if segment * self.segment_bytes as u64 > run_end {
+            self.copy_old_bytes(buffer, base, run_end).await?;
+            self.append_segments(buffer.split()).await?;
+            self.finish_run(edit).await?;
+            (self.offset, self.changes) =
+                (segment * self.segment_bytes as u64, ChangeList::new(segment));
+        }
+        self.copy_old_bytes(buffer, base, offset).await
+    }
+
+    /// Extends `buffer` to the offset `end` with the bytes of `base`, which are zeros past its size.
+    async fn copy_old_bytes(
+        &mut self,
+        buffer: &mut BytesMut,
+        base: &VersionView,
+        end: u64,
+    ) -> Result<()> {
+        let start = self.offset + buffer.len() as u64;
+        if start < end {
+            let data = base.read(start, end - start).await?;
+            self.append_extent(buffer, start, &data).await?;
+        }
+        self.append_extent(buffer, end, &[]).await
+    }
+
+    /// Adds the segments since the previous call to `edit`.
+    async fn finish_run(&mut self, edit: &mut Edit) -> Result<()> {
+        self.drain_encoders(0).await?;
+        self.changes.append_holes(self.offset / self.segment_bytes as u64);
+        let changes = std::mem::take(&mut self.changes.changes);
+        edit.steps.push(Step::Staged { changes, end: self.offset });
+        Ok(())
+    }
+
     /// Uploads at most one chunk of whole segments.
     async fn append_segments(&mut self, plaintext: BytesMut) -> Result<()> {
         if plaintext.is_empty() {
@@ -261,10 +361,8 @@ impl<'a> SegmentUploader<'a> {
 
     /// Seals the staging, and adds it to `edit`, followed by `tail`, which is less than a segment.
     async fn finish_edit(mut self, mut edit: Edit, tail: Bytes) -> Result<Edit> {
-        self.drain_encoders(0).await?;
-        self.changes.append_holes(self.offset / self.segment_bytes as u64);
+        self.finish_run(&mut edit).await?;
         edit.staged = Some(Arc::new(self.stager.seal_staging().await?));
-        edit.steps.push(Step::Staged { changes: self.changes.changes, end: self.offset });
         Ok(edit.write(self.offset, tail))
     }
 }

@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use rangemap::RangeMap;
-use truckee_client::Edit;
+use truckee_client::{Edit, MAX_EDIT_BYTES};
 
 /// The data at which a set takes no further change.
 const MAX_BYTES: usize = 48 << 20;
 /// The estimated tree nodes at which a set takes no further change. A version has at most 2,048.
-const MAX_NODE_COUNT: u32 = 1700;
+pub(crate) const MAX_NODE_COUNT: u32 = 1700;
 /// Adjacent writes are joined up to this size, so that small appends cost few tree nodes.
 const MAX_JOINED_BYTES: usize = 1 << 20;
 /// The smallest segment size, which gives the highest node count.
@@ -107,6 +107,24 @@ impl ChangeSet {
 
     pub(crate) fn is_memory_full(&self) -> bool {
         self.byte_count >= MAX_BYTES
+    }
+
+    /// Returns whether one version of the set may need `node_count` tree nodes. Adjacent extents with data
+    /// share theirs.
+    pub(crate) fn needs_node_count(&self, node_count: u32) -> bool {
+        self.node_count >= node_count && {
+            let runs: RangeMap<_, _> = self
+                .extents
+                .iter()
+                .map(|(bytes, data)| (bytes.clone(), *data == Data::Zeros))
+                .collect();
+            runs.iter().map(|(bytes, _)| estimate_node_count(bytes)).sum::<u32>() >= node_count
+        }
+    }
+
+    /// Returns whether the data may exceed the limit of an [`Edit`].
+    pub(crate) fn exceeds_edit_bytes(&self) -> bool {
+        self.spill_file.is_some() || self.byte_count > MAX_EDIT_BYTES
     }
 
     /// Returns whether one more change could exceed the limits of an [`Edit`].

@@ -32,6 +32,7 @@ use crate::listing::ListedEntry;
 use crate::lock_table::{LockKind, LockRequest};
 use crate::namespace::Creation;
 use crate::open_file::has_flag;
+use crate::parallel_writers::ParallelWriters;
 use crate::size_probe::{RemovalReply, SizeProbe};
 use crate::volume::Volume;
 
@@ -39,17 +40,13 @@ const MAX_BACKGROUND_REQUESTS: u16 = 64;
 const STATFS_BLOCK_BYTES: u32 = 4096;
 /// The grid has no limit on the number of files, but `statfs` must state one.
 const STATFS_FILE_COUNT: u64 = u32::MAX as u64;
-/// Every `read` and `write` reaches the mount, whatever the page cache and the cached size say.
-/// An `fsync` holds the inode's lock. Parallel writes share it, so all that have waited for one commit
-/// enter the next together.
-const OPEN_FLAGS: FopenFlags =
-    FopenFlags::FOPEN_DIRECT_IO.union(FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES);
 const GENERATION: Generation = Generation(0);
 
 pub(crate) struct Dispatcher {
     volume: Arc<Volume>,
     size_probe: Arc<SizeProbe>,
     runtime: Handle,
+    parallel_writers: Arc<ParallelWriters>,
     /// The locks, opens and changes in progress, which a signal to their caller interrupts.
     interrupts: Arc<Mutex<HashMap<RequestId, CancellationToken>>>,
 }
@@ -82,13 +79,6 @@ fn send_data(reply: ReplyData, result: Result<Bytes>) {
     }
 }
 
-fn send_handle(reply: ReplyOpen, result: Result<FileHandle>, flags: FopenFlags) {
-    match result {
-        Ok(handle) => reply.opened(handle, flags),
-        Err(Failure(errno)) => reply.error(errno),
-    }
-}
-
 fn get_caller(request: &Request) -> ThreadId {
     ThreadId(request.pid())
 }
@@ -107,7 +97,13 @@ fn build_creation(
 
 impl Dispatcher {
     pub(crate) fn new(volume: Arc<Volume>, size_probe: Arc<SizeProbe>) -> Self {
-        Self { volume, size_probe, runtime: Handle::current(), interrupts: Arc::default() }
+        Self {
+            volume,
+            size_probe,
+            runtime: Handle::current(),
+            parallel_writers: Arc::default(),
+            interrupts: Arc::default(),
+        }
     }
 
     /// Runs a request on this thread until it first waits, and from then on as a task. A buffered
@@ -350,12 +346,12 @@ impl Filesystem for Dispatcher {
         reply: ReplyOpen,
     ) {
         let caller = get_caller(request);
+        let writers = self.parallel_writers.clone();
         self.run_interruptible(request, async move |volume, interrupt| {
-            send_handle(
-                reply,
-                volume.open_file_until(number, flags, caller, interrupt).await,
-                OPEN_FLAGS,
-            );
+            match volume.open_file_until(number, flags, caller, interrupt).await {
+                Ok(handle) => reply.opened(handle, writers.add_descriptor(number, handle, flags)),
+                Err(Failure(errno)) => reply.error(errno),
+            }
         });
     }
 
@@ -373,10 +369,12 @@ impl Filesystem for Dispatcher {
         reply: ReplyCreate,
     ) {
         let creation = build_creation(request, parent, name, mode, owner);
+        let writers = self.parallel_writers.clone();
         self.run_request(async move |volume| {
             match volume.create_open_file(&creation, flags).await {
                 Ok((file_attr, handle)) => {
-                    reply.created(&Duration::ZERO, &file_attr, GENERATION, handle, OPEN_FLAGS);
+                    let flags = writers.add_descriptor(file_attr.ino, handle, flags);
+                    reply.created(&Duration::ZERO, &file_attr, GENERATION, handle, flags);
                 }
                 Err(Failure(errno)) => reply.error(errno),
             }
@@ -425,13 +423,15 @@ impl Filesystem for Dispatcher {
             self.volume.record_unmapped_writer(handle, owner);
         }
         let (length, data) = (data.len() as u32, Bytes::copy_from_slice(data));
+        let is_parallel = self.parallel_writers.has_descriptor(number, handle);
         self.run_interruptible(request, async move |volume, _| {
             let write = pin!(volume.write_file(handle, offset, data, (flags, write_flags), caller));
             let result = if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
                 write.await
             } else {
                 let end = offset.saturating_add(length.into());
-                let is_exclusive = has_flag(flags, OFlags::APPEND)
+                let is_exclusive = !is_parallel
+                    || has_flag(flags, OFlags::APPEND)
                     || volume
                         .open_files
                         .get_handle(handle)
@@ -463,13 +463,14 @@ impl Filesystem for Dispatcher {
     fn release(
         &self,
         _: &Request,
-        _: INodeNo,
+        number: INodeNo,
         handle: FileHandle,
         _: OpenFlags,
         _: Option<LockOwner>,
         _: bool,
         reply: ReplyEmpty,
     ) {
+        self.parallel_writers.remove_descriptor(number, handle);
         // No call waits for this reply. Until it is sent, the request occupies one of the
         // `MAX_BACKGROUND_REQUESTS`, which the write-back of the file's pages needs too.
         reply.ok();
@@ -540,7 +541,10 @@ impl Filesystem for Dispatcher {
     }
 
     fn opendir(&self, _: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        send_handle(reply, self.volume.open_listing(number), FopenFlags::empty());
+        match self.volume.open_listing(number) {
+            Ok(handle) => reply.opened(handle, FopenFlags::empty()),
+            Err(Failure(errno)) => reply.error(errno),
+        }
     }
 
     fn readdir(

@@ -194,7 +194,7 @@ impl Volume {
                     Some(session.get_size()).filter(|size| offset < *size).ok_or(Errno::ENXIO)?;
                 return Ok(if is_data { offset } else { size });
             }
-            session.flush_changes(FlushScope::Ready).await?;
+            session.flush_under_inode_lock(handle, FlushScope::Ready).await?;
             return Ok(open_file.seek_in_pass(offset, is_data).await?.ok_or(Errno::ENXIO)?);
         }
         Ok(extents.find_offset(offset, is_data).await?.ok_or(Errno::ENXIO)?)

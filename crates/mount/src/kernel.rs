@@ -22,6 +22,12 @@ pub(crate) fn is_maximal_request(byte_count: u64) -> bool {
     byte_count > MAX_REQUEST_BYTES as u64 - 4096
 }
 
+/// Returns whether a request of `byte_count` bytes may not be the last of its call. Linux also ends a
+/// request at 256 buffers of a `writev`, which may have one byte each.
+pub(crate) fn may_have_successor(byte_count: usize) -> bool {
+    byte_count >= 256
+}
+
 /// The thread that made a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ThreadId(pub u32);

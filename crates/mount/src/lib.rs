@@ -32,6 +32,7 @@ mod namespace;
 mod nodes;
 mod open_file;
 mod open_retry;
+mod parallel_writers;
 mod read_pass;
 mod read_run;
 mod recovery;

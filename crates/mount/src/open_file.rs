@@ -22,7 +22,7 @@ use crate::lock_table::LockRequest;
 use crate::nodes::Node;
 use crate::read_pass::PassTracker;
 use crate::read_run::RunTracker;
-use crate::session::{Change, Descriptor, FlushScope, Session};
+use crate::session::{Change, Descriptor, EndedCalls, FlushScope, Session};
 use crate::trash_copy::CopyState;
 use crate::volume::Volume;
 use crate::write_back::WriteBack;
@@ -321,6 +321,7 @@ impl Volume {
         caller: ThreadId,
     ) -> Result<()> {
         let open_file = self.open_files.get_handle(handle)?;
+        open_file.session.end_calls(EndedCalls::Thread(caller));
         // An `open` names no lock owner. So until a write, any unmapped process may be the opener.
         let may_be_user = caller != ThreadId::UNMAPPED || {
             let writers = &mut open_file.unmapped_writers.lock();

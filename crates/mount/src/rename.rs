@@ -194,6 +194,11 @@ impl Rename<'_> {
         {
             return Err(Errno::EBUSY.into());
         }
+        if let Some(session) = volume.write_back.find_session(source.file_id) {
+            let entries = [parent.locate_child(name), new_parent.locate_child(new_name)];
+            session
+                .end_renamed_calls(|location| entries.iter().any(|it| it.entry == location.entry));
+        }
         // Otherwise a crash could leave the new name with an incomplete file.
         volume.write_back.flush_for_rename(source.file_id, self.caller.pid).await?;
         // Replacing a link to the same file is no save.

@@ -74,6 +74,31 @@ fn one_large_write_becomes_one_version() {
 }
 
 #[test]
+fn other_threads_commit_no_part_of_a_large_write() {
+    let (grid, root) = start_grid();
+    let [mount, observer] =
+        [&[][..], &["--pin"]].map(|options| Mount::start(&grid, &root, options));
+    let open_image = |flags| {
+        File::options().write(true).custom_flags(flags).open(mount.get_path("image")).unwrap()
+    };
+    let size = 2 * LARGE_BYTES as u64;
+    File::create(mount.get_path("image")).unwrap().set_len(2 * size).unwrap();
+    // The other thread commits with its write, or with its `close`.
+    for (value, flags) in [(1, libc::O_SYNC), (2, 0)] {
+        let (file, data) = (open_image(0), vec![value; size as usize]);
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| file.write_all_at(&data, 0).unwrap());
+            while !writer.is_finished() {
+                open_image(flags).write_all_at(b"other", size + 99_999).unwrap();
+                let version = File::open(observer.get_path("image")).unwrap();
+                let [first, last] = [0, size - 1].map(|it| read_range(&version, it, 1).unwrap());
+                assert_eq!(first, last, "part of the call is committed with flags {flags:#o}");
+            }
+        });
+    }
+}
+
+#[test]
 fn appends_from_page_aligned_buffers_do_not_interleave() {
     const RECORD_BYTES: usize = 3 << 20;
     let (grid, root) = start_grid();

@@ -13,6 +13,7 @@ use super::batch::{Batch, BatchKind};
 use super::descriptor::Revision;
 use super::event::{Change, ChangeOutcome, Reply, WriteRequest};
 use super::job::Job;
+use super::split_calls::EndedCalls;
 use super::state::State;
 use super::upload::WritePattern;
 use crate::attribute_change::AttributeChange;
@@ -42,7 +43,7 @@ pub(super) struct WaitingChange {
 
 impl WaitingChange {
     fn waits_for_lease(&self) -> bool {
-        self.change.needs_lease() || self.change.is_maximal_append() || self.is_starved
+        self.change.needs_lease() || self.change.is_large_append() || self.is_starved
     }
 }
 
@@ -73,9 +74,8 @@ impl Change {
         matches!(self, Self::Write(request) if request.is_append)
     }
 
-    /// Returns whether it is an append whose call may have further requests.
-    fn is_maximal_append(&self) -> bool {
-        matches!(self, Self::Write(it) if it.is_append && is_maximal_request(it.data.len() as u64))
+    fn is_large_append(&self) -> bool {
+        matches!(self, Self::Write(it) if it.is_large_append())
     }
 
     /// Returns whether it needs the exclusive lease until its descriptor is closed.
@@ -87,14 +87,15 @@ impl Change {
 impl State {
     pub(super) fn admit_changes(&mut self) {
         while !(self.is_preparing || self.save_count > 0 || self.commits.has_unqueued_append())
-            && let Some(mut waiting) = self.waiting_changes.pop_front()
+            && let Some(index) = self.find_unblocked_change()
+            && let Some(mut waiting) = self.waiting_changes.remove(index)
         {
             let admission = match &waiting.change {
                 Change::Pages { offset, data } => self.admit_pages(&waiting, *offset, data),
                 _ => self.admit_change(&waiting),
             };
             match admission {
-                Ok(Admission::Wait) => return self.waiting_changes.push_front(waiting),
+                Ok(Admission::Wait) => return self.waiting_changes.insert(index, waiting),
                 Ok(Admission::Buffer) => {
                     let result = self.buffer_change(&mut waiting);
                     waiting.reply.send(result.map(|()| ChangeOutcome::Buffered));
@@ -167,6 +168,9 @@ impl State {
             self.drop_rewrite(Errno::ENOSPC.into(), &reason);
             return Ok(Admission::Wait);
         }
+        if let Change::Write(request) = change {
+            self.end_previous_call((descriptor.inode, waiting.caller), request, self.get_size());
+        }
         let has_room = !self.start_spill(MAX_REQUEST_BYTES) && self.queue.has_room();
         Ok(if has_room { Admission::Buffer } else { Admission::Wait })
     }
@@ -238,11 +242,9 @@ impl State {
 
     fn buffer_change(&mut self, waiting: &mut WaitingChange) -> Result<()> {
         let (handle, change, size) = (waiting.handle, &waiting.change, self.get_size());
-        let mut may_continue = false;
         if let Change::Write(WriteRequest { offset, data, is_append, .. }) = change {
             let start = if *is_append { size } else { *offset };
             check_file_size(start.saturating_add(data.len() as u64))?;
-            may_continue = is_maximal_request(data.len() as u64);
         }
         let (has_lease, inode) =
             (self.exclusive_lease.is_some(), self.get_descriptor(handle)?.inode);
@@ -253,8 +255,19 @@ impl State {
         {
             self.drop_pages_in_background(inode);
         }
-        if !matches!(change, Change::Claim(_)) {
-            self.end_previous_calls(waiting.caller, change);
+        let mut needs_own_batch = false;
+        match change {
+            Change::Write(request) => {
+                // The end of its call must delay no requested commit, and no other for long.
+                needs_own_batch = request.is_partial()
+                    && has_lease
+                    && (is_maximal_request(request.data.len() as u64)
+                        || self.queue.batches.back().is_some_and(|last| last.is_requested));
+            }
+            Change::Truncate(_) | Change::Allocate { .. } => {
+                self.end_calls(EndedCalls::Inode(inode))
+            }
+            _ => {}
         }
         let descriptor = self.descriptors.get_mut(&handle).ok_or(Errno::EBADF)?;
         // The kernel updates only the size of the inode that is written.
@@ -273,7 +286,7 @@ impl State {
             Change::Rewrite => size > 0 || self.queue.find_rewrite().is_none(),
             _ => size == 0 && has_lease && change.needs_lease() && descriptor.has_deferred_rewrite,
         };
-        let batch = self.queue.open_batch(self.base.size, starts_rewrite || may_continue);
+        let batch = self.queue.open_batch(self.base.size, starts_rewrite || needs_own_batch);
         batch.writers.insert(handle, descriptor.node.clone());
         batch.pids.insert(descriptor.process.pid);
         batch.add_memory(waiting.memory.take());
@@ -327,9 +340,10 @@ impl State {
             Change::Truncate(0) | Change::Rewrite if starts_rewrite => {}
             _ => batch.pattern = WritePattern::Other,
         }
-        if let Change::Write(request) = change {
+        if has_lease && let Change::Write(request) = change {
             self.track_split_call((handle, inode, waiting.caller), request, size);
         }
+        self.limit_partial_write(false);
         Ok(())
     }
 

@@ -143,7 +143,6 @@ impl Attempt {
             let edit = stream_data(changes).try_fold(edit.retry_on_conflict(), append_chunk);
             return edit.await.map_err(to_source_error);
         }
-        // Only a replacement and a single write can exceed the limits of an edit.
         if changes.is_full() || changes.get_byte_count() >= MIN_STREAMED_BYTES {
             if self.kind == BatchKind::Replacement {
                 let extents = stream_data(changes);
@@ -154,6 +153,22 @@ impl Attempt {
                     StreamReader::new(stream_data(changes).map_ok(|(_, data)| data).boxed());
                 return self.file.stage_stream(StreamPosition::Offset(offset), source, edit).await;
             }
+        }
+        if changes.exceeds_edit_bytes() {
+            let base = self.file.fetch_latest_view().await?;
+            let FileStatus { version: current, content_id, .. } = *base.get_status();
+            if content_id != self.base.content_id {
+                return Err(Error::Conflict { base: self.base.version, current });
+            }
+            let load_extent = async |chunk: Chunk| {
+                Ok((chunk.range.clone(), load_chunk(chunk).await?.map(|(_, data)| data)))
+            };
+            let extents = stream::iter(changes.list_chunks()).then(load_extent).boxed();
+            let pin = base.request_pin();
+            return self
+                .file
+                .stage_extents(&pin.to_view(), changes.get_size(), extents, edit)
+                .await;
         }
         changes.extend_edit(edit).map_err(to_source_error)
     }

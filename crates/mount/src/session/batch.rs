@@ -5,10 +5,9 @@ use std::sync::Arc;
 
 use fuser::FileHandle;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::Instant;
 
 use super::event::Reply;
-use super::split_calls::SplitCall;
+use super::split_calls::PartialWrite;
 use super::upload::WritePattern;
 use crate::attribute_change::AttributeChange;
 use crate::changes::ChangeSet;
@@ -19,7 +18,7 @@ use crate::trash_copy::CopyRequest;
 /// The batches that wait for the grid, past which a write waits too.
 const MAX_READY_COUNT: usize = 2;
 /// The buffered data that starts a background commit at once.
-const COMMIT_THRESHOLD_BYTES: usize = 8 << 20;
+pub(super) const COMMIT_THRESHOLD_BYTES: usize = 8 << 20;
 
 /// What a batch requires of its parent version. Each kind may include changes of the earlier ones.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,10 +53,7 @@ pub(super) struct Batch {
     pub(super) rewriter: Option<FileHandle>,
     /// It is set at the end of a rewrite.
     pub(super) copy_request: Option<CopyRequest>,
-    /// When the series of maximal requests began with which the batch ends.
-    pub(super) partial_write: Option<Instant>,
-    /// The calls of that series that may have further requests.
-    pub(super) split_calls: Vec<SplitCall>,
+    pub(super) partial_write: Option<PartialWrite>,
     pub(super) memory: Option<OwnedSemaphorePermit>,
     pub(super) waiters: Vec<Reply<Result<()>>>,
 }
@@ -70,6 +66,11 @@ impl Batch {
     /// Returns whether committing the batch now would publish part of a rewrite or of a call.
     pub(super) fn is_incomplete(&self) -> bool {
         self.rewriter.is_some() || self.partial_write.is_some()
+    }
+
+    /// Returns whether only the end of its calls is missing.
+    pub(super) fn is_waiting_for_calls(&self) -> bool {
+        self.rewriter.is_none() && self.partial_write.is_some()
     }
 
     fn can_grow(&self) -> bool {
@@ -107,6 +108,8 @@ impl Batch {
         self.pattern = WritePattern::Other;
         self.writers.append(&mut later.writers);
         self.pids.append(&mut later.pids);
+        self.waiters.append(&mut later.waiters);
+        self.is_requested |= later.is_requested;
         self.add_memory(later.memory);
     }
 }
@@ -166,15 +169,22 @@ impl BatchQueue {
         self.batches.back_mut().expect("the queue has a batch")
     }
 
+    /// Returns whether [`Self::end_partial_write`] may join two batches.
+    pub(super) fn may_merge(&self) -> bool {
+        let mut batches = self.batches.iter().rev();
+        batches.next().is_some_and(Batch::can_grow)
+            && batches.next().is_some_and(|previous| !previous.is_sealed)
+    }
+
     /// Declares the partial write complete, and adds it to the previous batch if it fits.
     pub(super) fn end_partial_write(&mut self) {
         let Some(mut last) = self.batches.pop_back_if(|last| last.partial_write.is_some()) else {
             return;
         };
-        (last.partial_write, last.split_calls) = (None, Vec::new());
+        (last.partial_write, last.is_requested) = (None, !last.waiters.is_empty());
         match self.batches.back_mut() {
             Some(previous)
-                if !last.is_incomplete()
+                if last.kind != BatchKind::Replacement
                     && !last.pattern.has_upload()
                     && !previous.is_sealed
                     && previous.changes.can_merge(&last.changes) =>

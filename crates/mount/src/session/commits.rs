@@ -83,8 +83,12 @@ impl State {
             FlushScope::Descriptor { pid, .. } => pid,
         };
         self.end_rewrite(|batch| handles.iter().any(|it| batch.writers.contains_key(it)), pid);
-        if !(handles.is_empty() && matches!(scope, FlushScope::Descriptor { .. })) {
-            self.queue.end_partial_write();
+        if !(handles.is_empty() && matches!(scope, FlushScope::Descriptor { .. }))
+            && let Some(last) = self.queue.batches.back_mut().filter(|it| it.is_waiting_for_calls())
+        {
+            last.waiters.push(reply);
+            self.limit_partial_write(false);
+            return;
         }
         match self.queue.request_commit() {
             Some(batch) => batch.waiters.push(reply),
@@ -133,7 +137,6 @@ impl State {
 
     /// Takes the only batch, which has just the append `waiting`, out of the queue and commits it.
     pub(super) fn start_append(&mut self, waiting: WaitingChange) {
-        self.queue.end_partial_write();
         self.start_commit(true);
         self.commits.unqueued_append = self.queue.batches.pop_front().zip(Some(waiting));
     }

@@ -113,7 +113,7 @@ impl Session {
     /// Serves `fsync`, which covers the writes through every descriptor of the file. As in Linux, it
     /// reports a drop once through each descriptor that was open, and through a later one if no call has.
     pub(crate) async fn sync_descriptor(self: &Arc<Self>, handle: FileHandle) -> Result<()> {
-        let result = self.flush_changes(FlushScope::AllThrough(handle)).await;
+        let result = self.flush_under_inode_lock(handle, FlushScope::AllThrough(handle)).await;
         self.wait_for_saves().await;
         let state = &mut *self.state.lock();
         let count = state.drops.count;

@@ -13,6 +13,7 @@ use super::admission::WaitingChange;
 use super::attempt::{Attempt, AttemptError, Commit};
 use super::descriptor::{Descriptor, Revision};
 use super::locking::LockBlocker;
+use super::split_calls::EndedCalls;
 use crate::attribute_change::AttributeChange;
 use crate::changes::ChangeSet;
 use crate::errno::{Failure, Result};
@@ -115,7 +116,9 @@ pub(super) enum Event {
     Killed(FileHandle, u32),
     /// The descriptor's last append has ended its call, or has failed.
     EndLargeAppend(FileHandle),
-    Flush(FlushScope, Reply<Result<()>>),
+    EndCalls(EndedCalls),
+    /// The call holds the kernel's lock of the inode of the descriptor, if one is given.
+    Flush(FlushScope, Option<FileHandle>, Reply<Result<()>>),
     /// A quorum has reported this version.
     Observe(FileStatus, Reply<Result<(), Error>>),
     Pause(Reply<Result<CommitPause, Error>>),

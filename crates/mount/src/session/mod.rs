@@ -41,6 +41,7 @@ pub(crate) use self::event::{Change, FlushScope, WriteRequest};
 use self::event::{Event, Reply};
 pub(crate) use self::locking::RELEASE_DELAY;
 pub(crate) use self::pages::SizeRequest;
+pub(crate) use self::split_calls::EndedCalls;
 use self::state::State;
 use crate::lock_reservation::LockReservations;
 use crate::read_pass::PassPins;

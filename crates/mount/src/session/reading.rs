@@ -40,8 +40,7 @@ impl Session {
             state.queue.batches.iter().map(|batch| select(state, batch)).collect()
         };
         let (base, drop_count, may_merge, mut selections) = self.inspect_state(|state| {
-            let may_merge =
-                state.queue.batches.back().is_some_and(|last| last.partial_write.is_some());
+            let may_merge = state.queue.may_merge();
             (Revision::from(&state.base), state.queue.drop_count, may_merge, select_all(state))
         });
         let (view, value) = fetch().await?;

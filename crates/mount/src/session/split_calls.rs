@@ -1,127 +1,228 @@
-//! Keeps the requests of one large `write` call together: in one version, or for an append, whose requests
+//! Keeps the requests of one `write` call together: in one version, or for an append, whose requests
 //! are each acknowledged, under one lease.
 //!
-//! Linux marks no request as the last of its call. Only a maximal one can have a successor, and the call
-//! has ended at the latest when the mount gets the kernel's lock of the inode.
+//! Linux marks no request as the last of its call. The call has ended once its thread makes another, or
+//! once a request or the mount holds the kernel's lock of the inode exclusively.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{FileHandle, INodeNo};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
+use truckee_client::LeaseMode;
 
 use super::Session;
+use super::admission::WaitingChange;
+use super::batch::{Batch, COMMIT_THRESHOLD_BYTES};
 use super::event::{Change, Event, WriteRequest};
 use super::job::Job;
 use super::state::State;
-use crate::kernel::{ThreadId, is_maximal_request};
+use crate::changes::MAX_NODE_COUNT;
+use crate::kernel::{ThreadId, is_maximal_request, may_have_successor};
+use crate::nodes::Location;
+use crate::write_back::STALL_TIMEOUT;
 
 /// How long a series of maximal requests delays its background commit, before that asks for their end.
 const PARTIAL_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
+/// An append request of up to this size takes no lease for the rest of its call. A lease costs two round
+/// trips, and blocks the other mounts' appends after a crash.
+const MAX_UNLEASED_APPEND_BYTES: usize = 4096;
+/// The tree nodes of a partial write at which the mount asks for the end of its calls.
+const SOFT_NODE_LIMIT: u32 = 1200;
+/// Past [`SOFT_NODE_LIMIT`] each write waits this long, so that the request for the inode's lock
+/// blocks new calls before they fill the version.
+const THROTTLE_DELAY: Duration = Duration::from_millis(10);
 
-/// A call whose last request so far was maximal.
-#[derive(Clone, Copy)]
-pub(super) struct SplitCall {
-    caller: ThreadId,
-    inode: INodeNo,
-    /// The offset of its next request.
+/// The last request of a call that may have further ones.
+struct SplitCall {
+    /// The offset of the next request.
     end: u64,
+    is_maximal: bool,
+}
+
+/// The calls that keep a batch incomplete.
+pub(super) struct PartialWrite {
+    /// The key is the thread ID and the inode.
+    calls: BTreeMap<(u32, INodeNo), SplitCall>,
+    start_time: Instant,
+    last_request_time: Instant,
+}
+
+/// Selects the calls that are known to have ended.
+pub(crate) enum EndedCalls {
+    /// This thread has made another call.
+    Thread(ThreadId),
+    /// The kernel's lock of this inode has another holder.
+    Inode(INodeNo),
+}
+
+impl WriteRequest {
+    /// Returns whether it is an append that acquires the exclusive lease for its call.
+    pub(super) fn is_large_append(&self) -> bool {
+        self.is_append && self.data.len() > MAX_UNLEASED_APPEND_BYTES
+    }
+
+    /// Returns whether it is an append that keeps any exclusive lease until its call has ended.
+    pub(super) fn is_partial_append(&self) -> bool {
+        self.is_append && may_have_successor(self.data.len())
+    }
+
+    /// Returns whether its batch stays incomplete until its call has ended.
+    pub(super) fn is_partial(&self) -> bool {
+        !self.is_synchronous && may_have_successor(self.data.len())
+    }
 }
 
 impl State {
-    /// Precedes the buffering of `change` by `caller`. Ends the partial write if that shows the end of its
-    /// calls, or if one version could not hold both.
-    pub(super) fn end_previous_calls(&mut self, caller: ThreadId, change: &Change) {
-        let Some(last) = self.queue.batches.back_mut().filter(|it| it.partial_write.is_some())
-        else {
-            return;
-        };
-        let offset = match change {
-            Change::Write(request) if request.is_append => Some(last.changes.get_size()),
-            Change::Write(request) => Some(request.offset),
-            Change::Pages { .. } => None,
-            // Linux holds the lock of the inode for these.
-            _ => return self.queue.end_partial_write(),
-        };
-        let calls = &mut last.split_calls;
-        let is_continuation = calls.iter().any(|it| (it.caller, Some(it.end)) == (caller, offset));
-        // All threads outside the mount's PID namespace share one ID.
-        let is_own = |call: &SplitCall| {
-            call.caller == caller
-                && offset.is_some_and(|it| it == call.end || caller != ThreadId::UNMAPPED)
-        };
-        calls.retain(|call| !is_own(call));
-        if !is_continuation && (calls.is_empty() || last.changes.is_full()) {
-            self.queue.end_partial_write();
+    /// Precedes the buffering of `request` by `caller`, in a file of `size` bytes. Unless it continues the
+    /// thread's previous call, that has ended.
+    pub(super) fn end_previous_call(
+        &mut self,
+        (inode, caller): (INodeNo, ThreadId),
+        request: &WriteRequest,
+        size: u64,
+    ) {
+        let offset = if request.is_append { size } else { request.offset };
+        let call = self.find_partial_write().and_then(|it| it.calls.get(&(caller.0, inode)));
+        if call.is_some_and(|call| call.end != offset) {
+            self.end_calls(EndedCalls::Thread(caller));
         }
     }
 
-    /// Follows the buffering of `request` by `caller` through `handle` of `inode`, in a file of `size` bytes.
+    /// Follows the buffering of `request` under the exclusive lease, in a file of `size` bytes.
     pub(super) fn track_split_call(
         &mut self,
         (handle, inode, caller): (FileHandle, INodeNo, ThreadId),
         request: &WriteRequest,
         size: u64,
     ) {
+        if request.is_partial_append() {
+            self.large_append = Some((handle, inode));
+        }
+        if !request.is_partial() {
+            return self.end_calls(EndedCalls::Thread(caller));
+        }
         let Some(last) = self.queue.batches.back_mut() else { return };
-        if is_maximal_request(request.data.len() as u64) {
-            let end =
-                request.data.len() as u64 + if request.is_append { size } else { request.offset };
-            last.split_calls.push(SplitCall { caller, inode, end });
-            last.partial_write.get_or_insert_with(Instant::now);
-            if request.is_append {
-                self.large_append = Some((handle, inode));
-                self.request_inode_lock(inode);
-            }
-        }
-        self.limit_partial_write();
+        let (now, length) = (Instant::now(), request.data.len() as u64);
+        let partial_write = last.partial_write.get_or_insert(PartialWrite {
+            calls: BTreeMap::new(),
+            start_time: now,
+            last_request_time: now,
+        });
+        let end = length + if request.is_append { size } else { request.offset };
+        let call = SplitCall { end, is_maximal: is_maximal_request(length) };
+        partial_write.calls.insert((caller.0, inode), call);
+        partial_write.last_request_time = now;
     }
 
-    fn request_inode_lock(&mut self, inode: INodeNo) {
-        if self.awaited_inodes.insert(inode) {
-            self.jobs.push(Job::LockInode(inode));
-        }
+    fn find_partial_write(&self) -> Option<&PartialWrite> {
+        self.queue.batches.back()?.partial_write.as_ref()
     }
 
-    /// Ends the partial write once its calls have ended. If it is large or old, this asks for their end.
-    pub(super) fn limit_partial_write(&mut self) {
-        let mut batches = self.queue.batches.iter().rev();
-        let Some((last, start_time)) = batches.next().and_then(|it| Some((it, it.partial_write?)))
-        else {
-            return;
+    fn list_call_inodes(&self) -> BTreeSet<INodeNo> {
+        let calls = self.find_partial_write().into_iter().flat_map(|it| it.calls.keys());
+        calls.map(|(_, inode)| *inode).collect()
+    }
+
+    /// Returns whether that has started a job.
+    fn request_inode_locks(&mut self, inodes: impl IntoIterator<Item = INodeNo>) -> bool {
+        let job_count = self.jobs.len();
+        let new_inodes = inodes.into_iter().filter(|inode| self.awaited_inodes.insert(*inode));
+        self.jobs.extend(new_inodes.map(Job::LockInode));
+        self.jobs.len() > job_count
+    }
+
+    /// Returns the inodes whose calls `waiting` would split, and which its own call has not locked.
+    fn list_blocking_inodes(&self, waiting: &WaitingChange) -> BTreeSet<INodeNo> {
+        let mut inodes = match &waiting.change {
+            Change::Truncate(0) | Change::Rewrite => self.list_call_inodes(),
+            change if change.is_append() => BTreeSet::new(),
+            _ => return BTreeSet::new(),
         };
-        let old_size = batches.next().map_or(self.base.size, |it| it.changes.get_size());
-        let is_full = last.changes.is_full();
-        let is_due = is_full
-            || start_time.elapsed() > PARTIAL_WRITE_TIMEOUT
-            || self.write_back.is_memory_low();
-        // A rewrite stays whole anyway. Only a single write can exceed the limits of an edit.
-        if last.split_calls.is_empty()
-            || (is_due && last.rewriter.is_some())
-            || (is_full && last.changes.find_single_write(old_size).is_none())
+        inodes.extend(self.large_append.map(|(_, inode)| inode));
+        // An `open` with `O_TRUNC` locks no inode.
+        if !matches!(waiting.change, Change::Rewrite)
+            && let Ok(descriptor) = self.get_descriptor(waiting.handle)
         {
+            inodes.remove(&descriptor.inode);
+        }
+        inodes
+    }
+
+    /// Returns the index of the first waiting change that splits no call, and asks for the end of the
+    /// calls that block those before it.
+    pub(super) fn find_unblocked_change(&mut self) -> Option<usize> {
+        (0..self.waiting_changes.len()).find(|index| {
+            let inodes = self.list_blocking_inodes(&self.waiting_changes[*index]);
+            self.request_inode_locks(inodes.iter().copied());
+            inodes.is_empty()
+        })
+    }
+
+    /// Asks for the end of the partial write's calls if its commit is due. Returns whether that has
+    /// started a job, whose result requests the commit.
+    pub(super) fn limit_partial_write(&mut self, is_tick: bool) -> bool {
+        // A rewrite stays whole anyway.
+        let Some(Batch {
+            partial_write: Some(partial_write),
+            rewriter: None,
+            changes,
+            waiters,
+            ..
+        }) = self.queue.batches.back()
+        else {
+            return false;
+        };
+        // A rename names no inode, so a waiter may hold the lock without the mount's knowledge.
+        let is_deadlocked = !waiters.is_empty()
+            && self.waiting_changes.is_empty()
+            && !self.write_back.is_memory_exhausted()
+            && partial_write.last_request_time.elapsed() > STALL_TIMEOUT;
+        if is_deadlocked || changes.needs_node_count(MAX_NODE_COUNT) {
             self.queue.end_partial_write();
-        } else if is_due {
-            for call in last.split_calls.clone() {
-                self.request_inode_lock(call.inode);
-            }
+            return false;
+        }
+        let is_due = !waiters.is_empty()
+            || changes.is_full()
+            || changes.needs_node_count(SOFT_NODE_LIMIT)
+            || self.write_back.is_memory_low()
+            || partial_write.start_time.elapsed() > PARTIAL_WRITE_TIMEOUT
+            || ((is_tick || changes.get_byte_count() >= COMMIT_THRESHOLD_BYTES)
+                && partial_write.calls.values().any(|call| !call.is_maximal));
+        is_due && self.request_inode_locks(self.list_call_inodes())
+    }
+
+    /// Ends the partial write if it has no other calls than `ended`.
+    pub(super) fn end_calls(&mut self, ended: EndedCalls) {
+        let last = self.queue.batches.back_mut();
+        let Some(partial_write) = last.and_then(|last| last.partial_write.as_mut()) else { return };
+        partial_write.calls.retain(|(thread_id, inode), _| match ended {
+            // All threads outside the mount's PID namespace share one ID.
+            EndedCalls::Thread(caller) => caller.0 != *thread_id || caller == ThreadId::UNMAPPED,
+            EndedCalls::Inode(locked) => locked != *inode,
+        });
+        if partial_write.calls.is_empty() {
+            self.queue.end_partial_write();
         }
     }
 
     /// Follows the mount's locking of `inode`, through which no call is therefore in progress.
     pub(super) fn end_split_calls(&mut self, inode: INodeNo) {
         self.awaited_inodes.remove(&inode);
-        if let Some(last) = self.queue.batches.back_mut()
-            && last.partial_write.is_some()
-        {
-            last.split_calls.retain(|call| call.inode != inode);
-            if last.split_calls.is_empty() {
-                self.queue.end_partial_write();
-                self.queue.request_commit();
-            }
-        }
+        self.end_calls(EndedCalls::Inode(inode));
+        self.queue.request_commit();
         if self.large_append.take_if(|(_, appended)| *appended == inode).is_some() {
             drop(self.take_unused_leases());
+        }
+    }
+
+    /// Asks for the end of a large append, unless a lock keeps the lease anyway.
+    pub(super) fn limit_large_append(&mut self) {
+        if let Some((_, inode)) = self.large_append
+            && !self.locks.needs_lease(LeaseMode::Exclusive)
+        {
+            self.request_inode_locks([inode]);
         }
     }
 
@@ -131,6 +232,30 @@ impl State {
 }
 
 impl Session {
+    pub(crate) fn end_calls(self: &Arc<Self>, ended: EndedCalls) {
+        self.send_event(Event::EndCalls(ended));
+    }
+
+    /// Precedes a rename, for which Linux has locked each inode whose entry `is_renamed`.
+    pub(crate) fn end_renamed_calls(self: &Arc<Self>, is_renamed: impl Fn(&Location) -> bool) {
+        let nodes = self.inspect_state(|state| {
+            Vec::from_iter(state.descriptors.values().map(|it| it.node.clone()))
+        });
+        for node in nodes.iter().filter(|node| is_renamed(&node.get_location())) {
+            self.end_calls(EndedCalls::Inode(node.number));
+        }
+    }
+
+    /// Delays a write while the partial write exceeds [`SOFT_NODE_LIMIT`].
+    pub(super) async fn throttle_write(&self) {
+        let exceeds_limit = |last: &Batch| {
+            last.is_waiting_for_calls() && last.changes.needs_node_count(SOFT_NODE_LIMIT)
+        };
+        if self.inspect_state(|state| state.queue.batches.back().is_some_and(exceeds_limit)) {
+            sleep(THROTTLE_DELAY).await;
+        }
+    }
+
     /// Follows an append through `handle`. Releases any lease of its call, unless that `may_continue`.
     pub(super) async fn finish_append(self: &Arc<Self>, handle: FileHandle, may_continue: bool) {
         if self.inspect_state(|state| state.has_lease() || state.large_append.is_some()) {

@@ -21,6 +21,7 @@ use super::job::Job;
 use super::locking::RELEASE_DELAY;
 use super::overwrites::Overwrites;
 use super::pages::CachedPages;
+use super::split_calls::EndedCalls;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::lock_table::LockTable;
@@ -129,6 +130,7 @@ impl State {
         take(&mut self.deferred_events).into_iter().for_each(|event| self.apply_event(event));
         self.admit_changes();
         self.start_commit(self.commits.is_in_doubt() && !self.deferred_events.is_empty());
+        self.limit_large_append();
         self.upload_next_batch();
         self.pin_pages();
         self.invalidate_dropped_pages();
@@ -224,7 +226,13 @@ impl State {
             }
             Event::Killed(handle, pid) => self.drop_killed_rewrite(handle, pid),
             Event::EndLargeAppend(handle) => self.end_large_append(handle),
-            Event::Flush(scope, reply) => self.begin_flush(scope, reply),
+            Event::EndCalls(ended) => self.end_calls(ended),
+            Event::Flush(scope, lock_holder, reply) => {
+                if let Some(holder) = lock_holder.and_then(|it| self.descriptors.get(&it)) {
+                    self.end_calls(EndedCalls::Inode(holder.inode));
+                }
+                self.begin_flush(scope, reply);
+            }
             Event::Observe(status, reply) => {
                 self.observe_status(&status);
                 reply.send(Ok(()));
@@ -289,8 +297,9 @@ impl State {
         if self.commits.is_delayed || (self.is_preparing && self.exclusive_lease.is_none()) {
             self.fail_waiting_changes(|arrival| arrival.is_interrupted().then_some(Errno::EINTR));
         }
-        self.limit_partial_write();
-        self.queue.request_commit();
+        if !self.limit_partial_write(true) {
+            self.queue.request_commit();
+        }
         // No commit frees the memory of an incomplete batch, so many small ones could keep all of it.
         self.start_spill(1);
         drop(self.take_unused_leases());

@@ -14,7 +14,7 @@ use super::state::State;
 use crate::attribute_change::AttributeChange;
 use crate::errno::Result;
 use crate::interrupt::Arrival;
-use crate::kernel::{ThreadId, is_maximal_request};
+use crate::kernel::ThreadId;
 
 /// How long the lease that came with a file's creation waits for a write or a lock.
 const CREATION_LEASE_DURATION: Duration = Duration::from_millis(50);
@@ -210,11 +210,11 @@ impl Session {
         (handle, caller): (FileHandle, ThreadId),
         request: WriteRequest,
     ) -> Result<()> {
-        let (is_append, is_maximal) =
-            (request.is_append, is_maximal_request(request.data.len() as u64));
+        let (is_append, is_partial) = (request.is_append, request.is_partial_append());
+        self.throttle_write().await;
         let result = self.apply_write((handle, caller), request).await;
         if is_append {
-            self.finish_append(handle, is_maximal && result.is_ok()).await;
+            self.finish_append(handle, is_partial && result.is_ok()).await;
         }
         result
     }
@@ -238,14 +238,14 @@ impl Session {
             !state.queue.is_empty() && (state.exclusive_lease.is_none() || state.commits.is_delayed)
         };
         if is_durable && request.is_append && self.inspect_state(may_be_refused) {
-            match self.flush_changes(FlushScope::Ready).await {
+            match self.flush_under_inode_lock(handle, FlushScope::Ready).await {
                 // In an outage a synchronous append joins the earlier ones, for the next `fsync`.
                 Err(failure) if failure.0 == Errno::EIO && request.is_synchronous => {}
                 result => result?,
             }
         }
         if !self.apply_change((handle, caller), Change::Write(request)).await? && is_durable {
-            let result = self.flush_changes(FlushScope::AllThrough(handle)).await;
+            let result = self.flush_under_inode_lock(handle, FlushScope::AllThrough(handle)).await;
             self.wait_for_saves().await;
             self.inspect_state(|state| {
                 state.report_writer_failure(handle).and(result).and(state.check_writer(handle))
@@ -290,10 +290,28 @@ impl Session {
     /// Returns once the grid has acknowledged each change in `scope` that was buffered before the
     /// call. After `EIO` or `EBUSY` the changes stay buffered, and are committed in the background.
     pub(crate) async fn flush_changes(self: &Arc<Self>, scope: FlushScope) -> Result<()> {
+        self.run_flush(scope, None).await
+    }
+
+    /// Like [`Self::flush_changes`], which may wait for the kernel's lock of any inode of the file, for a
+    /// call that holds the lock of the inode of `handle`.
+    pub(crate) async fn flush_under_inode_lock(
+        self: &Arc<Self>,
+        handle: FileHandle,
+        scope: FlushScope,
+    ) -> Result<()> {
+        self.run_flush(scope, Some(handle)).await
+    }
+
+    async fn run_flush(
+        self: &Arc<Self>,
+        scope: FlushScope,
+        lock_holder: Option<FileHandle>,
+    ) -> Result<()> {
         let start_time = Instant::now();
         let drop_count = self.inspect_state(|state| state.queue.drop_count);
         loop {
-            let result = self.send_request(|reply| Event::Flush(scope, reply)).await;
+            let result = self.send_request(|reply| Event::Flush(scope, lock_holder, reply)).await;
             if !(result.is_err_and(|failure| failure.0 == Errno::EBUSY)
                 && self.wait_for_retry(start_time).await
                 && self.inspect_state(|state| state.queue.drop_count == drop_count))

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use fuser::{Errno, INodeNo, OpenFlags, RenameFlags, WriteFlags};
 use futures::future::join_all;
-use libc::{O_APPEND, O_RDONLY, O_WRONLY};
+use libc::{O_APPEND, O_RDONLY, O_SYNC, O_TRUNC, O_WRONLY};
 use tokio::join;
 use tokio::time::{Instant, sleep};
-use truckee_mount::{MAX_REQUEST_BYTES, Volume};
+use truckee_mount::{MAX_REQUEST_BYTES, ThreadId, Volume};
 
 use crate::page_cache::{PageCache, SECOND, TwoMounts, run_with_page_cache};
 use crate::support::Descriptor;
@@ -149,5 +150,159 @@ fn large_append_is_committed_whole() {
         let (log, _guard) = (open_log(&mounts.local).await, mounts.pages.inode_lock.lock().await);
         log.write_bytes(0, vec![1; MAX_REQUEST_BYTES]).await.unwrap();
         assert_eq!(list_runs(mounts, "log").await, [], "part of the call is committed");
+    });
+}
+
+/// The first request of a `writev` with a header of 16 bytes, and of one with buffers of 20 bytes.
+const FIRST_VECTORED_LENGTHS: [u64; 2] = [MIB - 4128, 256 * 20];
+
+fn check_vectored_append(first_length: u64) {
+    run_with_page_cache(async |mounts| {
+        mounts.create_file("log", "").await;
+        let (first, second) = (open_log(&mounts.local).await, open_log(&mounts.remote).await);
+        let append_later = async {
+            sleep(SECOND / 10).await;
+            second.write_bytes(0, vec![2]).await.unwrap();
+        };
+        let lengths = [first_length, 256, 100];
+        join!(write_call((&mounts.pages, &first), (0, 1), &lengths, SECOND), append_later);
+        let expected = [(1, first_length + 356), (2, 1)];
+        assert_eq!(list_runs(mounts, "log").await, expected, "the appends are interleaved");
+    });
+}
+
+#[test]
+fn vectored_append_is_not_interleaved() {
+    FIRST_VECTORED_LENGTHS.into_iter().for_each(check_vectored_append);
+}
+
+/// A known bug: a request of up to 4 KiB takes no lease.
+#[test]
+#[should_panic(expected = "the appends are interleaved")]
+fn append_of_hundreds_of_tiny_buffers_is_not_interleaved() {
+    check_vectored_append(256 * 16);
+}
+
+#[test]
+fn vectored_write_is_committed_whole() {
+    for first_length in FIRST_VECTORED_LENGTHS.into_iter().chain([256]) {
+        run_with_page_cache(async |mounts| {
+            mounts.create_file("image", "").await;
+            let file = mounts.open_file("image", O_WRONLY).await;
+            let guard = mounts.pages.inode_lock.lock().await;
+            file.write_bytes(0, vec![1; first_length as usize]).await.unwrap();
+            sleep(3 * SECOND).await;
+            assert_eq!(list_runs(mounts, "image").await, [], "part of the call is committed");
+            drop(guard);
+            sleep(SECOND).await;
+            assert_eq!(list_runs(mounts, "image").await, [(1, first_length)]);
+        });
+    }
+}
+
+#[test]
+fn append_through_another_inode_follows_a_large_append() {
+    run_with_page_cache(async |mounts| {
+        let first = mounts.open_file("file", O_WRONLY | O_APPEND).await;
+        let (old, new) = ((INodeNo::ROOT, &b"file"[..]), (INodeNo::ROOT, &b"log"[..]));
+        mounts.remote.rename_entry(old, new, RenameFlags::empty(), ThreadId(9)).await.unwrap();
+        let second = open_log(&mounts.local).await.to_inherited(2);
+        let append_later = async {
+            sleep(SECOND / 2).await;
+            second.write_bytes(0, vec![2]).await.unwrap();
+        };
+        join!(write_call((&mounts.pages, &first), (0, 1), &[MIB; 3], SECOND), append_later);
+        assert_eq!(list_runs(mounts, "log").await[3..], [(1, 3 * MIB), (2, 1)]);
+    });
+}
+
+/// The calls exceed the limits of an edit, and their edges share segments with the old contents.
+#[test]
+fn large_writes_of_several_threads_are_committed_whole() {
+    const START: u64 = 2 * MIB + 100;
+    const SECOND_START: u64 = START + 70 * MIB + 5000;
+    run_with_page_cache(async |mounts| {
+        mounts.create_file("image", "").await;
+        let file = mounts.open_file("image", O_WRONLY).await;
+        for offset in [0, 2 * MIB, 72 * MIB] {
+            file.write_bytes(offset, vec![9; MAX_REQUEST_BYTES]).await.unwrap();
+        }
+        file.sync_file().await.unwrap();
+        let old_runs = list_runs(mounts, "image").await;
+        write_call((&mounts.pages, &file.to_inherited(2)), (7, 2), &[MIB], Duration::ZERO).await;
+        let guard = mounts.pages.inode_lock.lock().await;
+        let data = [1, 3].map(|value| Bytes::from(vec![value; MAX_REQUEST_BYTES]));
+        for index in 0..70 {
+            file.write_bytes(START + index * MIB, data[0].clone()).await.unwrap();
+            if index >= 60 {
+                let offset = SECOND_START + (index - 60) * MIB;
+                file.to_inherited(3).write_bytes(offset, data[1].clone()).await.unwrap();
+            }
+        }
+        file.to_inherited(4).write_bytes(2 * MIB + 10, vec![4]).await.unwrap();
+        sleep(3 * SECOND).await;
+        assert_eq!(list_runs(mounts, "image").await, old_runs, "part of the call is committed");
+        drop(guard);
+        sleep(10 * SECOND).await;
+        let first_runs = [(9, 7), (2, MIB), (0, MIB - 7), (9, 10), (4, 1), (9, 89)];
+        let last_runs = [(1, 70 * MIB), (9, 5000), (3, 10 * MIB)];
+        assert_eq!(list_runs(mounts, "image").await, [&first_runs[..], &last_runs].concat());
+    });
+}
+
+#[test]
+fn append_that_times_out_behind_a_large_append_changes_nothing() {
+    run_with_page_cache(async |mounts| {
+        mounts.create_file("log", "").await;
+        let (first, second) = (open_log(&mounts.local).await, open_log(&mounts.remote).await);
+        let append_later = async {
+            sleep(SECOND / 2).await;
+            assert_eq!(second.write_bytes(0, vec![2]).await, Err(Errno::EBUSY));
+        };
+        join!(write_call((&mounts.pages, &first), (0, 1), &[MIB; 14], SECOND), append_later);
+        assert_eq!(list_runs(mounts, "log").await, [(1, 14 * MIB)]);
+    });
+}
+
+/// Linux sends these requests without the lock of the inode.
+#[test]
+fn other_threads_calls_commit_no_part_of_a_large_write() {
+    for call in ["close", "syncfs", "truncating open"] {
+        run_with_page_cache(async |mounts| {
+            mounts.create_file("image", "").await;
+            let open_image =
+                |flags| Descriptor::open_in_process(&mounts.local, "image", flags, ThreadId(2));
+            let (file, other) =
+                (mounts.open_file("image", O_WRONLY).await, open_image(O_WRONLY).await);
+            let call_later = async {
+                sleep(SECOND / 2).await;
+                other.write_bytes(0, vec![2]).await.unwrap();
+                match call {
+                    "close" => other.close_file().await,
+                    "syncfs" => mounts.local.sync_volume().await.unwrap(),
+                    _ => {
+                        open_image(O_WRONLY | O_TRUNC).await;
+                        sleep(2 * SECOND).await;
+                    }
+                }
+                assert_eq!(list_runs(mounts, "image").await, [(2, 1), (1, 3 * MIB)], "{call}");
+            };
+            join!(write_call((&mounts.pages, &file), (1, 1), &[MIB; 3], SECOND), call_later);
+        });
+    }
+}
+
+/// A known bug: a write with `RWF_SYNC` shares the inode's lock, so it cannot wait for the other call.
+#[test]
+#[should_panic(expected = "part of the call is committed")]
+fn write_with_rwf_sync_commits_no_part_of_a_large_write() {
+    run_with_page_cache(async |mounts| {
+        mounts.create_file("image", "").await;
+        let file = mounts.open_file("image", O_WRONLY).await;
+        let _guard = mounts.pages.inode_lock.lock().await;
+        file.write_bytes(1, vec![1; MAX_REQUEST_BYTES]).await.unwrap();
+        let flags = (OpenFlags(O_WRONLY | O_SYNC), WriteFlags::empty());
+        mounts.local.write_file(file.handle, 0, vec![2].into(), flags, ThreadId(2)).await.unwrap();
+        assert_eq!(list_runs(mounts, "image").await, [(2, 1)], "part of the call is committed");
     });
 }
