@@ -15,6 +15,9 @@ between the check and the commit's arrival remains possible, because no commit i
 
 Reads through the locking descriptor fail as soon as a renewal has found the loss. They used to succeed until the next write or lock.
 
+That check trusted a renewal for 6 s, so after `lock break` all changes succeeded until the next renewal, without any fault. And the client repeated an append after a
+pause or a conflict, with no new check. Each commit, rename and removal now renews the leases first, and a commit checks their age whenever the client builds a proposal.
+
 **What failed.** Asking the sessions of the locked files, as the old check did, was rejected: each defers that question while its
 own commit runs, so two of them would wait for each other.
 
@@ -24,7 +27,11 @@ with two mounts that held unrelated locks, the first read made the other's `fsyn
 changed the file's ETag, and needed the write capability. A safe form would need the lock file to record durably which files each holder is
 committing to, and every taker of the lock to fence them. That was not built.
 
+No check in the holder can close the rest, because its last message can be delayed after the last check. The data file's servers receive the same messages whether or not
+the lock was broken meanwhile. Fencing only the files on which another client has a lease would miss appends, which take none, and a paused holder, whose leases have expired.
+
 **Cost.** While one write lock cannot be renewed, the mount commits to no existing file. While one is lost, appends fail too.
+While a mount holds a write lock, each commit to another file, rename and removal takes one more round trip, with a request for each locked file. A read lock costs its holder the same.
 
 **Test.** `lost_locks.rs` in `crates/mount/tests/simulated`. Its `commit_in_flight_does_not_arrive_after_a_lock_break` is an
-expected failure for the commit that is already in flight.
+expected failure for the commit that is already in flight. It blocks the network after the commit's renewal.

@@ -76,18 +76,37 @@ impl LockedFile {
         format!("process {} has lost a lock on {}", self.holder_pid, self.path)
     }
 
-    /// It asks the servers only after a pause or an outage.
-    async fn verify_lease(&self) -> Result<(), LockError> {
-        match &self.lease {
-            Some(lease) if lease.verify_held().await.map_err(LockError::Unverified)? => Ok(()),
-            _ => Err(LockError::Lost(self.describe_loss())),
+    pub(crate) fn has_valid_lease(&self) -> bool {
+        self.lease.as_ref().is_some_and(|lease| lease.is_valid())
+    }
+
+    async fn verify_lease(&self, renewal: Renewal) -> Result<(), LockError> {
+        let result = match (&self.lease, renewal) {
+            (None, _) => Ok(false),
+            (Some(lease), Renewal::IfInvalid) => lease.verify_held().await,
+            (Some(lease), Renewal::Always) => lease.verify_with_renewal().await,
+        };
+        match result.map_err(LockError::Unverified)? {
+            true => Ok(()),
+            false => Err(LockError::Lost(self.describe_loss())),
         }
     }
 }
 
+/// When a verification asks the servers.
+#[derive(Clone, Copy)]
+pub(crate) enum Renewal {
+    /// After a pause or an outage. That misses a break since the last renewal.
+    IfInvalid,
+    Always,
+}
+
 /// Succeeds if the lease of each of `files` is still held.
-pub(crate) async fn verify_locks(files: Vec<Arc<LockedFile>>) -> Result<(), LockError> {
-    let results = join_all(files.iter().map(|file| file.verify_lease())).await;
+pub(crate) async fn verify_locks(
+    files: Vec<Arc<LockedFile>>,
+    renewal: Renewal,
+) -> Result<(), LockError> {
+    let results = join_all(files.iter().map(|file| file.verify_lease(renewal))).await;
     let errors = results.into_iter().filter_map(Result::err);
     errors.max_by_key(|error| matches!(error, LockError::Lost(_))).map_or(Ok(()), Err)
 }

@@ -3,15 +3,40 @@
 use std::sync::Arc;
 
 use fuser::Errno;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use truckee_client::{Edit, Error, File, FileId, FileStatus, WriteReceipt};
-use truckee_directory::{Directories, Entry, FileKind, Precondition, RenameId, find_rename_id};
+use truckee_directory::{Entry, FileKind, Precondition, RenameId, find_rename_id};
 
 use crate::base_versions::{Contents, SaveBase};
 use crate::errno::Result;
 use crate::kernel::ProcessId;
-use crate::nodes::Node;
+use crate::nodes::{EntryKey, Node};
 use crate::volume::Volume;
+use crate::write_back::WriteBack;
+
+/// The entries that this mount is renaming, replacing or removing. A lookup can see such a change
+/// before its node does.
+#[derive(Default)]
+pub(crate) struct EntryChanges(Mutex<Vec<(EntryKey, CancellationToken)>>);
+
+impl EntryChanges {
+    /// Registers a change of `key` until the result is dropped. It must wait for no session meanwhile.
+    pub(crate) fn begin_change(&self, key: EntryKey) -> DropGuard {
+        let (changes, end) = (&mut *self.0.lock(), CancellationToken::new());
+        changes.retain(|(_, end)| !end.is_cancelled());
+        changes.push((key, end.clone()));
+        end.drop_guard()
+    }
+
+    /// Waits for the changes of `key` that have begun.
+    fn wait_for_changes(&self, key: &EntryKey) -> impl Future + use<> {
+        let changes = self.0.lock();
+        let matches = changes.iter().filter(|(other_key, _)| other_key == key);
+        join_all(matches.map(|(_, end)| end.clone().cancelled_owned()))
+    }
+}
 
 impl Volume {
     /// Returns the precondition under which `saver` may give the missing entry `name` of `parent` to
@@ -68,7 +93,7 @@ pub(crate) fn is_rotation_suffix(suffix: &[u8]) -> bool {
 impl Node {
     /// Returns whether the file has the name under which this mount knows it, or was unlinked by this
     /// mount. It first decides any transaction on that name.
-    async fn has_name(&self) -> truckee_directory::Result<bool> {
+    async fn has_name(&self, changes: &EntryChanges) -> truckee_directory::Result<bool> {
         loop {
             let location = self.get_location();
             let Some(directory) =
@@ -77,13 +102,12 @@ impl Node {
                 return Ok(true);
             };
             let entry = Box::pin(directory.find_settled_entry(&location.entry.1)).await?;
-            if entry.is_some_and(|entry| entry.file_id == self.get_file_id())
-                || self.state.lock().is_unlinked
-            {
+            if entry.is_some_and(|entry| entry.file_id == self.get_file_id()) {
                 return Ok(true);
             }
-            // This mount may have renamed the file during the lookup.
-            if self.get_location().entry == location.entry {
+            // This mount may have renamed or unlinked the file during the lookup.
+            changes.wait_for_changes(&location.entry).await;
+            if self.get_location().entry == location.entry && !self.state.lock().is_unlinked {
                 return Ok(false);
             }
         }
@@ -105,13 +129,14 @@ impl Node {
     /// for every append to a rotated log, which may have been removed since.
     async fn may_write_after(
         &self,
+        changes: &EntryChanges,
         id: RenameId,
         is_append: bool,
     ) -> truckee_directory::Result<bool> {
         if self.state.lock().checked_rename_id == Some(id) {
             return Ok(true);
         }
-        if self.has_name().await? {
+        if self.has_name(changes).await? {
             self.state.lock().checked_rename_id = Some(id);
         } else if !(is_append && self.is_rotated().await?) {
             let path = &self.get_location().path;
@@ -123,9 +148,16 @@ impl Node {
 
     /// Fails with `ESTALE` if another client's save has moved the file to a backup name by the version
     /// of `status`.
-    pub(crate) async fn check_name(&self, status: &FileStatus, is_append: bool) -> Result<()> {
+    pub(crate) async fn check_name(
+        &self,
+        changes: &EntryChanges,
+        status: &FileStatus,
+        is_append: bool,
+    ) -> Result<()> {
         match find_rename_id(status) {
-            Some(id) if !self.may_write_after(id, is_append).await? => Err(Errno::ESTALE.into()),
+            Some(id) if !self.may_write_after(changes, id, is_append).await? => {
+                Err(Errno::ESTALE.into())
+            }
             _ => Ok(()),
         }
     }
@@ -134,7 +166,7 @@ impl Node {
 /// Commits `edit`, which was written through `nodes`. It fails with [`Error::Replaced`] if another
 /// client's save has taken the name of any of them. Each backup rename costs one lookup for each node.
 pub(crate) async fn commit_through_nodes(
-    directories: &Directories,
+    write_back: &WriteBack,
     file: &File,
     (edit, is_append): (Edit, bool),
     nodes: &[Arc<Node>],
@@ -143,11 +175,11 @@ pub(crate) async fn commit_through_nodes(
     let checked_id = ids.reduce(|first, second| first.filter(|_| first == second)).flatten();
     let have_names = |id| async move {
         for node in nodes {
-            if !node.may_write_after(id, is_append).await? {
+            if !node.may_write_after(&write_back.entry_changes, id, is_append).await? {
                 return Ok(false);
             }
         }
         Ok(true)
     };
-    directories.commit_edit_if_named(file, edit, checked_id, have_names).await
+    write_back.directories.commit_edit_if_named(file, edit, checked_id, have_names).await
 }

@@ -104,6 +104,8 @@ impl Volume {
         let parent = self.get_node(parent)?;
         let directory = parent.get_directory()?;
         let precondition = Box::pin(self.check_unlink(&parent, name, caller)).await?;
+        let _change =
+            self.write_back.entry_changes.begin_change((parent.get_file_id(), name.to_vec()));
         let owner = match is_directory {
             true => directory.remove_directory(name).await?,
             false => match directory.remove_file(name, precondition).await {

@@ -70,7 +70,9 @@ impl OpenFile {
 
     /// Fails with `ESTALE` unless the opening process may begin a save of `kind` in place.
     pub(crate) async fn check_save(&self, kind: SaveKind) -> Result<()> {
-        self.node.check_name(&self.session.get_base(), false).await?;
+        self.node
+            .check_name(&self.write_back.entry_changes, &self.session.get_base(), false)
+            .await?;
         let verdict = self.base.check_save(kind, &self.session.get_base())?;
         if verdict.is_blind {
             self.session.mark_blind_writer(self.handle);
@@ -156,7 +158,7 @@ impl Volume {
         let base = self.track_base(&node, (caller, process), &status, max_depth);
         if can_write {
             // Otherwise the first commit would attribute a later plain rename to an old backup rename.
-            node.check_name(&status, true).await?;
+            node.check_name(&self.write_back.entry_changes, &status, true).await?;
         } else if status.size == 0 {
             // A program that finds a size of 0 may make no `read` call.
             base.record_contents(process, Contents::new(node.get_file_id(), &status), true);

@@ -248,6 +248,8 @@ impl Rename<'_> {
             Some(base) => Box::pin(self.check_target(&source, target.as_ref(), base)).await?,
         };
         Box::pin(self.prepare_source(&source, target.as_ref(), &new_location)).await?;
+        let _changes = [&location, &new_location]
+            .map(|changed| volume.write_back.entry_changes.begin_change(changed.entry.clone()));
         let source_ids = source_contents.map(Contents::to_ids);
         let rename =
             directory.rename_entry_if((name, source_ids), destination, new_name, precondition);

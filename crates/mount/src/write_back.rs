@@ -21,7 +21,8 @@ use crate::inode_queue::InodeQueues;
 use crate::interrupt::Arrival;
 use crate::kernel::{Kernel, ProcessId};
 use crate::lock_waits::LockWaits;
-use crate::locked_files::{ChangeScope, LockedFiles, verify_locks};
+use crate::locked_files::{ChangeScope, LockedFiles, Renewal, verify_locks};
+use crate::name_check::EntryChanges;
 use crate::recovery::create_directories;
 use crate::session::{FlushScope, Session};
 use crate::trash_copy::TrashCopies;
@@ -46,6 +47,7 @@ pub(crate) struct WriteBack {
     pub(crate) inode_queues: InodeQueues,
     pub(crate) lock_waits: LockWaits,
     pub(crate) locked_files: LockedFiles,
+    pub(crate) entry_changes: EntryChanges,
     pub(crate) mapping_write_backs: Semaphore,
     pub(crate) recovery_directory: PathBuf,
     pub(crate) trash_copies: TrashCopies,
@@ -72,6 +74,7 @@ impl WriteBack {
             kernel,
             inode_queues: InodeQueues::default(),
             lock_waits: LockWaits::default(),
+            entry_changes: EntryChanges::default(),
             locked_files: LockedFiles::default(),
             mapping_write_backs: Semaphore::new(MAX_MAPPING_WRITE_BACK_COUNT),
             recovery_directory,
@@ -120,7 +123,7 @@ impl WriteBack {
         files: &[(&str, Option<FileId>)],
     ) -> Result<()> {
         let scope = ChangeScope { pids: &[process.pid].into(), files, own_file_id: None };
-        let result = verify_locks(self.locked_files.select_files(scope)).await;
+        let result = verify_locks(self.locked_files.select_files(scope), Renewal::Always).await;
         result.map_err(|error| error.report_refusal(files[0].0))
     }
 

@@ -72,6 +72,31 @@ fn lock_waits_neither_for_a_rename_in_the_root_nor_for_a_truncation() {
     truncation.join().unwrap().unwrap();
 }
 
+/// A known bug: Linux lowers no size during a truncation, and a lock must not keep a larger one.
+#[test]
+#[should_panic(expected = "a shared lock beside a reader is refused")]
+fn non_blocking_lock_succeeds_after_a_remote_shrink_while_a_truncation_waits() {
+    let (grid, root) = start_grid();
+    let [first, second] = [(); 2].map(|()| Mount::start_with_long_busy_timeout(&grid, &root));
+    fs::write(first.get_path("table"), "old contents").unwrap();
+    let table = File::open(second.get_path("table")).unwrap();
+    let writer = open_read_write(&second.get_path("table"));
+    fs::write(first.get_path("table"), "new").unwrap();
+    let reader = File::open(first.get_path("table")).unwrap();
+    reader.lock_shared().unwrap();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let truncation = std::thread::spawn(move || {
+        sender.send(()).unwrap();
+        writer.set_len(100)
+    });
+    receiver.recv().unwrap();
+    std::thread::sleep(WAIT_DURATION);
+    let result = table.try_lock_shared();
+    table.unlock().and(reader.unlock()).unwrap();
+    truncation.join().unwrap().unwrap();
+    result.expect("a shared lock beside a reader is refused");
+}
+
 /// Linux sends an append or a truncation only once the previous one to the same inode has returned.
 #[test]
 fn concurrent_appends_and_truncations_wait_for_one_busy_timeout() {

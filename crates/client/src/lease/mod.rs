@@ -73,6 +73,17 @@ impl Lease {
         self.guard.driver.verify_held().await
     }
 
+    /// Like [`Self::verify_held`], but it always asks the servers, and so finds every earlier break.
+    pub async fn verify_with_renewal(&self) -> Result<bool> {
+        self.guard.driver.renew_lease().await?;
+        self.verify_held().await
+    }
+
+    /// Returns whether the servers have granted or renewed the lease lately. It takes no round trip.
+    pub fn is_valid(&self) -> bool {
+        self.guard.driver.is_valid()
+    }
+
     /// Ends the claim, and waits briefly for the servers, so that another client can acquire the
     /// lease at once. Dropping the lease does the same without waiting.
     pub async fn release(self) {

@@ -74,9 +74,13 @@ impl SessionDriver {
         self.state.lock().machine.is_lost()
     }
 
+    pub(super) fn is_valid(&self) -> bool {
+        self.state.lock().machine.is_valid(self.get_time())
+    }
+
     /// Returns whether the lease is held. Unless it is valid, that takes a renewal.
     pub(super) async fn verify_continuity(self: &Arc<Self>) -> Result<bool> {
-        if !self.state.lock().machine.is_valid(self.get_time()) {
+        if !self.is_valid() {
             self.renew_lease().await?;
         }
         Ok(!self.is_lost())
@@ -161,7 +165,7 @@ impl SessionDriver {
     }
 
     /// Fails if it remains unknown whether the lease is held.
-    async fn renew_lease(self: &Arc<Self>) -> Result<()> {
+    pub(super) async fn renew_lease(self: &Arc<Self>) -> Result<()> {
         let Some(terms) = self.state.lock().machine.build_renewal(self.get_time()) else {
             return Ok(());
         };

@@ -12,16 +12,15 @@ use truckee_client::{
     ContentId, Edit, Error, File, FileStatus, PendingWrite, Result, StreamPosition, Version,
     WriteReceipt,
 };
-use truckee_directory::Directories;
 
 use super::batch::{Batch, BatchKind};
 use super::job::run_disk_operation;
-use super::protection::Protection;
+use super::protection::{INVALID_LOCK_REASON, Protection};
 use super::state::State;
 use super::upload::WritePattern;
 use crate::attribute_change::AttributeChange;
 use crate::changes::{ChangeSet, Chunk};
-use crate::locked_files::LockError;
+use crate::locked_files::{LockError, Renewal};
 use crate::name_check::commit_through_nodes;
 use crate::nodes::Node;
 use crate::trash_copy::{CopyError, CopyRequest};
@@ -203,7 +202,7 @@ impl Attempt {
             let copy = Box::pin(request.preserve_version(write_back, &self.file, &self.base));
             deferred_copy = copy.await.map_err(AttemptError::Copy)?;
         }
-        let result = self.send_edit(&write_back.directories).await;
+        let result = self.send_edit(write_back).await;
         // A later attempt may find this one applied, and can then no longer pin the old version.
         if let Some(copy) = deferred_copy {
             copy.run_unless_released();
@@ -211,21 +210,29 @@ impl Attempt {
         result
     }
 
-    async fn send_edit(&mut self, directories: &Directories) -> Result<WriteReceipt, AttemptError> {
+    async fn send_edit(&mut self, write_back: &WriteBack) -> Result<WriteReceipt, AttemptError> {
         let file = match self.is_conditional {
             true => self.file.to_content_exclusive(&self.base),
             false => self.file.clone(),
         };
         let edit = self.build_edit().await?;
-        if let Some(protection) = &self.protection {
-            protection.verify_locks().await.map_err(AttemptError::Lock)?;
-            self.has_verified_locks = true;
-        }
-        let result = match self.kind {
-            BatchKind::Attributes => file.commit(edit).await,
-            kind => {
-                let edit = (edit, kind == BatchKind::Append);
-                commit_through_nodes(directories, &file, edit, &self.nodes).await
+        let result = loop {
+            let mut edit = edit.clone();
+            if let Some(protection) = &self.protection {
+                let result = protection.verify_locks(Renewal::Always).await;
+                self.has_verified_locks = result.is_ok();
+                result.map_err(AttemptError::Lock)?;
+                edit = protection.require_valid_locks(edit);
+            }
+            let result = match self.kind {
+                BatchKind::Attributes => file.commit(edit).await,
+                kind => {
+                    let edit = (edit, kind == BatchKind::Append);
+                    commit_through_nodes(write_back, &file, edit, &self.nodes).await
+                }
+            };
+            if !matches!(result, Err(Error::Rejected { reason: INVALID_LOCK_REASON })) {
+                break result;
             }
         };
         if let Err(Error::Indeterminate { pending, .. }) = &result {

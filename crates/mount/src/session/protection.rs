@@ -5,17 +5,21 @@ use std::sync::Arc;
 
 use fuser::{FileHandle, LockType};
 use tokio::time::Instant;
-use truckee_client::{FileId, LeaseMode};
+use truckee_client::{Edit, Error, FileId, LeaseMode};
 
 use super::state::State;
-use crate::locked_files::{ChangeScope, LockError, LockedFile, LockedFiles, verify_locks};
+use crate::locked_files::{ChangeScope, LockError, LockedFile, LockedFiles, Renewal, verify_locks};
 use crate::write_back::{STALL_TIMEOUT, WriteBack};
+
+/// The reason with which [`Protection::require_valid_locks`] rejects an edit.
+pub(super) const INVALID_LOCK_REASON: &str = "a lock of this mount needs a renewal";
 
 /// The locks under which a commit has failed, and since when. Their leases outlast an unlock, so that
 /// the delayed commit does not change the file under the next holder.
 pub(super) type RetainedLocks = BTreeMap<FileId, (Arc<LockedFile>, Instant)>;
 
 /// What decides which locks on other files may protect a change to the session's file.
+#[derive(Clone)]
 pub(super) struct Protection {
     write_back: Arc<WriteBack>,
     pids: BTreeSet<u32>,
@@ -30,9 +34,24 @@ impl Protection {
         inspect(&self.write_back.locked_files, ChangeScope { pids: &self.pids, files, own_file_id })
     }
 
-    pub(super) async fn verify_locks(&self) -> Result<(), LockError> {
-        let current_files = self.inspect_table(LockedFiles::select_files);
-        verify_locks([current_files, self.retained_files.clone()].concat()).await
+    fn list_files(&self) -> Vec<Arc<LockedFile>> {
+        [self.inspect_table(LockedFiles::select_files), self.retained_files.clone()].concat()
+    }
+
+    pub(super) async fn verify_locks(&self, renewal: Renewal) -> Result<(), LockError> {
+        verify_locks(self.list_files(), renewal).await
+    }
+
+    /// Makes the client check the locks each time that it builds a proposal from `edit`. That can be
+    /// long after the commit's start: after a pause, an outage or a conflict.
+    pub(super) fn require_valid_locks(&self, edit: Edit) -> Edit {
+        let protection = self.clone();
+        edit.clone().update_metadata(move |metadata| {
+            match protection.list_files().iter().all(|file| file.has_valid_lease()) {
+                true => edit.compute_metadata(metadata),
+                false => Err(Error::Rejected { reason: INVALID_LOCK_REASON }),
+            }
+        })
     }
 }
 

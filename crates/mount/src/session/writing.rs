@@ -15,6 +15,7 @@ use crate::attribute_change::AttributeChange;
 use crate::errno::Result;
 use crate::interrupt::Arrival;
 use crate::kernel::ThreadId;
+use crate::locked_files::Renewal;
 
 /// How long the lease that came with a file's creation waits for a write or a lock.
 const CREATION_LEASE_DURATION: Duration = Duration::from_millis(50);
@@ -124,7 +125,7 @@ impl Session {
             };
             // Admission then refuses the first write after a loss. The commit decides in any other case.
             if let Some(protection) = self.inspect_state(find_protection) {
-                _ = Box::pin(protection.verify_locks()).await;
+                _ = Box::pin(protection.verify_locks(Renewal::IfInvalid)).await;
             }
         }
         self.send_request(|reply| {

@@ -1,10 +1,11 @@
 //! Expected failures. Each sends the same requests as a program that needs the opposite result.
 
 use fuser::Errno;
-use libc::{O_RDONLY, O_TRUNC, O_WRONLY};
+use libc::{O_APPEND, O_CREAT, O_RDONLY, O_TRUNC, O_WRONLY};
 use truckee_mount::ThreadId;
 
 use crate::links::link_and_look_up_as;
+use crate::lost_locks::isolate_local_mount;
 use crate::moved_directories::{create_shot, look_up_shot, open_file, replace_shot};
 use crate::page_cache::run_with_page_cache;
 use crate::process::{Process, run_on_two_mounts};
@@ -121,5 +122,32 @@ fn stale_save_by_the_creator_after_a_blind_write_is_refused() {
             "the creator's save has overwritten the remote version, with {result:?}"
         );
         assert_eq!(result, Err(Errno::ESTALE));
+    });
+}
+
+/// An administrator's `rm` of a rotated log must succeed.
+#[test]
+#[should_panic(expected = "the append has gone to the trash")]
+fn another_processs_removal_of_a_numbered_backup_keeps_remote_appends() {
+    run_on_two_mounts(async |local, remote| {
+        let log = local.open_file("f", O_WRONLY | O_CREAT | O_APPEND).await.unwrap();
+        remote.read_file("f").await;
+        remote.rename_file("f", "f.1").await.and(remote.write_file("f", "saved").await).unwrap();
+        let append = log.write_bytes(0, "record").await;
+        let removal = Process::new(remote.volume, 3).remove_file("f.1").await;
+        assert!(append.is_err() || removal.is_err(), "the append has gone to the trash");
+    });
+}
+
+/// The last `close` of a complete overwrite must need no room for a copy.
+#[test]
+#[should_panic(expected = "the old version has no copy yet")]
+fn close_of_a_duplicate_descriptor_waits_for_the_trash_copy() {
+    run_with_page_cache(async |mounts| {
+        let file = mounts.open_file("file", O_WRONLY | O_TRUNC).await;
+        file.write_bytes(0, "first").await.unwrap();
+        file.close_file().await;
+        isolate_local_mount(mounts);
+        assert!(read_trash(mounts, "file").await == ["old"], "the old version has no copy yet");
     });
 }

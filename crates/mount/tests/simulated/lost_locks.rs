@@ -8,7 +8,8 @@ use tokio::time::sleep;
 use truckee_testkit::Node;
 
 use crate::page_cache::{SECOND, TwoMounts, run_with_page_cache};
-use crate::support::Descriptor;
+use crate::process::Process;
+use crate::support::{Descriptor, ROUND_TRIP};
 
 async fn lock_locally(mounts: &TwoMounts) -> Descriptor<'_> {
     mounts.create_file("lock", "").await;
@@ -128,6 +129,48 @@ fn append_to_a_file_that_was_created_before_the_loss_is_refused() {
     });
 }
 
+#[test]
+fn changes_that_begin_directly_after_a_lock_break_are_refused() {
+    for call in ["fsync", "append", "rename", "unlink"] {
+        run_with_page_cache(async |mounts| {
+            let _lock_file = lock_locally(mounts).await;
+            mounts.open_with_library("lock").await.break_leases().await.unwrap();
+            lock_remotely(mounts).await;
+            let process = Process::new(&mounts.local, 1);
+            let result = match call {
+                "fsync" => process.write_at("file", O_RDWR, 1, "X").await,
+                "append" => process.write_at("file", O_RDWR | O_APPEND, 0, "X").await,
+                "rename" => process.rename_file("file", "other").await,
+                _ => process.remove_file("file").await,
+            };
+            assert_eq!(result, Err(Errno::ESTALE), "{call}");
+            assert_eq!(mounts.read_remotely("file").await, "old");
+        });
+    }
+}
+
+#[test]
+fn append_that_a_suspend_interrupts_is_not_repeated_under_the_next_holder() {
+    run_with_page_cache(async |mounts| {
+        let network = mounts.fixture.grid.get_network();
+        let _lock_file = lock_locally(mounts).await;
+        let log = mounts.open_file("file", O_RDWR | O_APPEND).await;
+        let take_over_lock = async {
+            // The append has checked the lock, and waits for its promise.
+            sleep(ROUND_TRIP * 5 / 4).await;
+            isolate_local_mount(mounts);
+            network.suspend_machines(60 * SECOND);
+            lock_remotely(mounts).await;
+            mounts.write_remotely("file", 0, "new").await;
+            network.heal_partitions();
+        };
+        let result = join!(log.write_bytes(0, "X"), take_over_lock).0;
+        sleep(30 * SECOND).await;
+        assert_eq!(mounts.read_remotely("file").await, "new");
+        assert!(result.is_err());
+    });
+}
+
 /// Bug 54: no commit is conditional on the lease of another file.
 #[test]
 #[should_panic(expected = "a commit arrived under the next holder of the lock")]
@@ -139,9 +182,10 @@ fn commit_in_flight_does_not_arrive_after_a_lock_break() {
         let _lock_file = lock_locally(mounts).await;
         let file = mounts.open_file("file", O_RDWR).await;
         file.write_bytes(1, "X").await.unwrap();
-        // The lease of `lock` is still valid, so the local mount sends the commit.
-        network.block_direction(&mount_nodes[..1], server_nodes);
         let take_over_lock = async {
+            // The servers have renewed the lease of `lock`, so the local mount sends the commit.
+            sleep(ROUND_TRIP * 3 / 4).await;
+            network.block_direction(&mount_nodes[..1], server_nodes);
             sleep(SECOND / 10).await;
             mounts.open_with_library("lock").await.break_leases().await.unwrap();
             lock_remotely(mounts).await;

@@ -472,3 +472,32 @@ fn local_append_that_overtakes_a_read_causes_no_conflict() {
         }
     });
 }
+
+#[test]
+fn append_that_races_a_local_rename_or_unlink_succeeds() {
+    run_on_two_mounts(async |local, _| {
+        for index in 0..48 {
+            let [name, backup_name, new_name] =
+                ["f", "f~", "g"].map(|it| format!("{index:02}{it}"));
+            local.write_file(&name, "base").await.unwrap();
+            local.read_file(&name).await;
+            let appender = Process::new(local.volume, 3);
+            let log = appender.open_file(&name, O_WRONLY | O_APPEND).await.unwrap();
+            local.rename_file(&name, &backup_name).await.unwrap();
+            local.write_file(&name, "saved").await.unwrap();
+            let mut change = Box::pin(async {
+                match index % 3 {
+                    0 => local.rename_file(&backup_name, &new_name).await.unwrap(),
+                    1 => local.rename_file(&name, &backup_name).await.unwrap(),
+                    _ => local.remove_file(&backup_name).await.unwrap(),
+                }
+            });
+            // The change is suspended at a later step in each iteration.
+            if timeout(ROUND_TRIP / 6 * index, &mut change).await.is_err() {
+                let resume_change = sleep(ROUND_TRIP * 20).then(|()| change);
+                let result = tokio::join!(log.write_bytes(0, "record"), resume_change).0;
+                assert_eq!(result, Ok(()), "index {index}");
+            }
+        }
+    });
+}
