@@ -25,6 +25,4 @@ the key fails as unavailable if it has neither R non-holders nor enough shares f
 the lease ends. `fenced_proposal_that_a_restart_has_spread_blocks_no_read` is the expected failure. Shares cannot take the holder's word that the proposal
 is undecided, because a hostile reader could then hide an acknowledged write.
 
-Below ten racks, a writer that is delayed for over a second after its proposal was accepted can still sign the root under a reader's lease. To the reader, this
-run equals one in which that writer is dead, and a refusal would then last until the next write. `classic_write_with_delayed_acceptances_does_not_apply_under_a_readers_lease`
-is the expected failure.
+A [delayed writer](new-delayed-writer-passes-shared-lease.md) needed a further fix.

@@ -21,3 +21,15 @@ rule, and so the bug, until the file is next written.
 
 **Test.** `classic_proposals` in the testkit's scenarios, `takeover::legacy_proposal_that_a_write_quorum_has_accepted_is_not_excluded`, the model's family `dead-writers`, which now mixes both kinds, and its mutation
 `ClassicBodySkipsConfirmation`. The simulated operator no longer intervenes for an unfinished classic proposal.
+
+## What no fix can change
+
+Seven servers answer. Two hold a legacy proposal P, five lack it, and three are down.
+
+| Execution | The three that are down | The liars | The next writer |
+|---|---|---|---|
+| A | Accepted P, and one has its root | Two of the five, which also accepted it. The old writer had W votes | Must not use the version for another body, which would fork the file |
+| B | Never received P | None | Cannot repeat P, because two blocks of each segment exist and k is 3 |
+
+The seven answer alike in both, and the earlier release stored nothing else. So the writer waits for an eighth server.
+`open_bugs::legacy_proposal_does_not_block_a_write_quorum` is the expected failure. The model's family `legacy-proposals` checks that such proposals keep one winner.

@@ -10,11 +10,13 @@ the withdrawn proposal had F acceptances, and its audit saw a rival but no withd
 
 **Fix.** A takeover that finds a proposal and its withdrawal commits a withdrawal first. A share that accepts one discards its vote at once.
 
-**What failed.** A move can still end both proposals without such a version, since its handover has no key.
+**What failed.** After that fix a move could still end both proposals without such a version, since its handover has no key. A handover now ignores a withdrawal that
+is not decided, as if the liars had hidden it, and so adopts the withdrawn proposal.
 
 **Cost.** None on a grid with space.
 
-**Test.** `hash_votes::liars_cannot_report_an_unfinished_withdrawal_as_a_fork`, and the model's family `withdrawals`, whose liars now hide the withdrawal.
+**Test.** `hash_votes::liars_cannot_report_an_unfinished_withdrawal_as_a_fork`, `handover::liars_cannot_report_a_withdrawal_as_a_fork_after_a_move`,
+and the model's family `withdrawals`, whose liars now hide the withdrawal.
 
 ## The review
 

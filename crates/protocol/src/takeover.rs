@@ -135,6 +135,23 @@ impl Takeover {
         digests.find(|digest| proposals().any(|other| other.body.write_id.is_withdrawal_of(digest)))
     }
 
+    /// Removes the withdrawals from the reports, if those show that the version is free. A handover has no
+    /// key to commit a withdrawal, so it must keep the withdrawn proposal: liars can complete its votes,
+    /// and any other body would then look like a fork to an audit.
+    pub fn discard_undecided_withdrawals(&mut self) {
+        let Some(digest) = self.find_withdrawn_digest() else { return };
+        if self.decide_step() != TakeoverStep::Proceed {
+            return;
+        }
+        let is_withdrawal = |it: &SignedProposal| it.body.write_id.is_withdrawal_of(&digest);
+        for report in self.reports.values_mut() {
+            report.fast_votes.recovery_promise.take_if(|ballot| is_withdrawal(&ballot.origin));
+            if report.accepted.take_if(|held| is_withdrawal(held)).is_some() {
+                report.fast_votes.remove_subjects(|_| true);
+            }
+        }
+    }
+
     /// Returns whether every share that is not marked lost has reported.
     pub fn has_all_reports(&self) -> bool {
         self.live.difference(self.get_reporters()).is_empty()

@@ -126,7 +126,6 @@ impl VerifiedRoster {
             return root.is_valid_for(file_id);
         };
         root.is_well_formed_for(file_id)
-            && root.write_id.is_fast()
             && certificate.confirmations.subject.digest == root.proposal_digest
             && certificate.parent.as_ref().is_none_or(|parent| parent.encoding == root.encoding)
             && is_valid_proposal(file_id, &certificate.proposal)

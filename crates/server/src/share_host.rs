@@ -84,6 +84,12 @@ impl ShareHost for LockedShare<'_> {
         self.log_leases()
     }
 
+    fn demote_denied_leases(&mut self, records: &[&LeaseRecord]) -> Result<(), StoreError> {
+        let read_quorum = self.get_control().placement.quorums.read.into();
+        self.server.leases.demote_denied_leases(self.hosted.get_file_id(), records, read_quorum);
+        self.log_leases()
+    }
+
     fn is_healing(&self) -> bool {
         self.state.is_healing
     }

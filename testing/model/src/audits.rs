@@ -18,9 +18,8 @@ impl Model {
     }
 
     /// Liars claim every vote, and show every proposal and root that was ever sent. They hide a
-    /// withdrawal, unless the file has moved: docs/full-disks.md states that limit.
+    /// withdrawal.
     fn audit_decision(&self, state: &State, subject: VoteSubject) -> AuditVerdict {
-        let has_moved = state.history.placements.len() > 1;
         let id = state.history.placements[subject.epoch.0 as usize];
         let placement = self.get_placement(id);
         let mut audit = DecisionAudit::new(placement, placement.get_all_shares(), subject);
@@ -38,7 +37,7 @@ impl Model {
                 for (proposal, root) in proposals.chain(roots) {
                     let ids = proposal.iter().map(|it| it.body.write_id);
                     let mut ids = ids.chain(root.iter().map(|it| it.write_id));
-                    if !has_moved && ids.any(|id| id.is_withdrawal_of(&subject.digest)) {
+                    if ids.any(|id| id.is_withdrawal_of(&subject.digest)) {
                         continue;
                     }
                     let votes = vec![CastVote { subject, is_confirmed: true }];

@@ -19,7 +19,7 @@ use crate::run::Run;
 use crate::state::Task;
 use crate::step::{ServerStep, Step, TaskStep};
 use crate::transition::Transition;
-use crate::{Availability, Milestone, Property};
+use crate::{Availability, Bodies, Milestone, Property};
 
 const WRITER_TASK: usize = 0;
 const READER_TASK: usize = 1;
@@ -90,7 +90,8 @@ impl Run<'_> {
         let quorums = self.model.placements[id].quorums;
         voters == self.model.select_members(id, |server| !self.state.nodes[server].is_lost)
             || quorums.is_decisive_quorum(&self.model.encoding, voters)
-            || quorums.is_write_quorum(voters)
+            // W reports may neither exclude nor recover a legacy proposal.
+            || (quorums.is_write_quorum(voters) && self.model.scenario.bodies != Bodies::Legacy)
     }
 
     fn can_hand_over(&self, id: PlacementId) -> bool {

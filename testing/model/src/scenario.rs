@@ -38,6 +38,8 @@ pub enum Bodies {
     Fast,
     /// The kinds alternate, between writers and between one writer's bodies.
     Mixed,
+    /// The first writer's are legacy ones, which W acceptances decide. The others' are fast.
+    Legacy,
 }
 
 /// What a new client can do once faults stop.

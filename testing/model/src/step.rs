@@ -162,7 +162,7 @@ impl Model {
 
     fn list_start_steps(&self, state: &State, process: &Process, steps: &mut Vec<TaskStep>) {
         let (servers, history) = (0..self.servers.len(), &state.history);
-        let has_fast_proposal = || history.list_proposals().any(|(_, it)| it.body.is_fast());
+        let has_proposal = || history.list_proposals().next().is_some();
         match process {
             Process::Writer(writer) if writer.can_start() => steps.push(TaskStep::Start),
             Process::Reader(reader) if reader.can_start() => {
@@ -172,7 +172,7 @@ impl Model {
                 steps.extend(is_useful.then_some(TaskStep::Start))
             }
             Process::Manager(manager) if manager.can_start(self) => steps.push(TaskStep::Start),
-            Process::Recovery(recovery) if recovery.can_start() && has_fast_proposal() => {
+            Process::Recovery(recovery) if recovery.can_start() && has_proposal() => {
                 if !recovery.is_lying {
                     let voters = servers.filter(|server| self.is_voting(state, *server));
                     return steps.extend(voters.map(TaskStep::StartOn));

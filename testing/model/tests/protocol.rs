@@ -193,3 +193,12 @@ fn recovery_from_stagings_keeps_one_winner() {
 fn audits_raise_no_false_alarm() {
     check_randomly("audits", 3000, &[Conflict, Recovery, ConfirmedDecision, SyncAfterRollback]);
 }
+
+#[test]
+fn legacy_proposals_keep_one_winner() {
+    check_randomly(
+        "legacy-proposals",
+        3000,
+        &[Recovery, CertifiedRoot, HandoverRecovery, FinalWrite],
+    );
+}

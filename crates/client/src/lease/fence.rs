@@ -19,9 +19,7 @@ use super::requests::run_judged_round;
 use super::session::SessionDriver;
 use crate::{Edit, Error, File, Result};
 
-/// How long a live writer may take to commit or close a classic proposal.
-const CLASSIC_ROOT_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long one attempt to give any other proposal a root may take.
+/// How long one attempt to give a proposal a root may take.
 const RECOVERY_TIMEOUT: Duration = Duration::from_millis(2500);
 /// How long a repeated request waits for the shares whose fence it needs.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
@@ -124,24 +122,17 @@ impl File {
                 return Err(build_fence_error(&round));
             }
             let open_version = root.version.get_next();
-            let (holders, is_fast) = self.select_holders(&round, open_version);
+            let (holders, _) = self.select_holders(&round, open_version);
             if !holders.is_empty() {
                 if terms.fence_version < open_version && round.count_lower_fences() > 0 {
                     (terms, round) = request.request_grant(open_version, Duration::ZERO).await?;
                 }
-                root = self.close_open_version(&round, holders, root, is_fast).await?;
+                root = self.close_open_version(&round, holders, root).await?;
                 if root.version >= open_version {
                     continue;
                 }
             }
             (terms, round) = request.request_grant(root.version, STRAGGLER_TIMEOUT).await?;
-            // Only a writer can finish a classic proposal. The fence on its holders stops all but its own.
-            if !holders.is_empty() && !is_fast && round.get_fence_version() == open_version {
-                let claim = driver.build_claim(&terms, ticket)?;
-                let extension = LeaseRequest::Extend { claim, grant_count: 0 };
-                round = request.run_round(extension, Duration::ZERO).await?;
-                root = self.fetch_latest_root().await?;
-            }
             if root.version < round.get_fence_version() {
                 sleep(MAX_POLL_INTERVAL).await;
             }
@@ -174,7 +165,6 @@ impl File {
         round: &LeaseRound,
         holders: ShareSet,
         parent: Arc<SignedRoot>,
-        is_fast: bool,
     ) -> Result<Arc<SignedRoot>> {
         let placement = round.get_placement();
         if self.get_write_key().is_ok()
@@ -187,8 +177,7 @@ impl File {
                 .await;
             return self.fetch_latest_root().await;
         }
-        let deadline =
-            Instant::now() + if is_fast { RECOVERY_TIMEOUT } else { CLASSIC_ROOT_TIMEOUT };
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
         let request = FileRequest::ReadHead(HeadRequest {
             epoch: placement.epoch,
             known_version: parent.version,

@@ -95,6 +95,17 @@ impl InheritedLeases {
         });
     }
 
+    /// Marks the leases that satisfy `predicate` as unproven.
+    pub(super) fn mark_unproven(
+        &mut self,
+        file_id: FileId,
+        predicate: impl Fn(&RecordedLease) -> bool,
+    ) {
+        for (lease, _) in self.files.get_mut(&file_id).into_iter().flatten() {
+            lease.is_proven &= !predicate(lease);
+        }
+    }
+
     pub(super) fn remove_file(&mut self, file_id: FileId) {
         self.files.remove(&file_id);
     }

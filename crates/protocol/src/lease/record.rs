@@ -43,6 +43,13 @@ impl RecordedLease {
         self.claim.client_id == ClientId::LEASE_EXEMPT
     }
 
+    /// Returns the number of `records` that have no lease of this holder.
+    pub(super) fn count_denials(&self, records: &[&LeaseRecord]) -> usize {
+        let may_record =
+            |other: &Self| other.is_summary() || other.claim.client_id == self.claim.client_id;
+        records.iter().filter(|record| !record.leases.iter().any(may_record)).count()
+    }
+
     /// Makes this entry exclude whatever `other` excludes.
     fn merge_lease(&mut self, other: &Self) {
         if other.claim.mode > self.claim.mode {
@@ -132,13 +139,7 @@ impl LeaseRecord {
     /// Removes the unproven leases that `write_quorum` of the voters' `records` lack. An honest one of so
     /// many has every lease that a quorum has granted.
     pub fn remove_disproved(&mut self, records: &[&Self], write_quorum: usize) {
-        self.leases.retain(|lease| {
-            let may_record = |other: &RecordedLease| {
-                other.is_summary() || other.claim.client_id == lease.claim.client_id
-            };
-            let denials = records.iter().filter(|record| !record.leases.iter().any(may_record));
-            lease.is_proven || denials.count() < write_quorum
-        });
+        self.leases.retain(|lease| lease.is_proven || lease.count_denials(records) < write_quorum);
     }
 
     /// Combines the `records` of different peers. A lease that a quorum has granted may be in only one

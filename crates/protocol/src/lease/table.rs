@@ -152,6 +152,17 @@ impl LeaseTable {
         own.revocation_end = own.revocation_end.max(inherited.revocation_end);
     }
 
+    /// Marks each inherited lease that `read_quorum` of the peers' `records` lack as unproven. It has
+    /// probably ended. It is not removed, because its acquisition may still be on its way to those peers.
+    pub fn demote_denied_leases(
+        &mut self,
+        file_id: FileId,
+        records: &[&LeaseRecord],
+        read_quorum: usize,
+    ) {
+        self.inherited.mark_unproven(file_id, |lease| lease.count_denials(records) >= read_quorum);
+    }
+
     /// Starts or strengthens the lease that `claim` describes, and returns its fence version.
     /// `known_version` is that of the share's latest root, or of a held proposal that changes the contents.
     pub fn acquire_lease(

@@ -1,4 +1,4 @@
-//! One member's attempt to give a fast proposal a root without the file's key.
+//! One member's attempt to give a proposal a root without the file's key.
 //!
 //! The coordinator is not trusted: each share checks every step. Concurrent coordinators derive the
 //! same ballot from the same reports, so they do not preempt each other.
@@ -102,7 +102,8 @@ impl RecoveryMachine {
     /// Starts an attempt for the version after `parent`.
     ///
     /// With `is_forced` it also recovers a proposal that its own reports exclude. A reader needs that,
-    /// because liars can deny to the coordinator what they claim to the reader.
+    /// because liars can deny to the coordinator what they claim to the reader. So does a shared lease
+    /// that meets a classic proposal, for which no read waits.
     pub fn start(
         placement: Arc<SignedPlacement>,
         parent: Option<Arc<SignedRoot>>,
@@ -249,7 +250,6 @@ impl RecoveryMachine {
             evidence.list_signed_proposals().max_by_key(|proposal| proposal.ballot.content);
         let Some(origin) = origin.filter(|origin| {
             reports.len() >= usize::from(self.placement.quorums.write)
-                && evidence.list_signed_proposals().any(|proposal| proposal.body.is_fast())
                 && (self.is_forced
                     || !*is_excluded
                     || evidence.select_holders(&origin.body).count_shares()
@@ -303,10 +303,7 @@ impl RecoveryMachine {
         let certificate = build_certificate(write_quorum);
         let proposal = request.ballot.origin.clone();
         let step = match request.step {
-            RecoveryStep::Promise if proposal.body.is_fast() => RecoveryStep::Accept(certificate),
-            RecoveryStep::Promise => {
-                return self.finish_attempt(RecoveryOutcome::Excluded, actions);
-            }
+            RecoveryStep::Promise => RecoveryStep::Accept(certificate),
             RecoveryStep::Accept(_) | RecoveryStep::AcceptHashes { .. } => {
                 RecoveryStep::Confirm(certificate)
             }

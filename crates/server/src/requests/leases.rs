@@ -70,6 +70,15 @@ impl Leases {
         self.table.lock().inherit_record(file_id, record, self.get_uptime());
     }
 
+    pub(crate) fn demote_denied_leases(
+        &self,
+        file_id: FileId,
+        records: &[&LeaseRecord],
+        read_quorum: usize,
+    ) {
+        self.table.lock().demote_denied_leases(file_id, records, read_quorum);
+    }
+
     pub(super) fn record_proposal(&self, proposal: &SignedProposal) {
         self.table.lock().record_proposal(proposal);
     }

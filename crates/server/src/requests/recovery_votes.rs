@@ -100,8 +100,10 @@ impl Server {
         let _vote_guard = vote_lock
             .map_err(|_| Refusal::Overloaded("one recovery vote for a share at a time".into()))?;
         let origin = &request.ballot.origin;
+        // An exclusive holder's ballot remains after its lease has expired on this share.
+        let is_preempted = request.ballot.promised.content > origin.ballot.content;
         if request.build_vote().phase == VotePhase::Accept
-            && self.leases.excludes_ballot(hosted.get_file_id(), &origin.ballot)
+            && (is_preempted || self.leases.excludes_ballot(hosted.get_file_id(), &origin.ballot))
             && !hosted.lock(self).build_acceptor_report().holds_body(&origin.body)
         {
             Box::pin(self.check_honest_holder(hosted, &origin.body)).await?;

@@ -12,7 +12,7 @@ use crate::{Availability, Bodies, Move, Rollbacks, Scenario};
 pub type ScenarioBuilder = fn(u64) -> Scenario;
 
 /// The named families of random scenarios.
-pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 17] = [
+pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 18] = [
     ("small-grids", build_small_scenario),
     ("4-racks", |seed| build_default_scenario(4, seed)),
     ("5-racks", |seed| build_default_scenario(5, seed)),
@@ -26,6 +26,7 @@ pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 17] = [
     ("forged-certificates", |_| add_forged_certificates(1, build_grid(3, 10, 2))),
     ("audits", build_audit_scenario),
     ("stagings", build_staging_scenario),
+    ("legacy-proposals", |seed| Scenario { bodies: Bodies::Legacy, ..draw_any_scenario(seed) }),
     ("drains", build_drain_scenario),
     ("full-disks", build_full_disk_scenario),
     ("truncations", |seed| Scenario {

@@ -41,14 +41,18 @@ impl Client {
         let is_fast =
             match model.scenario.bodies {
                 Bodies::Classic => false,
-                Bodies::Fast => true,
+                Bodies::Fast | Bodies::Legacy => true,
                 Bodies::Mixed => (self.id + number).is_multiple_of(2),
             } && model.placements[self.placement].quorums.supports_fast_proposals(&model.encoding);
         let is_last = self.has_deletion && number == 0;
         let is_truncation = is_last && self.id == 0 && model.scenario.truncates_instead;
         let is_deletion = is_last && !is_truncation;
         let size = head.map_or(1, |root| root.size.max(1)) + u64::from(number % 2);
-        let write_id = build_write_id(self.id, number, is_deletion, is_fast);
+        let mut write_id = build_write_id(self.id, number, is_deletion, is_fast);
+        if model.scenario.bodies == Bodies::Legacy && self.id == 0 {
+            // A legacy identifier has no prefix.
+            write_id.0 &= u128::from(u64::MAX);
+        }
         ProposalBody {
             file_id: FILE_ID,
             version: get_root_version(head).get_next(),

@@ -7,11 +7,11 @@ use truckee_protocol::machine::writer::{Action, Event, WriterMachine};
 use truckee_protocol::{AcceptorReport, ShareSet};
 
 use super::writer_host::Client;
-use crate::Mutation;
 use crate::model::Model;
 use crate::records::get_writer_id;
+use crate::{Bodies, Mutation};
 
-/// What the mutations remember. Without a mutation it stays empty.
+/// What the mutations remember. Without a mutation or legacy bodies it stays empty.
 #[derive(Clone, Default, Hash)]
 pub(super) struct EventMutator {
     /// The machine before its last proposal, to which a timeout returns.
@@ -24,14 +24,17 @@ pub(super) struct EventMutator {
 
 impl EventMutator {
     pub(super) fn mutate_event(&mut self, event: &mut Event, model: &Model) {
-        let Some(mutation) = model.scenario.mutation else { return };
+        let mutation = model.scenario.mutation;
+        if mutation.is_none() && model.scenario.bodies != Bodies::Legacy {
+            return;
+        }
         match event {
             Event::Accepted { index, .. } => self.acceptors.insert(*index),
             Event::Promised { index, report, .. } => {
                 self.promisers.insert(*index);
                 self.last_ballot = report.promised.clone();
                 if let Some(held) = &mut report.accepted
-                    && mutation == Mutation::TakeoverPicksLowestBallot
+                    && mutation == Some(Mutation::TakeoverPicksLowestBallot)
                 {
                     let ballot = &mut Arc::make_mut(held).content.ballot.content;
                     let writer_id =
@@ -50,7 +53,10 @@ impl EventMutator {
         client: &Client,
         model: &Model,
     ) -> Vec<Event> {
-        let Some(mutation) = model.scenario.mutation else { return Vec::new() };
+        // A writer of an earlier release sends no confirmation.
+        let is_legacy = model.scenario.bodies == Bodies::Legacy;
+        let legacy_rule = is_legacy.then_some(Mutation::ClassicBodySkipsConfirmation);
+        let Some(mutation) = model.scenario.mutation.or(legacy_rule) else { return Vec::new() };
         let placement = model.get_placement(client.placement);
         let mut invented_acceptors = self.follow_rounds(actions, mutation);
         let is_foreign =
@@ -65,6 +71,8 @@ impl EventMutator {
             }
             Mutation::ClassicBodySkipsConfirmation => {
                 self.acceptors.count_shares() == quorums.write.into()
+                    && (!is_legacy
+                        || self.last_proposal.iter().any(|it| it.body.write_id.is_legacy()))
             }
             Mutation::TakeoverDiscardsMissingBlocks
                 if actions.is_empty() && self.promisers.count_shares() == quorums.write.into() =>

@@ -165,6 +165,10 @@ impl Shares {
 
     /// Restarts the honest shares among `shares`. An idle one may have removed its expired leases.
     pub(super) fn restart_shares(&mut self, shares: ShareSet, has_removed_expired: bool) {
+        let peers = self.honest_shares.iter();
+        let mut records = Vec::from_iter(peers.map(|it| it.table.build_record(FILE_ID, self.now)));
+        records.resize(self.placement.members.len(), LeaseRecord::default());
+        let (records, read_quorum) = (Vec::from_iter(&records), self.placement.quorums.read.into());
         for index in shares.iter() {
             let Some(share) = self.honest_shares.get_mut(index.as_usize()) else { continue };
             if has_removed_expired {
@@ -173,6 +177,8 @@ impl Shares {
             share.table = LeaseTable::default();
             if self.mutation != Some(LockMutation::RestartForgetsLeases) {
                 share.table.inherit_record(FILE_ID, share.trailer.leases.clone(), self.now);
+                share.table.demote_denied_leases(FILE_ID, &records, read_quorum);
+                share.log_leases(self.now);
             }
         }
     }

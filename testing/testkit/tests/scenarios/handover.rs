@@ -8,23 +8,50 @@ use truckee_client::{Edit, File, StreamPosition};
 use truckee_format::ShareIndex;
 use truckee_manager::{Manager, ManagerOptions};
 use truckee_protocol::{
-    FileRequest, Member, MembershipState, Placement, PlacementCertificate, Refusal, Request,
+    FileRequest, Member, MembershipState, Placement, PlacementCertificate, Refusal, Reply, Request,
     ServerState, SignedPlacement,
 };
 use truckee_testkit::{SimulatedGrid, run_simulation};
-use truckee_transport::Lane;
+use truckee_transport::{Caller, Handler, Lane};
 
 use crate::old_disks::{
-    ACKNOWLEDGED, hide_write, kill_servers, restore_snapshots, start_servers, take_snapshots,
+    ACKNOWLEDGED, fetch_sync_status, hide_write, kill_servers, restore_snapshots, start_servers,
+    take_snapshots,
 };
+use crate::raw_writer::RawWriter;
 use crate::support::{
     KIB, RawManager, assert_contents, assert_shares_sound, create_filled_file, drop_requests,
-    reopen_file, start_grid, wait_until_current, write_random_bytes,
+    map_response, reopen_file, start_grid, wait_until_current, write_random_bytes,
 };
 
 const FILE_BYTES: u64 = 64 * KIB;
 /// Longer than a handover and a release, even if each waits for a silent peer.
 const QUIESCENCE_TIME: Duration = Duration::from_secs(10);
+
+/// Copies the first `moved_count` shares, and returns their targets and the placement that names them.
+async fn copy_shares(
+    grid: &SimulatedGrid,
+    manager: &RawManager,
+    previous: &Arc<SignedPlacement>,
+    holders: &[usize],
+    moved_count: usize,
+) -> (Vec<usize>, Arc<SignedPlacement>) {
+    let others = grid.list_servers().into_iter().filter(|server| !holders.contains(server));
+    let targets: Vec<_> = others.take(moved_count).collect();
+    let (roster, mut members) = (grid.get_roster(), previous.members.clone());
+    for (index, target) in targets.iter().enumerate() {
+        let report = manager.prepare_target(grid, *target, previous, ShareIndex(index as u8));
+        members[index] = Member::new(&roster.servers[*target], report.await.incarnation);
+    }
+    sleep(QUIESCENCE_TIME).await;
+    let (file_id, epoch) = (previous.file_id, previous.epoch.get_next());
+    let placement = Placement::new(file_id, epoch, previous.encoding, roster.serial, members);
+    let next = Arc::new(manager.client.key.sign_record(PlacementCertificate {
+        placement: placement.unwrap(),
+        manager: Some(manager.client.credential.clone()),
+    }));
+    (targets, next)
+}
 
 /// A file whose first shares have been copied to targets, and the placement that names the copies.
 struct Fixture {
@@ -44,21 +71,8 @@ impl Fixture {
         let (file, model) = create_filled_file(&grid, FILE_BYTES).await;
         wait_until_current(&file).await;
         let (manager, holders) = (RawManager::create(&grid, &file), grid.list_holders(&file));
-        let others = grid.list_servers().into_iter().filter(|server| !holders.contains(server));
-        let targets: Vec<_> = others.take(moved_count).collect();
         let previous = manager.inspect_share(&grid, holders[0]).await.placement;
-        let (roster, mut members) = (grid.get_roster(), previous.members.clone());
-        for (index, target) in targets.iter().enumerate() {
-            let report = manager.prepare_target(&grid, *target, &previous, ShareIndex(index as u8));
-            members[index] = Member::new(&roster.servers[*target], report.await.incarnation);
-        }
-        sleep(QUIESCENCE_TIME).await;
-        let (file_id, epoch) = (previous.file_id, previous.epoch.get_next());
-        let placement = Placement::new(file_id, epoch, previous.encoding, roster.serial, members);
-        let next = Arc::new(manager.client.key.sign_record(PlacementCertificate {
-            placement: placement.unwrap(),
-            manager: Some(manager.client.credential.clone()),
-        }));
+        let (targets, next) = copy_shares(&grid, &manager, &previous, &holders, moved_count).await;
         Self { grid, manager, file, model, holders, targets, previous, next }
     }
 
@@ -333,5 +347,64 @@ fn new_members_wait_for_the_cache_leases_of_former_members() {
         };
         let servers = [&fixture.holders[..], &fixture.targets].concat();
         tokio::join!(fixture.install_placement(&servers), write_after_move);
+    });
+}
+
+/// Two liars complete F acceptances of the withdrawn proposal. One shows the withdrawal only in the handover.
+#[test]
+fn liars_cannot_report_a_withdrawal_as_a_fork_after_a_move() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let (grid, edit, mut withdrawal) =
+            (&writer.grid, writer.build_edit(1), writer.build_edit(2));
+        withdrawal.body.write_id =
+            withdrawal.body.write_id.into_withdrawal(&edit.body.compute_digest());
+        withdrawal.body.changes.clear();
+        let withdrawal = writer.sign_proposal(&withdrawal, 2);
+        let (targets, placement) =
+            copy_shares(grid, &writer.manager, &writer.placement, &writer.holders, 6).await;
+        drop_requests(grid, &grid.list_servers(), |it| matches!(it, FileRequest::Recover(_)));
+        writer.propose_edit(2..10, &edit, 1).await;
+        for index in 0..10 {
+            writer.send_promise(index, 2).await.unwrap();
+        }
+        let show_withdrawal = move |handler: &dyn Handler, caller: &Caller, request| {
+            let withdrawal = withdrawal.clone();
+            let is_handover =
+                matches!(request, Request::File(_, FileRequest::InstallPlacement { .. }));
+            map_response(handler.handle_request(caller, request), move |mut response| {
+                if is_handover && let Ok(Reply::PeerShare { report, .. }) = &mut response {
+                    report.acceptor.accepted = Some(withdrawal);
+                    report.acceptor.fast_votes = Default::default();
+                }
+                response
+            })
+        };
+        grid.set_interceptor(writer.holders[9], Some(Arc::new(show_withdrawal)));
+        // The former members keep their votes until the targets report that they have the data.
+        drop_requests(grid, &targets, |it| matches!(it, FileRequest::Inspect));
+        let request =
+            FileRequest::InstallPlacement { placement, previous: Some(writer.placement.clone()) };
+        let servers = writer.holders.iter().chain(&targets);
+        futures::future::join_all(
+            servers.map(|it| writer.manager.request_report(grid, *it, request.clone())),
+        )
+        .await;
+        sleep(Duration::from_secs(1)).await;
+        reopen_file(grid, &writer.file)
+            .await
+            .commit(Edit::new().append("next").retry_on_conflict())
+            .await
+            .unwrap();
+        sleep(Duration::from_secs(60)).await;
+        for server in &writer.holders {
+            assert_eq!(
+                fetch_sync_status(grid, *server, None).await.forks.len(),
+                0,
+                "false fork alarm"
+            );
+        }
+        let file = reopen_file(grid, &writer.file).await;
+        assert_eq!(file.read(12 * KIB, KIB).await.unwrap().data, &b"next"[..]);
     });
 }

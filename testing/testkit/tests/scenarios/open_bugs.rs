@@ -82,3 +82,16 @@ fn file_stays_readable_with_four_full_disks_and_two_racks_down() {
         reopen_file(&grid, &file).await.get_status().await.unwrap();
     });
 }
+
+#[test]
+#[should_panic(expected = "settling an earlier write")]
+fn legacy_proposal_does_not_block_a_write_quorum() {
+    run_simulation(async {
+        let writer = crate::raw_writer::RawWriter::start().await;
+        let mut edit = writer.build_edit(1);
+        edit.body.write_id = truckee_format::WriteId(1);
+        writer.propose_edit(0..2, &edit, 1).await;
+        kill_servers(&writer.grid, &writer.holders[7..]);
+        reopen_file(&writer.grid, &writer.file).await.write(0, "next").await.unwrap();
+    });
+}

@@ -103,6 +103,7 @@ impl HandoverMachine {
                 takeover.allow_late_join();
             }
         }
+        takeover.discard_undecided_withdrawals();
         takeover
     }
 

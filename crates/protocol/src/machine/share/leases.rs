@@ -52,11 +52,13 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         self.host.inherit_leases(record)
     }
 
-    /// Inherits the proven leases in the `records` of a sync, which an old disk may have lost.
+    /// Inherits the proven leases in the `records` of a sync, which an old disk may have lost. Demotes those
+    /// that may have ended while the server was down.
     pub fn inherit_after_sync(&mut self, records: &[&LeaseRecord]) -> Result<(), H::Error> {
         let liar_count = self.host.get_control().placement.encoding.tolerated_liars();
         let mut record = LeaseRecord::merge_records(records, liar_count);
         record.leases.retain(|lease| lease.is_proven);
-        self.host.inherit_leases(record)
+        self.host.inherit_leases(record)?;
+        self.host.demote_denied_leases(records)
     }
 }

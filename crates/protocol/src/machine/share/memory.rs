@@ -117,6 +117,10 @@ impl ShareHost for MemoryShare {
         LeaseRecord::default()
     }
 
+    fn demote_denied_leases(&mut self, _: &[&LeaseRecord]) -> Result<(), Refusal> {
+        Ok(())
+    }
+
     fn inherit_leases(&mut self, _: LeaseRecord) -> Result<(), Refusal> {
         Ok(())
     }

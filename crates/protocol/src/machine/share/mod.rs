@@ -69,6 +69,8 @@ pub trait ShareHost: Sized {
     -> T;
     /// Honours and logs the leases in `record`.
     fn inherit_leases(&mut self, record: LeaseRecord) -> Result<(), Self::Error>;
+    /// Applies [`crate::LeaseTable::demote_denied_leases`] to the peers' `records`, and logs the result.
+    fn demote_denied_leases(&mut self, records: &[&LeaseRecord]) -> Result<(), Self::Error>;
     /// Replaces the control record.
     fn log_control(&mut self, control: Control) -> Result<(), Self::Error>;
     /// Replaces the accepted proposal. If the body stays the same, `payload` is ignored.

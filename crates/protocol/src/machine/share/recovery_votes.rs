@@ -80,9 +80,6 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         promises: &Arc<VoteCertificate>,
         payload: Option<&H::Payload>,
     ) -> Result<(), Refusal> {
-        if !ballot.origin.body.is_fast() {
-            return Err(Refusal::Invalid("only a fast proposal can be recovered".into()));
-        }
         let (acceptor, body) = (self.host.get_acceptor(), &ballot.origin.body);
         match payload {
             Some(_) if self.host.is_healing() => return Err(Refusal::Behind),

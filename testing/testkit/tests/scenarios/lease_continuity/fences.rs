@@ -178,7 +178,6 @@ fn holders_own_takeover_applies_no_dead_writers_change_under_its_shared_lease() 
 }
 
 #[test]
-#[should_panic(expected = "the delayed write has committed under the lease")]
 fn classic_write_with_delayed_acceptances_does_not_apply_under_a_readers_lease() {
     run_simulation(async {
         let fixture = Fixture::start_with_racks(5, 48).await;
@@ -198,5 +197,45 @@ fn classic_write_with_delayed_acceptances_does_not_apply_under_a_readers_lease()
             file.get_status().await.unwrap().content_id == lease.get_status().content_id,
             "the delayed write has committed under the lease"
         );
+    });
+}
+
+/// The writer may have W acceptances, and six servers can neither exclude nor recover its proposal.
+#[test]
+fn shared_lease_is_unavailable_while_a_classic_proposal_may_still_commit() {
+    for has_key in [false, true] {
+        run_simulation(async {
+            let fixture = Fixture::start_with_racks(5, 51).await;
+            let (grid, servers) = (&fixture.grid, &fixture.servers);
+            fixture.run_dying_writer(Edit::new().write(0, vec![1; 4096]), 6).await;
+            kill_servers(grid, &servers[6..]);
+            let file = fixture.open_file(has_key).await;
+            let result = file.acquire_lease(Shared).await.map(drop);
+            assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+            assert_contents(&file, &fixture.contents).await;
+            start_servers(grid, &servers[6..8]);
+            sleep(5 * SECOND).await;
+            assert_eq!(file.acquire_lease(Shared).await.unwrap().get_status().version, Version(2));
+        });
+    }
+}
+
+/// The servers' state equals that of `fenced_proposal_that_a_restart_has_spread_blocks_no_read`.
+#[test]
+fn fence_on_old_disks_hides_no_acknowledged_write() {
+    run_simulation(async {
+        let writer = crate::raw_writer::RawWriter::start().await;
+        let (grid, edit) = (&writer.grid, writer.build_edit(1));
+        let lease = writer.file.acquire_lease(Shared).await.unwrap();
+        sleep(SECOND).await;
+        let snapshots = crate::old_disks::take_snapshots(grid, &writer.holders[3..]);
+        lease.release().await;
+        sleep(SECOND / 100).await;
+        writer.propose_edit(0..8, &edit, 1).await;
+        kill_servers(grid, &grid.list_servers());
+        crate::old_disks::restore_snapshots(grid, &snapshots);
+        start_servers(grid, &writer.holders);
+        sleep(LEASE_LIFETIME + 5 * SECOND).await;
+        assert_contents(&reopen_file(grid, &writer.file).await, &edit.contents).await;
     });
 }

@@ -361,7 +361,9 @@ fn racing_write_does_not_apply_under_a_shared_lease() {
 
 #[test]
 fn proposal_that_only_liars_hold_does_not_apply_under_a_lease() {
-    for mode in [Exclusive, Shared] {
+    for (mode, is_partitioned) in
+        [(Exclusive, false), (Shared, false), (Shared, true), (Exclusive, true)]
+    {
         run_simulation(async {
             let fixture = Fixture::start(11).await;
             fixture.run_dying_writer(Edit::new().set_size(0), 2).await;
@@ -383,6 +385,12 @@ fn proposal_that_only_liars_hold_does_not_apply_under_a_lease() {
             let lease = fixture.holder.acquire_lease(mode).await.unwrap();
             assert_eq!(lease.get_status().version, Version(1));
             sleep(2 * SECOND).await;
+            if is_partitioned {
+                // The lease expires on one honest share, which could then become the third holder.
+                fixture.partition_holder(&fixture.servers[2..3]);
+                sleep(LEASE_LIFETIME + 2 * SECOND).await;
+                fixture.force_recovery().await;
+            }
             fixture.force_recovery().await;
             assert_contents(&fixture.holder, &fixture.contents).await;
         });

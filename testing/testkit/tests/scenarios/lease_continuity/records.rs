@@ -269,3 +269,51 @@ fn acquisition_between_two_batches_of_restarts_excludes_a_rival() {
         });
     }
 }
+
+#[test]
+fn lease_that_ended_while_servers_were_down_does_not_return_with_them() {
+    for (mode, is_released) in [(Exclusive, true), (Shared, true), (Exclusive, false)] {
+        for (rack_count, stopped_count) in [(20, 3), (5, 4)] {
+            run_simulation(async {
+                let fixture = Fixture::start_with_racks(rack_count, 49).await;
+                let (grid, servers) = (&fixture.grid, &fixture.servers);
+                let lease = fixture.holder.acquire_lease(mode).await.unwrap();
+                sleep(SECOND).await;
+                kill_servers(grid, &servers[..stopped_count]);
+                if is_released {
+                    lease.release().await;
+                }
+                fixture.set_holder_paused(true);
+                sleep(2 * LEASE_LIFETIME).await;
+                start_servers(grid, &servers[..stopped_count]);
+                sleep(3 * SECOND).await;
+                let file = fixture.open_file(true).await;
+                assert_eq!(file.list_leases().await.unwrap().len(), 0, "the lease is listed");
+                kill_servers(grid, &servers[9..]);
+                file.write(0, "next").await.unwrap();
+            });
+        }
+    }
+}
+
+/// The peers' reports equal those after a release, but the holder still counts the earlier grants.
+#[test]
+fn restarted_servers_keep_a_lease_whose_request_has_not_reached_their_peers() {
+    run_simulation(async {
+        let fixture = Fixture::start(50).await;
+        let (grid, servers) = (&fixture.grid, &fixture.servers);
+        fixture.partition_holder(&servers[3..]);
+        let restart_servers = async {
+            sleep(SECOND / 10).await;
+            for server in &servers[..3] {
+                grid.start_server(*server);
+                sleep(SECOND / 5).await;
+                fixture.rival.check().await.unwrap();
+            }
+            kill_servers(grid, &servers[9..]);
+            let write = tokio::time::timeout(3 * SECOND, fixture.rival.write(0, "lost")).await;
+            assert!(!matches!(write, Ok(Ok(_))), "the restarted servers have admitted the write");
+        };
+        _ = tokio::join!(fixture.holder.acquire_lease(Shared), restart_servers);
+    });
+}

@@ -1,0 +1,18 @@
+# A proposal that only liars held committed under an exclusive lease
+
+**Found by** a review of [the exclusive holder's fence](22-fence-excluded-proposal.md).
+
+**Symptom.** Two liars hid a dead writer's truncation from the next holder. The lease expired on one honest share that the holder could not reach. Two recoveries then emptied the file.
+
+**Cause.** Only a share with the lease demanded over f holders before it accepted a recovered body. The other share accepted at once, and became the third holder.
+
+**Fix.** A share also demands them if the recovery follows a later ballot than the proposal's. A holder commits no empty version only if every share has promised its ballot, and
+that promise outlasts expiries, restarts and moves.
+
+**What failed.** Nothing was built and dropped.
+
+**Cost.** One more round trip between servers in such a recovery.
+
+**Test.** The partitioned cases of `lease_continuity::proposal_that_only_liars_hold_does_not_apply_under_a_lease`.
+
+**Limit.** A sync adopts a proposal from k holders. If an encoding has k at most f, those can all be liars. This follows from the rule and was not run.
