@@ -5,6 +5,7 @@ mod deletions;
 mod durability;
 mod endless_copies;
 mod failures;
+mod fragmented_copies;
 mod handover;
 mod large_grids;
 mod liars;

@@ -28,6 +28,8 @@ const MAX_COMPARED_GROUPS: usize = 64;
 /// Rebuilt pieces are joined into runs of about this size, which the store writes without logging them.
 /// One full fetch of the default encoding reaches it.
 const MIN_FLUSH_BYTES: usize = 370 << 10;
+/// A copy on a busy server waits for a sync once it has staged this much, so short runs share one.
+const MIN_SYNC_BYTES: u64 = 128 << 10;
 /// How long a copy waits for the checkpoint that frees the ranges it has released.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The least time between two releases that are not needed yet. Each starts a checkpoint.
@@ -45,6 +47,8 @@ pub(super) struct Sink<'a> {
     pub(super) staging_id: Option<StagingId>,
     small_copy_permit: Option<OwnedSemaphorePermit>,
     pub(super) staged_bytes: u64,
+    /// The value of `staged_bytes` at the last sync.
+    synced_bytes: u64,
     /// The applied version, if the copy is of a later one.
     pub(super) superseded_version: Option<Version>,
     superseded_ranges: SupersededRanges,
@@ -65,6 +69,7 @@ impl<'a> Sink<'a> {
             staging_id: None,
             small_copy_permit,
             staged_bytes: 0,
+            synced_bytes: 0,
             superseded_version: None,
             superseded_ranges: SupersededRanges::default(),
             release_time: None,
@@ -334,12 +339,15 @@ impl<'a> Sink<'a> {
                 self.make_room(error, start_time).await?;
                 continue;
             }
-            if self.repair.server.scheduler.has_foreground() {
+            self.staged_bytes += run.records.len() as u64;
+            if self.staged_bytes >= self.synced_bytes + MIN_SYNC_BYTES
+                && self.repair.server.scheduler.has_foreground()
+            {
                 // The scheduler's pause follows the time for which the permit is held.
                 let position = share.lock().get_log_position();
                 self.repair.server.store.wait_until_durable(position).await?;
+                self.synced_bytes = self.staged_bytes;
             }
-            self.staged_bytes += run.records.len() as u64;
             self.superseded_ranges.add_range(share, range);
             return Ok(());
         }
