@@ -11,7 +11,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 use futures::{Stream, StreamExt};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::task::JoinHandle;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 use truckee_format::{Change, EncodedSegments, MAX_FILE_BYTES, compute_changes};
 use truckee_protocol::get_max_range_segments;
 
@@ -23,8 +23,9 @@ use crate::{Edit, Error, File, Result, VersionView, WriteReceipt};
 pub const MAX_UNSTAGED_BYTES: usize = 4 << 20;
 /// The chunks of about 1 MiB that are being encrypted and coded at once.
 const ENCODE_WINDOW: usize = 8;
-/// How often the staging is renewed while the source is slow.
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
+/// The staging is renewed each time that the waits for the source add up to this. A renewal detects an
+/// outage, so this plus its timeout must stay below 10 s.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Where a streamed write goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -232,6 +233,8 @@ struct SegmentUploader<'a> {
     file: &'a File,
     segment_bytes: usize,
     stager: Stager,
+    /// The remaining wait for the source before the next renewal.
+    renewal_delay: Duration,
     /// The byte at which the next segment begins.
     offset: u64,
     changes: ChangeList,
@@ -245,6 +248,7 @@ impl<'a> SegmentUploader<'a> {
             file,
             segment_bytes,
             stager: Stager::begin(&file.shared.remote, key, file.shared.timeout).await?,
+            renewal_delay: RENEWAL_INTERVAL,
             offset,
             changes: ChangeList::new(offset / segment_bytes as u64),
             encoders: VecDeque::new(),
@@ -259,10 +263,13 @@ impl<'a> SegmentUploader<'a> {
     async fn wait_for_source<T>(&mut self, source: impl Future<Output = T>) -> Result<T> {
         let mut source = pin!(source);
         loop {
-            match timeout(RENEWAL_INTERVAL, &mut source).await {
-                Ok(value) => return Ok(value),
-                Err(_) => self.stager.renew_staging().await?,
+            let renewal_time = Instant::now() + self.renewal_delay;
+            if let Ok(value) = timeout_at(renewal_time, &mut source).await {
+                self.renewal_delay = renewal_time - Instant::now();
+                return Ok(value);
             }
+            self.stager.renew_staging().await?;
+            self.renewal_delay = RENEWAL_INTERVAL;
         }
     }
 

@@ -173,9 +173,10 @@ impl Stager {
         }
         self.restore_shares(first_rejoin_time).await?;
         let sync_time = self.start_time.elapsed() + self.gap_count * SEAL_TIME_PER_RUN;
-        self.window.timeout = self.window.timeout.max(SEAL_TIMEOUT.min(sync_time));
+        let sync_timeout = self.window.timeout.max(SEAL_TIMEOUT.min(sync_time));
+        self.window.sync_grace_end = Instant::now() + (sync_timeout - self.window.timeout);
         // A share that has every record is worth its whole credit, however slow its sync.
-        self.window.straggler_timeout = self.window.timeout;
+        self.window.straggler_timeout = sync_timeout;
         self.send_step(0, WindowPermit::default(), |_| StagingStep::Seal);
         self.window.wait_for_all_steps().await;
         self.check_quorum().await?;

@@ -44,6 +44,8 @@ pub(super) struct StagingWindow {
     /// How long a step may take to reach a quorum.
     pub(super) timeout: Duration,
     pub(super) straggler_timeout: Duration,
+    /// Until then the servers may be syncing, so a quorum of live connections counts as progress.
+    pub(super) sync_grace_end: Instant,
     /// Why each of the shares that get no steps was dropped.
     pub(super) failures: BTreeMap<ShareIndex, Failure>,
     /// Whether a step was sent again, so that its server may have restarted.
@@ -73,6 +75,7 @@ impl StagingWindow {
             quorum,
             timeout,
             straggler_timeout: STRAGGLER_TIMEOUT,
+            sync_grace_end: Instant::now(),
             failures: BTreeMap::new(),
             has_resent_step: false,
             progress_time: Instant::now(),
@@ -186,6 +189,7 @@ impl StagingWindow {
             let pause = pauses.measure_pause(now);
             if !pause.is_zero() {
                 (self.progress_time, straggler_deadline) = (self.progress_time + pause, None);
+                self.sync_grace_end += pause;
                 self.budget.discount_pause(pause);
             }
             if late_shares.is_empty() {
@@ -213,6 +217,14 @@ impl StagingWindow {
             let transfer = oldest.round.get_transfer();
             if may_succeed {
                 self.progress_time = self.progress_time.max(transfer.get_link_wait_end());
+            }
+            if self.progress_time < self.sync_grace_end {
+                let reachable = remote.get_reachable_shares(placement).intersection(late_shares);
+                if self.is_quorum(reachable.union(oldest.done_shares)) {
+                    let heartbeat_time = now - remote.get_pool().get_stall_timeout();
+                    self.progress_time =
+                        heartbeat_time.clamp(self.progress_time, self.sync_grace_end);
+                }
             }
             let step_deadline =
                 remote.get_pool().postpone_deadline(self.progress_time + self.timeout);

@@ -108,6 +108,8 @@ struct Shared {
     windows: [Arc<Window>; 2],
     /// The latest [`Transfer::get_progress_time`].
     progress_time: Mutex<Option<Instant>>,
+    /// The latest [`Transfer::get_min_hedge_time`] of any download, for a hedge delay of zero.
+    min_hedge_time: Mutex<Option<Instant>>,
     bytes_sent: AtomicU64,
     bytes_received: AtomicU64,
     request_count: AtomicU64,
@@ -161,6 +163,7 @@ impl Pool {
             home_runtime: Handle::try_current().ok(),
             windows: [Direction::Upload, Direction::Download].map(Window::new),
             progress_time: Mutex::default(),
+            min_hedge_time: Mutex::default(),
             bytes_sent,
             bytes_received,
             request_count,
@@ -253,6 +256,22 @@ impl Pool {
     /// Records that this process has resumed after a pause, which counts as a wait for the link.
     pub fn record_resumption(&self) {
         *self.0.shared.progress_time.lock() = Some(Instant::now());
+    }
+
+    /// Returns how long a server may send nothing before its connection fails.
+    pub fn get_stall_timeout(&self) -> Duration {
+        self.0.shared.options.stall_timeout
+    }
+
+    /// Like [`Transfer::get_min_hedge_time`], for a download that began at `start_time` and may still wait
+    /// behind the replies of other servers to other transfers.
+    pub fn get_min_hedge_time(
+        &self,
+        start_time: Instant,
+        hedge_delay: Duration,
+    ) -> Option<Instant> {
+        let time = (*self.0.shared.min_hedge_time.lock())?;
+        Some(time.min(start_time + transfer::MAX_HEDGE_POSTPONEMENT) + hedge_delay)
     }
 
     /// Returns when any transfer last made progress while it waited for the link.

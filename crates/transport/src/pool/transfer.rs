@@ -16,7 +16,7 @@ use super::WindowPermit;
 /// A task that wakes this often while it waits can use a [`PauseDetector`].
 pub const PAUSE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The most that the slowest servers of a transfer may lag behind the others before a hedge.
-const MAX_HEDGE_POSTPONEMENT: Duration = Duration::from_millis(1500);
+pub(super) const MAX_HEDGE_POSTPONEMENT: Duration = Duration::from_millis(1500);
 
 /// Measures the time for which a waiting task did not run, as after SIGSTOP.
 pub struct PauseDetector {

@@ -121,9 +121,7 @@ fn verification_reports_an_outage_within_ten_seconds() {
     });
 }
 
-/// Each new step restarts the timeout until the window is full.
 #[test]
-#[should_panic(expected = "the outage was reported after")]
 fn upload_from_a_slow_source_reports_an_outage_within_ten_seconds() {
     run_simulation(async {
         let grid = start_grid(10, 1);
@@ -146,4 +144,65 @@ fn upload_from_a_slow_source_reports_an_outage_within_ten_seconds() {
         let duration = outage_time.elapsed();
         assert!(duration < REPORT_LIMIT, "the outage was reported after {duration:?}");
     });
+}
+
+/// Uploads for 40 s to servers whose seal takes 30 s. Isolates the client `outage_delay` into the seal.
+/// Returns the upload's error, if any, and the time from the outage to the result.
+fn interrupt_slow_seal(outage_delay: Duration) -> (Option<Error>, Duration) {
+    const UPLOAD_DURATION: Duration = Duration::from_secs(40);
+    run_simulation(async {
+        let grid = start_grid(10, 1);
+        let (client, (file, _)) = (grid.create_client(), create_filled_file(&grid, 1).await);
+        let file = client.open_file(file.get_capability()).await.unwrap();
+        let delay_seal = |handler: &dyn Handler, caller: &Caller, request: Request| {
+            let is_seal = matches!(
+                request,
+                Request::File(_, FileRequest::Stage { step: StagingStep::Seal, .. })
+            );
+            let outcome = handler.handle_request(caller, request);
+            if !is_seal {
+                return outcome;
+            }
+            Outcome::Pending(Box::pin(async move {
+                let response = match outcome {
+                    Outcome::Ready(response) => response,
+                    Outcome::Pending(response) => response.await,
+                };
+                sleep(Duration::from_secs(30)).await;
+                response
+            }))
+        };
+        (0..10).for_each(|server| grid.set_interceptor(server, Some(Arc::new(delay_seal))));
+        let (mut input, source) = tokio::io::duplex(MIB as usize);
+        let outage_time = Instant::now() + UPLOAD_DURATION + outage_delay;
+        let start_outage = async {
+            input.write_all(&vec![1; 16 * MIB as usize]).await.unwrap();
+            sleep(UPLOAD_DURATION).await;
+            drop(input);
+            sleep(outage_delay).await;
+            grid.get_network().isolate_nodes(&[client.process.get_node()]);
+            std::future::pending().await
+        };
+        let result = tokio::select! {
+            biased;
+            result = file.write_stream(StreamPosition::Replace, source, Edit::new()) => result,
+            result = start_outage => result,
+        };
+        (result.err(), outage_time.elapsed())
+    })
+}
+
+#[test]
+fn outage_during_a_seal_is_reported_within_ten_seconds() {
+    for outage_delay in [1, 20].map(Duration::from_secs) {
+        let (error, duration) = interrupt_slow_seal(outage_delay);
+        assert!(matches!(error, Some(Error::Unavailable(_))), "{error:?}");
+        assert!((6..10).contains(&duration.as_secs()), "{duration:?}");
+    }
+}
+
+#[test]
+fn seal_waits_for_the_slow_syncs_of_reachable_servers() {
+    let (error, _) = interrupt_slow_seal(Duration::from_secs(100));
+    assert!(error.is_none(), "{error:?}");
 }
