@@ -63,6 +63,8 @@ pub(crate) struct ClientState {
     pub(crate) server_statuses: Mutex<BTreeMap<ServerId, (Instant, Option<ServerStatus>)>>,
     /// The servers that the last creation left out for being slow.
     pub(crate) bypassed_servers: Mutex<BTreeSet<ServerId>>,
+    /// It has one receiver for each creation that still has requests to its last servers.
+    pub(crate) unfinished_creations: tokio::sync::watch::Sender<()>,
     /// The quarantined servers that each server named at its last probe.
     pub(crate) reported_quarantines: Mutex<BTreeMap<ServerId, Vec<ServerId>>>,
 }
@@ -119,6 +121,7 @@ impl Client {
             files: Mutex::new(HandleCache::new(MAX_CLOSED_FILES)),
             cache,
             bypassed_servers: Mutex::default(),
+            unfinished_creations: Default::default(),
             asks_spare_share: Arc::default(),
             reported_quarantines: Mutex::default(),
             server_statuses,

@@ -37,6 +37,10 @@ impl Client {
         self.publish_roots();
         self.release_cache_leases();
         let (pool, roster) = (self.get_pool(), self.get_pool().get_roster());
+        if pool.has_paused_since(self.0.start_time) {
+            // The pause may have ended a handshake, so that no probe would follow a creation's request.
+            let _ = timeout(MAX_STRAGGLER_TIMEOUT, self.0.unfinished_creations.closed()).await;
+        }
         // The estimate is zero for a server that was never contacted, and `None` for one that is down.
         let mut latencies: Vec<_> = (roster.servers.iter())
             .filter_map(|entry| Some((pool.estimate_latency(entry.id)?, entry.id)))

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use tokio::time::Instant;
 use truckee_format::WriteKey;
 use truckee_protocol::{
@@ -113,7 +114,10 @@ impl Client {
             let deadline = Instant::now() + self.0.options.timeout;
             round.set_deadline(deadline);
             let retries = Round::new(&remote, Lane::Interactive, deadline);
-            tokio::spawn(finish_creation(round, retries.with_writer_key(signing_key)));
+            let task =
+                finish_creation(self.0.pool.clone(), round, retries.with_writer_key(signing_key));
+            let receiver = self.0.unfinished_creations.subscribe();
+            tokio::spawn(task.map(|()| drop(receiver)));
         }
         Attempt { remote, key, created_shares, has_lost_connection, may_improve, failure }
     }

@@ -31,19 +31,30 @@ pub(super) struct RetryPolicy {
     /// Waits for the link postpone it.
     pub(super) deadline: Instant,
     attempt_count: usize,
+    /// When the previous attempt ended, or `start_time`.
+    evaluation_time: Instant,
     /// The attempt with the most shares, if one has a write quorum. A later attempt may do worse.
     best_attempt: Option<Box<Attempt>>,
 }
 
 impl RetryPolicy {
     pub(super) fn new(deadline: Instant) -> Self {
-        Self { start_time: Instant::now(), deadline, attempt_count: 0, best_attempt: None }
+        let start_time = Instant::now();
+        Self {
+            start_time,
+            deadline,
+            attempt_count: 0,
+            evaluation_time: start_time,
+            best_attempt: None,
+        }
     }
 
     pub(super) fn evaluate_attempt(&mut self, mut attempt: Attempt) -> Result<NextStep> {
         self.attempt_count += 1;
+        let was_paused = attempt.remote.get_pool().has_paused_since(self.evaluation_time);
+        self.evaluation_time = Instant::now();
         match attempt.failure.take() {
-            None => Ok(self.evaluate_success(attempt)),
+            None => Ok(self.evaluate_success(attempt, was_paused)),
             Some(cause) => self.evaluate_failure(&attempt, cause),
         }
     }
@@ -52,17 +63,21 @@ impl RetryPolicy {
         Instant::now() + 2 * RETRY_DELAY < self.deadline
     }
 
-    fn evaluate_success(&mut self, attempt: Attempt) -> NextStep {
+    fn evaluate_success(&mut self, attempt: Attempt, was_paused: bool) -> NextStep {
         let Attempt { created_shares, has_lost_connection, may_improve, .. } = attempt;
         let placement = attempt.remote.get_placement();
         // With fewer shares, a writer that dies can leave its version undecided.
         let is_decisive = placement.quorums.is_decisive_quorum(&placement.encoding, created_shares);
+        // A pause of this process makes probes and handshakes with healthy servers time out.
+        let is_inconclusive = was_paused && created_shares != placement.get_all_shares();
         let best_attempt = (self.best_attempt.take())
             .filter(|best| best.created_shares.count_shares() > created_shares.count_shares())
             .unwrap_or_else(|| Box::new(attempt));
         let step = if !self.has_time_for_retry() {
             return NextStep::Finish(best_attempt);
-        } else if !is_decisive && self.start_time.elapsed() < BARE_QUORUM_DELAY {
+        } else if (!is_decisive && self.start_time.elapsed() < BARE_QUORUM_DELAY)
+            || (is_inconclusive && self.attempt_count <= MAX_PARTIAL_ATTEMPTS)
+        {
             NextStep::ProbeAgainAfter(RETRY_DELAY)
         } else if !may_improve || self.attempt_count > MAX_PARTIAL_ATTEMPTS {
             return NextStep::Finish(best_attempt);

@@ -8,6 +8,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, timeout_at};
 use truckee_protocol::{FileRequest, ServerId, ShareSet};
 use truckee_quorum::{Event, Round};
+use truckee_transport::Pool;
 
 use crate::Client;
 use crate::server_status::start_probe_transfer;
@@ -23,8 +24,9 @@ pub(super) fn compute_straggler_deadline(start_time: Instant) -> Instant {
 }
 
 /// Waits for the outstanding requests of `creation`, and repeats those that fail transiently in `retries`.
-pub(super) async fn finish_creation(mut creation: Round, mut retries: Round) {
+pub(super) async fn finish_creation(pool: Pool, mut creation: Round, mut retries: Round) {
     let request = FileRequest::CreateUnsynced(creation.get_placement());
+    let deadline = creation.get_deadline();
     loop {
         let [is_creating, is_retrying] =
             [&creation, &retries].map(|round| !round.get_outstanding_shares().is_empty());
@@ -34,7 +36,10 @@ pub(super) async fn finish_creation(mut creation: Round, mut retries: Round) {
                 Event::Failed(index, failure) if failure.is_transient() => {
                     retries.send_to_shares(ShareSet::from_iter([index]), &request)
                 }
-                Event::Ended => return,
+                Event::Ended => match pool.postpone_deadline(deadline) {
+                    time if time > creation.get_deadline() => creation.set_deadline(time),
+                    _ => return,
+                },
                 _ => {}
             },
             event = retries.receive_event(None), if is_retrying => {

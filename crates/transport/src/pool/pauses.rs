@@ -106,6 +106,15 @@ impl Pool {
         })
     }
 
+    /// Returns whether a pause of this process has ended after `time`.
+    pub fn has_paused_since(&self, time: Instant) -> bool {
+        self.0.pause_log.get().is_some_and(|log| {
+            let mut log = log.lock();
+            log.record_check();
+            log.pauses.back().is_some_and(|pause| pause.end > time)
+        })
+    }
+
     /// Returns whether [`Self::postpone_deadline`] of `deadline` has passed.
     pub fn is_past_deadline(&self, deadline: Instant) -> bool {
         let now = Instant::now();

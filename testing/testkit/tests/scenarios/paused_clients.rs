@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use truckee_client::{Edit, Error, LeaseMode};
+use truckee_client::{Client, Edit, Encoding, Error, LeaseMode};
 use truckee_testkit::run_simulation;
 
 use crate::old_disks::start_servers;
@@ -70,6 +70,35 @@ fn lease_of_a_paused_holder_outlasts_a_restart() {
                     "a rival acquired an unexpired exclusive lease (should_restart = {should_restart})"
                 ),
             }
+        });
+    }
+}
+
+#[test]
+fn creation_that_is_paused_at_any_time_has_all_shares() {
+    for pause_start_ms in 0..60 {
+        run_simulation(async {
+            let grid = start_grid(10, pause_start_ms);
+            sleep(SECOND).await;
+            let (client, network) = (grid.create_client(), grid.get_network());
+            // These servers are the last to finish their handshakes.
+            for server in 0..=pause_start_ms as usize % 3 {
+                network.set_extra_delay(grid.get_node(server), Duration::from_millis(4));
+            }
+            let creator = Client::clone(&client);
+            let creation = client.process.spawn_task(async move {
+                let file = creator.create_file(Encoding::default(), 1).await.unwrap();
+                creator.flush_requests().await;
+                file.get_capability().clone()
+            });
+            sleep(Duration::from_millis(pause_start_ms)).await;
+            // No task runs during the jump.
+            tokio::time::advance(12 * SECOND).await;
+            let capability = creation.await.unwrap();
+            client.process.kill_process();
+            let file = grid.create_client().open_file(&capability).await.unwrap();
+            let report = file.check().await.unwrap();
+            assert!(report.is_healthy(), "pause_start_ms = {pause_start_ms}: {report:?}");
         });
     }
 }
