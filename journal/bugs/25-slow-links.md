@@ -13,6 +13,9 @@ since a socket's send buffer hides it. A step's deadline and its hedges follow t
 does. Pauses of the process are subtracted. Large transfers wait for a window for each direction, sized by the measured rate. Lookups,
 probes, salvage and a takeover's fetches use the same mechanism. `check` goes on while a lagging share's server reports more copied bytes.
 
+A catch-up of 48 MiB at 1 MB/s still took 127 to over 150 s if the link carried its connections in bursts. A fetch that waited behind other servers'
+replies showed no progress of its own and was hedged, and those replies delayed the next fetch. Now the link waits of any download postpone a bulk fetch's first hedge, by up to 1.5 s.
+
 **What failed.** Two simpler designs were rejected on paper. Counting any received byte lets one slow liar block a read. Counting only whole
 replies fails one inline proposal on a slow uplink, where all ten copies arrive at the end.
 

@@ -74,6 +74,7 @@ pub struct Round {
     writer_key: Option<Arc<SigningKey>>,
     retries_enabled: bool,
     follows_moves: bool,
+    start_time: Instant,
     deadline: Instant,
     /// The shares that the round needs, and the time until which busy servers may extend its deadline.
     busy_wait: Option<(usize, Instant)>,
@@ -109,6 +110,7 @@ impl Round {
             writer_key: None,
             retries_enabled: true,
             follows_moves: true,
+            start_time: now,
             deadline,
             busy_wait: None,
             stall_timeout: STALL_TIMEOUT,
@@ -332,7 +334,11 @@ impl Round {
     ) -> Event {
         loop {
             let event = self.receive_event(hedge_time).await;
-            let min_time = self.transfer.get_min_hedge_time(hedge_delay);
+            let mut min_time = self.transfer.get_min_hedge_time(hedge_delay);
+            if self.lane == Lane::Bulk {
+                let pool = self.file.get_pool();
+                min_time = min_time.max(pool.get_min_hedge_time(self.start_time, hedge_delay));
+            }
             if !matches!(event, Event::Timer) || min_time <= Some(Instant::now()) {
                 return event;
             }

@@ -180,15 +180,24 @@ impl Connection {
         let queued_calls = state.get_lane(self.guard.lane).queue.iter_mut().map(|it| &mut it.call);
         let calls =
             self.written_calls.range_mut(first_id..).map(|(_, call)| call).chain(queued_calls);
+        let mut min_hedge_time = None;
         let progress_times =
             calls.take_while(|call| now >= call.start_time + ADVANCE_INTERVAL).filter_map(|call| {
                 call.advance_time = now;
-                call.transfer.as_ref()?.record_advance(peer.id, now)
+                let transfer = call.transfer.as_ref()?;
+                let progress_time = transfer.record_advance(peer.id, now);
+                if let Direction::Download = direction {
+                    min_hedge_time =
+                        min_hedge_time.max(transfer.get_min_hedge_time(Duration::ZERO));
+                }
+                progress_time
             });
         if let Some(time) = progress_times.max() {
             peer.shared.windows[direction as usize].record_progress(time);
             let mut progress_time = peer.shared.progress_time.lock();
             *progress_time = progress_time.max(Some(time));
+            let mut shared_hedge_time = peer.shared.min_hedge_time.lock();
+            *shared_hedge_time = shared_hedge_time.max(min_hedge_time);
         }
     }
 

@@ -128,6 +128,12 @@ impl SimulatedNetwork {
         self.0.lock().nodes[node.0].bits_per_second = bits_per_second;
     }
 
+    /// Makes the limited link of `node` carry up to 256 KiB of one connection before any of the next.
+    /// Small writes bypass that queue, so their round trips do not show the load.
+    pub fn enable_deep_queue(&self, node: Node) {
+        self.0.lock().nodes[node.0].has_deep_queue = true;
+    }
+
     /// Holds back everything that `sources` send to `destinations`. The reverse direction works.
     pub fn block_direction(&self, sources: &[Node], destinations: &[Node]) {
         self.add_to_block_counts(sources, destinations, 1);

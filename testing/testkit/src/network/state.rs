@@ -15,6 +15,9 @@ use truckee_transport::Link;
 use super::{Latency, Node, NodeTraffic};
 use crate::Random;
 
+/// Writes of up to this size bypass a deep queue.
+const MAX_UNQUEUED_BYTES: usize = 8 << 10;
+
 pub(super) type Listener = Arc<dyn Fn(Link) + Send + Sync>;
 
 pub(super) struct NodeState {
@@ -27,6 +30,8 @@ pub(super) struct NodeState {
     pub(super) extra_delay: Duration,
     /// The limit of each direction, if any.
     pub(super) bits_per_second: Option<u32>,
+    /// Whether the limited link queues a whole window of each connection, so that they alternate in bursts.
+    pub(super) has_deep_queue: bool,
     /// When the limited link has sent, and received, everything that is queued for it.
     link_idle_times: [Option<Instant>; 2],
     pub(super) remaining_write_count: Option<u64>,
@@ -45,6 +50,7 @@ impl NodeState {
             has_power: true,
             extra_delay: Duration::ZERO,
             bits_per_second: None,
+            has_deep_queue: false,
             link_idle_times: [None; 2],
             remaining_write_count: None,
             listener: None,
@@ -153,8 +159,11 @@ impl State {
     pub(super) fn reserve_bandwidth(&mut self, route: [Node; 2], byte_count: usize) -> Instant {
         let mut time = Instant::now();
         for (direction, node) in route.into_iter().enumerate() {
-            let NodeState { bits_per_second, link_idle_times, .. } = &mut self.nodes[node.0];
-            if let Some(rate) = *bits_per_second {
+            let NodeState { bits_per_second, link_idle_times, has_deep_queue, .. } =
+                &mut self.nodes[node.0];
+            if let Some(rate) = *bits_per_second
+                && (!*has_deep_queue || byte_count > MAX_UNQUEUED_BYTES)
+            {
                 time = time.max(link_idle_times[direction].unwrap_or(time))
                     + Duration::from_secs(8 * byte_count as u64) / rate;
                 link_idle_times[direction] = Some(time);

@@ -96,7 +96,8 @@ impl AsyncWrite for SimulatedStream {
             return Poll::Pending;
         }
         let route = [node, destination];
-        let rate = route.iter().filter_map(|node| state.nodes[node.0].bits_per_second).min();
+        let nodes = route.iter().map(|node| &state.nodes[node.0]);
+        let rate = nodes.filter(|it| !it.has_deep_queue).filter_map(|it| it.bits_per_second).min();
         let (window_bytes, max_write_bytes) = rate.map_or((WINDOW_BYTES, WINDOW_BYTES), |rate| {
             let window_bytes = MIN_WINDOW_BYTES.max(rate as usize / 8 / LIMITED_WINDOWS_PER_SECOND);
             (window_bytes, window_bytes / 2)

@@ -132,6 +132,22 @@ fn server_catches_up_through_a_slow_link_and_check_waits_for_it() {
 }
 
 #[test]
+fn catch_up_through_a_link_with_bursts_does_not_hedge_every_fetch() {
+    run_simulation(async {
+        let grid = start_grid(10, 5);
+        let (file, _) = create_filled_file(&grid, 1).await;
+        grid.kill_server(0);
+        file.write(0, vec![1; 48 * MIB as usize]).await.unwrap();
+        grid.get_network().set_link_rate(grid.get_node(0), Some(8 * MBIT));
+        grid.get_network().enable_deep_queue(grid.get_node(0));
+        grid.start_server(0);
+        let start_time = Instant::now();
+        assert!(file.check().await.unwrap().is_healthy());
+        assert_link_efficiency(start_time, (48 * MIB) as f64, 8 * MBIT);
+    });
+}
+
+#[test]
 fn slow_servers_within_the_bound_of_liars_do_not_delay_a_download() {
     run_simulation(async {
         let grid = start_grid(10, 6);
