@@ -269,6 +269,9 @@ pub enum FileRequest {
     /// Repeats a creation whose response was lost. The server may have created the share, voted and lost
     /// its disk since, so the new share syncs before it votes.
     CreateUnsynced(Arc<SignedPlacement>),
+    /// Lets a small catch-up to the share's latest root use a full server's reserve, because a write
+    /// that may use the reserve waits for it. Needs the file's key.
+    CatchUpInReserve,
 }
 
 /// One step in the life of a staging.

@@ -118,6 +118,7 @@ impl FileRequest {
             | Self::ProposePlacement(_)
             | Self::InstallPlacement { .. }
             | Self::ProposeHashes { .. }
+            | Self::CatchUpInReserve
             | Self::InstallTombstone(_) => DiskAccess::Vote,
         }
     }
@@ -156,6 +157,7 @@ impl FileRequest {
             | Self::InstallPlacement { .. }
             | Self::InstallTombstone(_)
             | Self::ProposeHashes { .. }
+            | Self::CatchUpInReserve
             | Self::ReportFork(_)
             | Self::GetTime
             | Self::Lease { .. } => 0,

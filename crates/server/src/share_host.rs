@@ -134,7 +134,11 @@ impl ShareHost for LockedShare<'_> {
         payload: &Payload,
     ) -> Result<(), StoreError> {
         let was_pending = self.get_pending_proposal().is_some();
-        self.store.accept_using_reserve(proposal.clone(), payload)?;
+        if self.state.space_refusals.refused_write_id == Some(proposal.body.write_id) {
+            self.store.accept(proposal.clone(), payload)?;
+        } else {
+            self.store.accept_using_reserve(proposal.clone(), payload)?;
+        }
         // A lying coordinator must not postpone this share's own attempt by repeating its request.
         if !was_pending {
             self.restart_recovery_timer();

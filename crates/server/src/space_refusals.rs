@@ -20,8 +20,11 @@ pub(crate) struct SpaceRefusals {
     pub(crate) catch_up_free_bytes: Option<u64>,
     /// The version of the last proposal whose records may use the reserve. So may a small catch-up to it.
     pub(crate) reserve_version: Version,
-    /// Whether the share has refused a proposal to keep the reserve, so its file is not a directory.
-    pub(crate) has_kept_reserve: bool,
+    /// Whether a writer has raised `reserve_version` since the last catch-up began.
+    pub(crate) is_retry_requested: bool,
+    /// The last write that the share has refused to keep the reserve, so its file is not a directory.
+    /// The recovery of that write may take the reserve, but not the store's headroom.
+    pub(crate) refused_write_id: Option<WriteId>,
 }
 
 impl SpaceRefusals {
@@ -29,7 +32,12 @@ impl SpaceRefusals {
     /// use the reserve. A share that was down cannot know whether it has missed a directory's change.
     pub(crate) fn may_use_reserve(&self, version: Version, growth_bytes: u64) -> bool {
         version <= self.reserve_version
-            || (!self.has_kept_reserve && growth_bytes <= MAX_MISSED_GROWTH_BYTES)
+            || (self.refused_write_id.is_none() && growth_bytes <= MAX_MISSED_GROWTH_BYTES)
+    }
+
+    /// Records the end of a catch-up, with the server's `free_bytes` if it did not fit.
+    pub(crate) fn record_catch_up(&mut self, free_bytes: Option<u64>) {
+        self.catch_up_free_bytes = free_bytes.filter(|_| !self.is_retry_requested);
     }
 
     pub(crate) fn is_catch_up_blocked(&self, get_free_bytes: impl FnOnce() -> u64) -> bool {

@@ -93,6 +93,7 @@ impl<'a> Batch<'a> {
     pub(super) fn new(driver: &'a mut Driver, edits: Vec<QueuedEdit>) -> Self {
         let priority = edits.iter().map(|queued| queued.edit.priority).max();
         driver.host.contention = Contention::from_priority(priority.unwrap_or_default());
+        driver.host.uses_reserve = edits.iter().all(|queued| queued.edit.uses_reserve);
         let (context, result) = (driver.host.context.clone(), BatchResult::default());
         Self { driver, context, edits, result, head_state: HeadState::Assumed }
     }
@@ -336,9 +337,8 @@ impl<'a> Batch<'a> {
         if let Some(metadata) = &metadata {
             body.metadata = self.context.encrypt_metadata(metadata);
         }
-        let uses_reserve = self.edits.iter().all(|queued| queued.edit.uses_reserve);
         let (needs_space, ignores_leases) =
-            (records.needs_space() && !uses_reserve, first.is_lease_exempt());
+            (records.needs_space() && !self.driver.host.uses_reserve, first.is_lease_exempt());
         let write = Arc::new(Write { body, needs_space, ignores_leases });
         Ok(Some(Candidate { write, records, sizes }))
     }

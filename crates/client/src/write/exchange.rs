@@ -7,7 +7,7 @@ use tokio::time::Instant;
 use truckee_format::{Hash, ShareIndex, SignedBallot, SignedProposal, SignedRoot};
 use truckee_protocol::machine::writer::Event;
 use truckee_protocol::{
-    FileRequest, PartialTreeProof, Refusal, Reply, ShareSet, SignedPlacement, TreeProof,
+    FileRequest, PartialTreeProof, Refusal, Reply, Request, ShareSet, SignedPlacement, TreeProof,
 };
 use truckee_quorum::{Failure, RemoteFile, Round};
 use truckee_transport::Lane;
@@ -45,6 +45,8 @@ pub(super) struct Exchange {
     cached_proof: PartialTreeProof,
     /// That tree root, if the cache alone has proved it.
     cached_tree_root: Option<Hash>,
+    /// The shares that have been sent [`FileRequest::CatchUpInReserve`].
+    reserve_shares: ShareSet,
 }
 
 impl Exchange {
@@ -71,6 +73,7 @@ impl Exchange {
             unproved: None,
             cached_proof: PartialTreeProof::default(),
             cached_tree_root: None,
+            reserve_shares: ShareSet::default(),
         }
     }
 
@@ -140,6 +143,19 @@ impl Exchange {
         }
     }
 
+    /// Asks share `index` to repeat its catch-up from the reserve. Returns false if this round already has.
+    fn request_catch_up_in_reserve(&mut self, index: ShareIndex, context: &WriteContext) -> bool {
+        if self.reserve_shares.contains(index) {
+            return false;
+        }
+        self.reserve_shares.insert(index);
+        let (placement, key) = (self.round.get_placement(), context.key.get_signing_key());
+        let request = Request::File(placement.file_id, FileRequest::CatchUpInReserve);
+        let server = placement.get_member(index).server;
+        drop(self.remote.get_pool().send(server, Lane::Interactive, request, Some(key)));
+        true
+    }
+
     /// Returns the tree root after the round's proposal, if `proof` is the first valid one.
     pub(super) fn verify_proof(&mut self, proof: TreeProof, host: &mut Host) -> Option<Hash> {
         let sent = self.unproved.as_ref()?;
@@ -171,9 +187,13 @@ impl Exchange {
         host: &mut Host,
     ) -> Event {
         match (reply, &self.ballot) {
-            (Reply::Promised { report, has_space }, Some(ballot))
+            (Reply::Promised { mut report, has_space }, Some(ballot))
                 if self.remote.authenticate_report(&report, Some(ballot)) =>
             {
+                if report.is_catch_up_blocked && host.uses_reserve {
+                    report.is_catch_up_blocked =
+                        !self.request_catch_up_in_reserve(index, &host.context);
+                }
                 Event::Promised { index, report: Box::new(report), has_space }
             }
             (Reply::Accepted { proof, has_space }, None) => {

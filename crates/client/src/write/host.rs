@@ -72,13 +72,21 @@ pub(super) struct Host {
     /// The exclusive handle whose write is being decided. It must recognize an empty version as its own.
     pub(super) precondition: Option<VersionPrecondition>,
     pub(super) contention: Contention,
+    /// Whether all edits of the latest batch may use a full server's reserve.
+    pub(super) uses_reserve: bool,
     /// The tree root that was last proved, with its changes and their siblings.
     proved_tree: Option<(Hash, Vec<Change>, Vec<Hash>)>,
 }
 
 impl Host {
     pub(super) fn new(context: Arc<WriteContext>) -> Self {
-        Self { context, precondition: None, contention: Contention::default(), proved_tree: None }
+        Self {
+            context,
+            precondition: None,
+            contention: Contention::default(),
+            uses_reserve: false,
+            proved_tree: None,
+        }
     }
 
     /// Keeps the verified `proof` until the root is signed.

@@ -69,22 +69,29 @@ fn entries_can_be_removed_and_purged_without_a_reserve() {
     run_simulation(fill_and_empty_grid(20 * MIB));
 }
 
+/// Returns a full grid with two files and 400 empty directories, and the directories' names.
+async fn fill_grid_with_directories() -> (Fixture, Vec<String>) {
+    let mut options = GridOptions::default();
+    options.server.store.headroom_bytes = 4 * MIB;
+    let fixture = Fixture::from_options(options).await;
+    let Fixture { grid, root } = &fixture;
+    let names: Vec<_> = (0..400).map(|index| format!("directory-{index}")).collect();
+    for name in &names {
+        create_directory(root, name).await;
+    }
+    create_file(root, "removed").await;
+    create_file(root, "large").await.write(0, vec![1; 12 << 20]).await.unwrap();
+    sleep(Duration::from_secs(60)).await;
+    for disk in (0..10).map(|server| grid.get_disk(server)) {
+        disk.set_capacity(disk.get_allocated_bytes() + MIB);
+    }
+    (fixture, names)
+}
+
 #[test]
 fn files_can_be_deleted_after_removals_of_directories_have_run_out_of_space() {
     run_simulation(async {
-        let mut options = GridOptions::default();
-        options.server.store.headroom_bytes = 4 * MIB;
-        let Fixture { grid, root } = &Fixture::from_options(options).await;
-        let names: Vec<_> = (0..400).map(|index| format!("directory-{index}")).collect();
-        for name in &names {
-            create_directory(root, name).await;
-        }
-        create_file(root, "removed").await;
-        create_file(root, "large").await.write(0, vec![1; 12 << 20]).await.unwrap();
-        sleep(Duration::from_secs(60)).await;
-        for disk in (0..10).map(|server| grid.get_disk(server)) {
-            disk.set_capacity(disk.get_allocated_bytes() + MIB);
-        }
+        let (Fixture { root, .. }, names) = &fill_grid_with_directories().await;
         let mut names = names.iter();
         // A checkpoint can free the space for a few more.
         for _ in 0..3 {
@@ -118,5 +125,24 @@ fn removal_reports_disks_that_another_program_has_filled() {
         let result = removal.await.expect("the removal did not return within 30 s");
         assert_error!(result, Error::Client(ClientError::DiskFull { .. }));
         root.get_entry(b"file").await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "no space for the decision record")]
+fn any_number_of_directories_can_be_removed_from_a_full_grid() {
+    run_simulation(async {
+        let (Fixture { root, .. }, names) = &fill_grid_with_directories().await;
+        for (index, name) in names.iter().enumerate() {
+            if root.remove_directory(name.as_bytes()).await.is_err() {
+                // A purge and a checkpoint free what the earlier removals have left.
+                root.purge_expired_trash().await;
+                sleep(Duration::from_secs(60)).await;
+                let result = root.remove_directory(name.as_bytes()).await;
+                let is_full = matches!(result, Err(Error::Client(ClientError::DiskFull { .. })));
+                assert!(!is_full, "no space for the decision record of directory {index}");
+                result.unwrap();
+            }
+        }
     });
 }

@@ -24,10 +24,11 @@ impl Repair<'_> {
     /// Catches up, and records the outcome for the server's health report.
     pub(super) async fn catch_up(&self) -> RepairResult {
         let start_version = self.get_applied_version();
+        self.hosted.lock(self.server).state.space_refusals.is_retry_requested = false;
         let result = self.copy_latest_version().await;
         let is_full = matches!(result, Err(RepairError::Store(StoreError::DiskFull)));
-        self.hosted.lock(self.server).state.space_refusals.catch_up_free_bytes =
-            is_full.then(|| self.server.get_status().free_bytes);
+        let free_bytes = is_full.then(|| self.server.get_status().free_bytes);
+        self.hosted.lock(self.server).state.space_refusals.record_catch_up(free_bytes);
         let (failures, file_id) = (&self.server.catch_up_failures, self.hosted.get_file_id());
         let is_voting =
             self.hosted.lock(self.server).get_membership_state() == MembershipState::Voting;
@@ -162,12 +163,16 @@ impl Repair<'_> {
         let nodes = sink.changes.iter().map(|change| change.node).collect();
         let prefetch = store_share.lock().prefetch_nodes(None, nodes);
         prefetch.await;
+        let reserve_version = self.hosted.lock(self.server).state.space_refusals.reserve_version;
         let mut share = store_share.lock();
         if share.get_applied_version() != applied_version {
             return Err(RepairError::Outdated);
         }
         Ok(match sink.staging_id {
             Some(staging_id) => share.install_staging(root.clone(), staging_id),
+            None if root.version <= reserve_version => {
+                share.install_using_reserve(root.clone(), &sink.changes, &sink.runs)
+            }
             None => share.install(root.clone(), &sink.changes, &sink.runs),
         }?)
     }

@@ -54,6 +54,7 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
         | FileRequest::PromiseWithLease { .. }
         | FileRequest::Propose { .. }
         | FileRequest::ProposeHashes { .. }
+        | FileRequest::CatchUpInReserve
         | FileRequest::Stage { .. } => caller.is_writer,
         // A server knows file identifiers, and must not block their writers.
         FileRequest::Lease { request, .. } => {
@@ -275,6 +276,10 @@ impl Server {
                 share.receive_root(caller, parent.as_ref())?;
                 share.check_reserve(epoch, &proposal.body, &payload, uses_reserve)?;
                 share.accept_after_recalls((epoch, cache_lease), proposal, payload, proof_subtrees)
+            }
+            FileRequest::CatchUpInReserve => {
+                share.start_catch_up_in_reserve();
+                Ok(Reply::Done.into())
             }
             FileRequest::ProposeHashes { epoch, proposal } => share.accept_hashes(epoch, &proposal),
             FileRequest::Commit { epoch, root } => {

@@ -17,6 +17,15 @@ impl Server {
 }
 
 impl LockedShare<'_> {
+    /// Repeats a catch-up that did not fit, and lets it use the reserve.
+    pub(super) fn start_catch_up_in_reserve(&mut self) {
+        let version = get_root_version(self.store.get_latest_root());
+        let refusals = &mut self.state.space_refusals;
+        refusals.reserve_version = refusals.reserve_version.max(version);
+        (refusals.catch_up_free_bytes, refusals.is_retry_requested) = (None, true);
+        self.start_repair();
+    }
+
     /// Refuses new records that would take that half without `uses_reserve`.
     pub(super) fn check_reserve(
         &mut self,
@@ -26,7 +35,8 @@ impl LockedShare<'_> {
         uses_reserve: bool,
     ) -> Result<(), Refusal> {
         let byte_count = payload.count_record_bytes();
-        if uses_reserve && byte_count > 0 {
+        let was_refused = self.state.space_refusals.refused_write_id == Some(body.write_id);
+        if uses_reserve && byte_count > 0 && !was_refused {
             self.state.space_refusals.reserve_version = body.version;
         }
         if uses_reserve
@@ -37,7 +47,7 @@ impl LockedShare<'_> {
             return Ok(());
         }
         self.get_machine().check_vote(epoch)?;
-        self.state.space_refusals.has_kept_reserve = true;
+        self.state.space_refusals.refused_write_id = Some(body.write_id);
         self.server.store.report_space_shortage();
         Err(Refusal::DiskFull)
     }

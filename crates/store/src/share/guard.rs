@@ -207,13 +207,33 @@ impl ShareGuard<'_> {
         changes: &[Change],
         runs: &[RecordRun],
     ) -> Result<()> {
+        self.install_root(root, changes, runs, Context::check_space)
+    }
+
+    /// Like [`ShareGuard::install`], but small `runs` may use half of `headroom_bytes`.
+    pub fn install_using_reserve(
+        &mut self,
+        root: Arc<SignedRoot>,
+        changes: &[Change],
+        runs: &[RecordRun],
+    ) -> Result<()> {
+        self.install_root(root, changes, runs, Context::check_space_using_reserve)
+    }
+
+    fn install_root(
+        &mut self,
+        root: Arc<SignedRoot>,
+        changes: &[Change],
+        runs: &[RecordRun],
+        check_space: SpaceCheck,
+    ) -> Result<()> {
         check_limit("the change count", changes.len() as u64, MAX_NODE_COUNT)?;
         if root.deleted {
             return self.record_root(root);
         }
         self.check_root(&root)?;
         self.check_writable()?;
-        self.admit_runs(runs, Context::check_space)?;
+        self.admit_runs(runs, check_space)?;
         self.check_install_space(changes, runs)?;
         let runs = self.share.prepare_runs(runs)?;
         self.submit_entry(Entry::Install { root, changes: changes.to_vec(), runs })

@@ -267,3 +267,86 @@ fn directory_stays_writable_while_full_servers_restart_in_turn() {
         assert_shares_sound(&directory).await;
     });
 }
+
+/// Starts a grid with 8 MiB of headroom, a directory and `file_count` other files, and leaves
+/// `full_count` servers 512 KiB free.
+async fn start_grid_with_full_servers(
+    full_count: usize,
+    file_count: usize,
+) -> (SimulatedGrid, File, Vec<File>) {
+    let mut options = GridOptions { server: Default::default(), ..GridOptions::default() };
+    options.server.store.headroom_bytes = 8 * MIB;
+    let grid = SimulatedGrid::start(options);
+    let (directory, mut files) = (create_filled_file(&grid, 64 * KIB).await.0, Vec::new());
+    for _ in 0..file_count {
+        files.push(create_filled_file(&grid, KIB).await.0);
+    }
+    sleep(Duration::from_secs(60)).await;
+    for server in 0..full_count {
+        let (usage, disk) = (grid.get_store_usage(server), grid.get_disk(server));
+        disk.set_capacity(usage.capacity_bytes - usage.free_bytes + MIB / 2);
+    }
+    (grid, directory, files)
+}
+
+async fn change_directory(directory: &File) {
+    let result = directory.commit(Edit::new().append(vec![1; 1 << 18]).use_reserve()).await;
+    result.expect("the change to the directory has failed");
+}
+
+#[test]
+fn directory_stays_writable_after_catch_ups_have_used_up_the_reserve() {
+    for has_session in [true, false] {
+        run_simulation(async {
+            let (grid, directory, files) = start_grid_with_full_servers(3, 12).await;
+            let restart_servers = async || {
+                // The writers stop repeating their proposals meanwhile.
+                sleep(Duration::from_secs(30)).await;
+                grid.start_stopped_servers();
+                sleep(Duration::from_secs(120)).await;
+            };
+            (0..3).for_each(|server| grid.kill_server(server));
+            for file in &files {
+                file.append(vec![1; 1 << 17]).await.unwrap();
+            }
+            restart_servers().await;
+            (0..3).for_each(|server| grid.kill_server(server));
+            change_directory(&directory).await;
+            restart_servers().await;
+            let free_bytes = grid.get_store_usage(0).free_bytes;
+            assert!(free_bytes < 128 * KIB, "{free_bytes} bytes of the reserve are left");
+
+            (3..6).for_each(|server| grid.kill_server(server));
+            match has_session {
+                true => change_directory(&directory).await,
+                false => change_directory(&reopen_file(&grid, &directory).await).await,
+            }
+        });
+    }
+}
+
+#[test]
+fn directory_stays_writable_after_writes_that_needed_full_servers() {
+    run_simulation(async {
+        let (grid, directory, files) = start_grid_with_full_servers(2, 1).await;
+        let (file, mut append_count) = (&files[0], 0);
+        (8..10).for_each(|server| grid.kill_server(server));
+        let append_block = async || match file.append(vec![1; 1 << 18]).await {
+            Err(Error::Indeterminate { pending, .. }) => file.resolve_write(pending).await,
+            result => result.map(|_| true),
+        };
+        while let Ok(true) = append_block().await {
+            append_count += 1;
+            assert!(append_count < 128, "the full servers have refused no write");
+            // A checkpoint returns the unused part of each reservation.
+            sleep(Duration::from_secs(40)).await;
+        }
+        sleep(Duration::from_secs(60)).await;
+        for _ in 0..8 {
+            change_directory(&directory).await;
+        }
+        let data = file.read(KIB, append_count << 18).await.unwrap().data;
+        assert!(append_count > 0 && data == vec![1; (append_count << 18) as usize]);
+        file.delete().await.unwrap();
+    });
+}
