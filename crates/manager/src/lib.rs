@@ -35,6 +35,7 @@ mod survey;
 mod targets;
 mod tombstones;
 mod unlisted;
+mod uploads;
 
 pub use batch::BatchReport;
 pub use error::{MoveError, NotManagerError};

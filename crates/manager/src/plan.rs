@@ -143,13 +143,19 @@ impl<'a> Planner<'a> {
         let holder = holder.filter(|entry| is_missing && self.can_take_share(entry, false));
         let others = self.candidates.iter().copied();
         let others = others.filter(|entry| self.is_free_target(entry, plan, is_optional));
+        // A target replaces its former share. Only the move of a trusted share waits for that one's readers.
+        let has_pin = |entry: &ServerEntry| self.file.pin_holders.contains(&entry.id);
+        let others = others.filter(|entry| {
+            !(has_pin(entry) && self.file.select_trusted(self.servers).contains(index))
+        });
         let mut best = None;
         for entry in holder.into_iter().chain(others) {
             let record = self.servers.get_record(&entry.id);
             let rack_size = count_rack_shares(other_racks, &entry.rack);
             let is_flapping = record.is_flapping() && entry.id != self.file.get_server(index);
-            let cost = (rack_size, record.is_demoted() || is_flapping, record.is_busy());
-            if cost == (0, false, false) {
+            let cost =
+                (rack_size, record.is_demoted() || is_flapping, has_pin(entry), record.is_busy());
+            if cost == (0, false, false, false) {
                 return Some(entry);
             }
             if best.is_none_or(|(best_cost, _)| cost < best_cost) {
@@ -222,6 +228,11 @@ impl<'a> Planner<'a> {
             Err(_) => placement.members.len(),
         };
         (min_limit..=max_limit).find_map(|limit| self.plan_limited_repair(trusted, limit))
+    }
+
+    /// Like [`Self::plan_repair`], and moves no trusted share.
+    pub(crate) fn plan_untrusted_moves(&self) -> Option<Plan> {
+        self.plan_limited_repair(self.file.select_trusted(self.servers), 0)
     }
 
     /// Like [`Self::plan_repair`], and moves at most `sound_move_limit` of the `trusted` shares.
@@ -335,6 +346,7 @@ impl<'a> Planner<'a> {
                 let record = servers.get_record(&target.id);
                 (is_overfull || evens_load(target))
                     && !record.is_demoted()
+                    && !self.file.pin_holders.contains(&target.id)
                     && (target.rack == source.rack
                         || count_rack_shares(&self.racks, &target.rack) < source_rack_size)
                     && self.is_free_target(target, &Plan::new(), true)

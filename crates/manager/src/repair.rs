@@ -195,7 +195,7 @@ impl Manager {
         {
             return Ok(true);
         }
-        let Some(plan) = self.plan_move(&roster, file, goal) else {
+        let Some(plan) = self.plan_move(&roster, file, goal).await else {
             let is_stuck = !current.quorums.is_write_quorum(file.select_voters());
             return if is_stuck { Err(MoveError::NoTarget) } else { Ok(false) };
         };
@@ -223,7 +223,12 @@ impl Manager {
         Ok(true)
     }
 
-    fn plan_move(&self, roster: &VerifiedRoster, file: &FileState, goal: Goal) -> Option<Plan> {
+    async fn plan_move(
+        &self,
+        roster: &VerifiedRoster,
+        file: &FileState,
+        goal: Goal,
+    ) -> Option<Plan> {
         if matches!(goal, Goal::Resign(_)) {
             let is_valid = Planner::new(roster, &self.state.lock().servers, file, &[])
                 .is_valid_plan(&Plan::new());
@@ -233,11 +238,20 @@ impl Manager {
         }
         let overdue_shares = self.record_faults(roster, file);
         let candidates = rank_servers(roster, &file.placement.file_id);
-        let state = self.state.lock();
-        let mut planner = Planner::new(roster, &state.servers, file, &candidates);
-        planner.overdue_shares = overdue_shares;
-        let plan = planner.plan_repair();
-        plan.or_else(|| (goal == Goal::Rebalance).then(|| planner.plan_rebalance()).flatten())
+        let run_planner = |build_plan: fn(&Planner) -> Option<Plan>| {
+            let state = self.state.lock();
+            let mut planner = Planner::new(roster, &state.servers, file, &candidates);
+            planner.overdue_shares = overdue_shares;
+            build_plan(&planner)
+        };
+        let plan = match run_planner(|planner| planner.plan_repair()) {
+            None if goal == Goal::Rebalance => run_planner(|planner| planner.plan_rebalance())?,
+            plan => plan?,
+        };
+        if self.breaks_upload_quorum(file, &plan).await {
+            return run_planner(|planner| planner.plan_untrusted_moves());
+        }
+        Some(plan)
     }
 
     /// Records the lost shares of `file` and times its lagging ones. Returns the overdue shares.

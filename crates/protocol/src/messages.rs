@@ -272,6 +272,8 @@ pub enum FileRequest {
     /// Lets a small catch-up to the share's latest root use a full server's reserve, because a write
     /// that may use the reserve waits for it. Needs the file's key.
     CatchUpInReserve,
+    /// Asks for [`Reply::Uploads`]. Only a manager may.
+    ListUploads,
 }
 
 /// One step in the life of a staging.
@@ -383,6 +385,8 @@ pub enum Reply {
     EmptyServers(Vec<(ServerId, bool)>),
     /// Replaces [`Reply::Shares`] if a client has a pin on one of the listed shares.
     SharesWithPins(Vec<ShareSummary>, PinnedVersions),
+    /// The share's stagings whose clients are connected.
+    Uploads(Vec<StagingId>),
 }
 
 impl Reply {

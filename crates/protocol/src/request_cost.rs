@@ -79,6 +79,7 @@ impl FileRequest {
             | Self::Inspect
             | Self::ReportFork(_)
             | Self::GetTime
+            | Self::ListUploads
             | Self::Lease { .. } => DiskAccess::None,
             // A request that waits for a root must not hold a turn at the disk meanwhile.
             Self::ReadHead(request)
@@ -160,6 +161,7 @@ impl FileRequest {
             | Self::CatchUpInReserve
             | Self::ReportFork(_)
             | Self::GetTime
+            | Self::ListUploads
             | Self::Lease { .. } => 0,
         }
     }

@@ -133,6 +133,28 @@ fn upload_follows_its_file_to_new_servers() {
 }
 
 #[test]
+fn drain_of_all_members_waits_for_the_refills_of_an_upload() {
+    run_simulation(async {
+        let grid = start_grid(20, 20, 0);
+        let mut modeled = ModeledFile::create(&grid, 4 * KIB).await;
+        let (manager, holders) = (SimulatedManager::start(&grid), grid.list_holders(&modeled.file));
+        modeled.contents = grid.fork_generator().generate_bytes(16 << 20);
+        let (mut sender, receiver) = tokio::io::duplex(1 << 20);
+        let send_contents = async {
+            sender.write_all(&modeled.contents).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+            set_server_states(&grid, &holders, ServerState::Draining).await;
+            wait_until("all shares have moved", async || manager.count_all_moves() == 10).await;
+            drop(sender);
+        };
+        let upload = modeled.file.write_stream(StreamPosition::Replace, receiver, Edit::new());
+        tokio::join!(upload, send_contents).0.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        modeled.assert_intact(&grid).await;
+    });
+}
+
+#[test]
 fn clients_follow_several_outdated_redirects() {
     run_simulation(async {
         let grid = start_grid(10, 10, 0);

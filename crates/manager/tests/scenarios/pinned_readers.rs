@@ -59,3 +59,33 @@ fn pin_of_an_idle_reader_reaches_the_new_members() {
         assert!(pinned_reader.read(0, FILE_BYTES).await.unwrap() == expected);
     });
 }
+
+#[test]
+fn drain_back_to_former_members_waits_for_their_pins_and_a_repair_does_not() {
+    run_simulation(async {
+        let grid = start_grid(20, 20, 0);
+        let (file, manager) =
+            (ModeledFile::create(&grid, FILE_BYTES).await.file, SimulatedManager::start(&grid));
+        let expected = file.read(0, FILE_BYTES).await.unwrap().data;
+        let reader = grid.create_client().open_file(file.get_capability()).await.unwrap();
+        let pinned_reader = reader.pin_latest().await.unwrap();
+        file.write(0, vec![0; 4096]).await.unwrap();
+        let wait_for_moves = async |move_count| {
+            wait_until("the shares have moved", async || manager.count_all_moves() >= move_count)
+                .await
+        };
+        let old_servers = grid.list_holders(&file);
+        let new_servers = Vec::from_iter((0..20).filter(|server| !old_servers.contains(server)));
+        set_server_states(&grid, &old_servers, ServerState::Draining).await;
+        wait_for_moves(10).await;
+        set_server_states(&grid, &old_servers, ServerState::Active).await;
+        set_server_states(&grid, &new_servers, ServerState::Draining).await;
+        set_server_states(&grid, &new_servers[..1], ServerState::Lost).await;
+        wait_for_moves(11).await;
+        sleep(2 * PIN_LIFETIME).await;
+        assert!(pinned_reader.read(0, FILE_BYTES).await.unwrap() == expected);
+
+        drop(pinned_reader);
+        wait_for_moves(20).await;
+    });
+}

@@ -228,7 +228,8 @@ impl Server {
                     pins.insert(hosted.get_file_id(), pinned_versions);
                 }
                 if summary.latest_version == Version(0) {
-                    let has_upload = self.uploads.has_connected_upload(hosted.get_file_id());
+                    let has_upload =
+                        !self.uploads.list_connected_uploads(hosted.get_file_id()).is_empty();
                     summary.stored_bytes = summary.stored_bytes.max(has_upload.into());
                 }
                 summaries.push(summary);

@@ -62,6 +62,7 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
         }
         FileRequest::PrepareTarget { .. }
         | FileRequest::PromisePlacement(_)
+        | FileRequest::ListUploads
         | FileRequest::ProposePlacement(_) => caller.role == Role::Manager,
         FileRequest::Locate
         | FileRequest::Inspect
@@ -319,6 +320,11 @@ impl Server {
             }
             FileRequest::ReportFork(roots) => {
                 share.receive_fork(&roots).map(|()| Reply::Done.into())
+            }
+            FileRequest::ListUploads => {
+                // Other requests lock the uploads before a share.
+                drop(share);
+                Ok(Reply::Uploads(self.uploads.list_connected_uploads(hosted.get_file_id())).into())
             }
             FileRequest::GetTime => {
                 let time = self.options.wall_clock.get_time().duration_since(UNIX_EPOCH);

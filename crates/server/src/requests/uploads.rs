@@ -42,11 +42,14 @@ impl Uploads {
         }
     }
 
-    /// Returns whether a connected client has begun an upload to `file_id`.
-    pub(super) fn has_connected_upload(&self, file_id: FileId) -> bool {
+    /// Returns the stagings of `file_id` that connected clients have begun. No share may be locked.
+    pub(super) fn list_connected_uploads(&self, file_id: FileId) -> Vec<StagingId> {
         let uploads = self.0.lock();
-        let mut range = uploads.range((file_id, StagingId(0))..=(file_id, StagingId(u128::MAX)));
-        range.any(|(_, upload)| upload.connection_id.is_some())
+        let range = uploads.range((file_id, StagingId(0))..=(file_id, StagingId(u128::MAX)));
+        let connected = range.filter(|((_, id), upload)| {
+            upload.connection_id.is_some() && upload.share.lock().has_staging(*id)
+        });
+        connected.map(|((_, id), _)| *id).collect()
     }
 
     /// Discards the longest idle upload without a connection that satisfies `predicate`, and returns

@@ -122,6 +122,7 @@ fn each_request_needs_its_role_and_key() {
                 },
                 MANAGERS,
             ),
+            (FileRequest::ListUploads, MANAGERS),
             (FileRequest::Locate, ANYONE),
             (FileRequest::Inspect, ANYONE),
             (FileRequest::GetTime, ANYONE),
