@@ -1,7 +1,8 @@
 //! Keeps a sequential read from offset 0 to the end of the file, a *pass*, out of a later rewrite.
 //!
 //! Each request of a pass gets the latest version, unless another client has replaced all contents. The
-//! pass then finishes in the last version that it has read. It may skip holes with `SEEK_DATA`, as `cp` does.
+//! pass then finishes in the last version that it has read. It may skip holes with `SEEK_DATA`, as `cp` does,
+//! or list all extents before it reads them, as `tar --sparse` does.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -27,12 +28,15 @@ const MAX_HASHED_BYTES: u64 = 256 << 10;
 const MAX_EMPTY_READ_COUNT: usize = 2;
 
 /// How long a copy that skips holes takes from its `fstat` to its first seek, and on to its first read.
-/// Servers retain a replaced version for longer.
+/// Servers normally retain a replaced version for longer. Otherwise the reads of the pass fail.
 const MAX_START_DELAY: Duration = Duration::from_secs(1);
 
 /// The versions of one file that passes keep pinned. The servers' limit is shared with other clients,
 /// and a program that has only read a header may never finish its pass.
 const MAX_PIN_COUNT: usize = 64;
+
+/// The holes that a pass may list ahead of its reads.
+const MAX_LISTED_HOLE_COUNT: usize = 1 << 20;
 
 /// The pin that all passes in one version share, until it is evicted.
 struct SharedPin {
@@ -81,7 +85,13 @@ struct Pass {
     own_version: Option<Arc<OwnVersion>>,
     /// The number of bytes returned or skipped.
     end: u64,
-    /// It has all of those bytes, if they are at most [`MAX_HASHED_BYTES`].
+    /// The result of the last seek, if that is past `end`. A seek there lists extents ahead of the reads.
+    listed_end: u64,
+    /// Whether such a seek has found a hole, so that the program depends on the extents of `view`.
+    has_listed_holes: bool,
+    /// Those holes that no read has skipped yet, in ascending order.
+    listed_holes: Arc<Mutex<VecDeque<Range<u64>>>>,
+    /// It has the bytes before `end`, if they are at most [`MAX_HASHED_BYTES`].
     hasher: Box<blake3::Hasher>,
     is_superseded: bool,
     /// When a seek has started it. Its program then pads the copy to the size from `fstat`.
@@ -123,6 +133,7 @@ impl Pass {
             self.seek_time.is_some_and(|it| self.end > 0 || it.elapsed() < MAX_START_DELAY);
         Ok(get_rewrite_time(newer) != get_rewrite_time(&self.view)
             && (self.end > MAX_HASHED_BYTES
+                || self.has_listed_holes
                 || (needs_size && newer.get_status().size != self.view.get_status().size)
                 || blake3::hash(&newer.read(0, self.end).await?) != self.hasher.finalize()))
     }
@@ -150,14 +161,48 @@ impl Pass {
         }
         self.end = end;
     }
+
+    /// Prepares a read at `offset`, and returns whether that continues the pass.
+    fn advance_to_read(&mut self, offset: u64) -> bool {
+        let hole = {
+            let holes = &mut *self.listed_holes.lock();
+            while holes.pop_front_if(|hole| hole.start < self.end).is_some() {}
+            holes.front().cloned()
+        };
+        if hole == Some(self.end..offset) {
+            self.skip_hole(offset);
+        }
+        self.end == offset
+    }
+
+    /// Returns whether a seek at `offset` continues the pass. One at 0 starts a new list of extents.
+    fn is_continued_by_seek(&self, offset: u64) -> bool {
+        (offset == self.end || offset == self.listed_end.max(self.end))
+            && !(offset == 0 && self.has_listed_holes)
+    }
+
+    /// Follows a seek at `offset` with `result`. Returns whether the pass continues.
+    fn record_seek(&mut self, offset: u64, is_data: bool, result: Option<u64>) -> bool {
+        self.listed_end = result.unwrap_or(self.view.get_status().size);
+        if offset == self.end {
+            result.filter(|_| is_data).inspect(|start| self.skip_hole(*start));
+            return result.is_some();
+        }
+        let holes = &mut *self.listed_holes.lock();
+        if is_data && offset < self.listed_end {
+            holes.push_back(offset..self.listed_end);
+            self.has_listed_holes = true;
+        }
+        holes.len() <= MAX_LISTED_HOLE_COUNT
+    }
 }
 
 impl OpenFile {
-    /// Returns the pass that a request at `offset` continues, and ends any other.
-    fn find_pass(&self, offset: u64) -> Option<Pass> {
+    /// Returns the pass that `is_continued` accepts, and ends any other.
+    fn find_pass(&self, is_continued: impl FnOnce(&mut Pass) -> bool) -> Option<Pass> {
         let slot = &mut *self.passes.current.lock();
         let write_count = self.session.write_count.load(Ordering::Relaxed);
-        slot.take_if(|pass| (pass.end, pass.write_count) != (offset, write_count));
+        slot.take_if(|pass| pass.write_count != write_count || !is_continued(pass));
         slot.clone()
     }
 
@@ -167,6 +212,9 @@ impl OpenFile {
             pin: None,
             own_version: None,
             end: 0,
+            listed_end: 0,
+            has_listed_holes: false,
+            listed_holes: Arc::default(),
             hasher: Box::default(),
             is_superseded: false,
             seek_time: None,
@@ -216,7 +264,7 @@ impl OpenFile {
         bytes: Range<u64>,
     ) -> Result<(VersionView, Bytes)> {
         let Self { session, reader, runs, .. } = self;
-        let (mut pass, mut data) = match self.find_pass(bytes.start) {
+        let (mut pass, mut data) = match self.find_pass(|pass| pass.advance_to_read(bytes.start)) {
             Some(pass) if pass.is_superseded => (pass, Bytes::new()),
             pass => {
                 let (view, data) = runs.read_range(session, reader, thread, bytes.clone()).await?;
@@ -252,7 +300,8 @@ impl OpenFile {
         {
             self.store_pass(begin_pass(&view));
         }
-        let (mut pass, mut result) = match self.find_pass(offset) {
+        let (mut pass, mut result) = match self.find_pass(|pass| pass.is_continued_by_seek(offset))
+        {
             Some(pass) if pass.is_superseded => (pass, None),
             pass => {
                 let (view, result) = self.extents.find_offset_and_view(offset, is_data).await?;
@@ -272,12 +321,9 @@ impl OpenFile {
                 None => None,
             };
         }
-        match result {
-            Some(end) => {
-                pass.skip_hole(if is_data { end } else { offset });
-                self.store_pass(pass);
-            }
-            None => self.passes.end_pass(),
+        match pass.record_seek(offset, is_data, result) {
+            true => self.store_pass(pass),
+            false => self.passes.end_pass(),
         }
         Ok(result)
     }

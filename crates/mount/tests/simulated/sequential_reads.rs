@@ -187,3 +187,38 @@ fn copy_that_skips_holes_gets_one_version() {
         }
     });
 }
+
+/// It makes the calls of `tar --sparse`, and the rewrite precedes each of them in turn.
+#[test]
+fn copy_that_lists_all_extents_first_gets_one_version() {
+    run_on_two_mounts(async |local, remote| {
+        let layouts = [[0, 3 << 20], [1 << 20, 3 << 20], [2 << 20, 3 << 20], [8192, 16384]];
+        for (index, rewrite_step) in (0..4).flat_map(|index| (0..7).map(move |step| (index, step)))
+        {
+            let mut versions = vec![write_blocks(remote, "a", layouts[index]).await];
+            let (file, mut steps) = (local.open_file("f", O_RDONLY).await.unwrap(), 0..);
+            let mut begin_step = async || {
+                if steps.next() == Some(rewrite_step) {
+                    versions.push(write_blocks(remote, "b", layouts[(index + 1) % 4]).await);
+                    sleep(Duration::from_secs(10)).await;
+                }
+            };
+            let (mut bounds, mut copy) = (vec![0], Vec::new());
+            for whence in [Whence::Data, Whence::Hole].into_iter().cycle() {
+                begin_step().await;
+                let seek = local.volume.seek_extent(file.handle, bounds[bounds.len() - 1], whence);
+                let Ok(offset) = Box::pin(seek).await else { break };
+                bounds.push(offset);
+            }
+            for [start, end] in bounds[1..].as_chunks().0 {
+                begin_step().await;
+                copy.resize(*start as usize, 0);
+                copy.extend(file.read_bytes(*start, (end - start) as u32).await.unwrap());
+            }
+            assert!(versions.contains(&copy), "layout {index}, rewrite at step {rewrite_step}");
+            // A read that does not follow the list gets the latest version.
+            let offset = layouts[(index + 1) % 4][0];
+            assert_eq!(file.read_bytes(offset as u64, 1).await.unwrap(), "b");
+        }
+    });
+}
