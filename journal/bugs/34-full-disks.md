@@ -13,7 +13,8 @@ the version. A truncation to size 0 may now follow that, as a deletion may.
 
 A later tester found that three full servers and one that was down made each write time out, and then apply. After 0.5 s the writer now withdraws that too, once it knows
 the server to be down or slow. A wait of 2 s failed, because the servers' recovery finished the write first.
-A mount still cannot empty such a file, because it first needs an exclusive lease.
+A mount could not empty such a file, because it first needed an exclusive lease. If full disks refuse that, `truncate` or `ftruncate` to 0 now commits without
+one, conditional on the contents. An `open` with `O_TRUNC` still fails with `ENOSPC` and keeps the old contents, since the writes after it could not succeed.
 
 **What failed.** A plain empty version lets two liars raise the fork alarm: they refuse the proposal, and later claim the votes that decide it. So the empty
 version's write id names what it withdraws.
@@ -21,7 +22,7 @@ version's write id names what it withdraws.
 **Cost.** None on a grid with space.
 
 **Test.** `live_writer_withdraws_a_write_that_a_write_quorum_cannot_store` and `file_can_be_emptied_after_a_dead_writers_proposal_has_filled_four_disks` in
-`hash_votes`, and the model's families `withdrawals` and `truncations`.
+`hash_votes`, the mount's `drops::file_can_be_emptied_while_full_disks_refuse_its_lease`, and the model's families `withdrawals` and `truncations`.
 
 ## What no fix can change
 

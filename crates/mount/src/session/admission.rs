@@ -74,6 +74,11 @@ impl Change {
         matches!(self, Self::Write(request) if request.is_append)
     }
 
+    /// Returns whether it is a truncation to 0, or a claim that may precede one.
+    fn is_part_of_emptying(&self) -> bool {
+        matches!(self, Self::Truncate(0) | Self::Claim(None | Some(Range { start: 0, end: 0 })))
+    }
+
     fn is_large_append(&self) -> bool {
         matches!(self, Self::Write(it) if it.is_large_append())
     }
@@ -142,7 +147,11 @@ impl State {
         }
         if self.exclusive_lease.is_none() {
             if let Some(error) = &waiting.lease_error {
-                return Err(self.report_refusal("write", error.clone()));
+                // Full disks can refuse the lease and still take a truncation to 0. Its commit is
+                // conditional, and respects other clients' leases.
+                if !(matches!(error, Error::DiskFull { .. }) && change.is_part_of_emptying()) {
+                    return Err(self.report_refusal("write", error.clone()));
+                }
             } else if waiting.waits_for_lease() {
                 return Ok(self.start_preparation(Job::AcquireLease(waiting.arrival.time)));
             } else if change.is_append() && self.queue.is_empty() {

@@ -3,11 +3,11 @@
 use std::sync::atomic::Ordering;
 
 use fuser::LockType::{Read, Unlock, Write};
-use fuser::{Errno, INodeNo, RenameFlags};
+use fuser::{Errno, INodeNo, RenameFlags, SetAttr};
 use libc::{O_RDONLY, O_RDWR, O_TRUNC};
 use tokio::join;
 use tokio::time::sleep;
-use truckee_client::MAX_FILE_BYTES;
+use truckee_client::{Edit, MAX_FILE_BYTES};
 use truckee_mount::LockKind::{Flock, Posix};
 use truckee_mount::ThreadId;
 
@@ -140,4 +140,30 @@ fn dropped_bytes_leave_the_page_cache_with_their_writer() {
         sleep(SECOND).await;
         assert_eq!(count_invalidations(), previous_count + 1);
     });
+}
+
+#[test]
+fn file_can_be_emptied_while_full_disks_refuse_its_lease() {
+    for is_by_path in [false, true] {
+        run_with_page_cache(async |mounts| {
+            let (grid, stored) = (&mounts.fixture.grid, mounts.open_with_library("file").await);
+            sleep(10 * SECOND).await;
+            for disk in grid.list_holders(&stored)[..4].iter().map(|it| grid.get_disk(*it)) {
+                disk.set_capacity(disk.get_allocated_bytes());
+            }
+            stored.commit(Edit::new().write(0, vec![7; 64 << 10]).use_reserve()).await.unwrap_err();
+            sleep(60 * SECOND).await;
+            let file = mounts.open_file("file", O_RDWR).await;
+            assert_eq!(file.read_bytes(0, 1 << 17).await.len(), 64 << 10);
+            assert_eq!(file.write_bytes(1, "new").await, Err(Errno::ENOSPC));
+            let mut request = SetAttr::default();
+            request.size = Some(0);
+            let number =
+                mounts.local.look_up_entry(INodeNo::ROOT, b"file", ThreadId(1)).await.unwrap().ino;
+            let handle = (!is_by_path).then_some(file.handle);
+            mounts.local.set_attributes(number, request, handle, ThreadId(1)).await.unwrap();
+            assert_eq!(try_close(&file).await, Ok(()));
+            assert_eq!(mounts.read_remotely("file").await, "");
+        });
+    }
 }
