@@ -1,16 +1,19 @@
-# A mount that is killed during an invalidation does not exit (open)
+# A mount that was killed during an invalidation did not exit
 
 **Found by.** A review of the fix for unlocks, and reproduced on real processes.
 
-**Symptom.** After `SIGKILL` the mount's process stays, and calls on the mount block, until `umount -f`. No acknowledged data is lost.
+**Symptom.** After `SIGKILL` the mount's process stayed, and calls on the mount blocked, until `umount -f`. No acknowledged data was lost.
 
 **Cause.** An invalidation waits uninterruptibly for the reads and write-backs of its pages, which only the mount can answer. The waiting thread
 holds `/dev/fuse` open, so Linux never aborts the connection.
 
-**Fix.** None was built. The notification would have to come from a thread without that descriptor, but it is a write to it.
+**Fix.** The mount forks a process, `fuse-watchdog`, that sleeps until an idle thread of the mount has exited. It then has Linux queue the unanswered requests again,
+and fails each with `ENOTCONN` until the mount is gone. That needs Linux 6.9. It cannot help if it is killed too, as with the mount's cgroup.
 
-**What failed.** Nothing was tried.
+**What failed.** The hang could not be reproduced again for this fix, because in Linux 7.3 an invalidation's waits for reads and write-backs are killable.
+The old code exits there too.
 
-**Cost.** None.
+**Cost.** One idle process and one thread for each mount.
 
-**Test.** `mappings::mount_that_is_killed_during_an_invalidation_exits` in `crates/cli/tests/mount` is an expected failure.
+**Test.** `mappings::requests_fail_while_a_thread_of_a_killed_mount_remains` in `crates/cli/tests/mount` stops a thread at its exit with `ptrace`, and fails
+without the watchdog. `mount_that_is_killed_during_an_invalidation_exits` beside it has the original case. It has not been run with the fix on a kernel that hangs.

@@ -427,7 +427,9 @@ impl Filesystem for Dispatcher {
         self.run_interruptible(request, async move |volume, _| {
             let write = pin!(volume.write_file(handle, offset, data, (flags, write_flags), caller));
             let result = if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
-                write.await
+                // Each acknowledgement reports a refused page. Linux would give an error to any call
+                // that has started the write-back, such as another process's `read`.
+                write.await.or(Ok(()))
             } else {
                 let end = offset.saturating_add(length.into());
                 let is_exclusive = !is_parallel

@@ -43,9 +43,11 @@ mod trash_copy;
 mod unreported_drops;
 mod unsaved;
 mod volume;
+mod watchdog;
 mod write_back;
 
 use std::io;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
@@ -64,6 +66,7 @@ pub use crate::namespace::Creation;
 use crate::size_probe::SizeProbe;
 pub use crate::unsaved::{BaseComparison, ExtentSource, UnsavedChanges};
 pub use crate::volume::Volume;
+use crate::watchdog::Watchdog;
 
 /// The threads that read kernel requests. None of them waits for the grid.
 const REQUEST_THREAD_COUNT: usize = 4;
@@ -116,6 +119,7 @@ pub struct Mount {
     mount_point: PathBuf,
     unmounter: SessionUnmounter,
     request_loop: JoinHandle<io::Result<()>>,
+    _watchdog: Option<Watchdog>,
 }
 
 fn build_kernel_error(
@@ -169,9 +173,14 @@ impl Mount {
         let mut session = Session::new(dispatcher, &mount_point, &config).map_err(to_error)?;
         let unmounter = session.unmount_callable();
         kernel.notifier.get_or_init(|| session.notifier());
+        let _watchdog = (session.as_fd().try_clone_to_owned().and_then(Watchdog::start_process))
+            .inspect_err(|error| {
+                tracing::info!("cannot start the watchdog process, which needs Linux 6.9: {error}")
+            })
+            .ok();
         let request_loop = spawn_blocking(|| session.run());
         size_probe.cache_directory().await;
-        Ok(Self { volume, mount_point, unmounter, request_loop })
+        Ok(Self { volume, mount_point, unmounter, request_loop, _watchdog })
     }
 
     /// Serves until `shutdown` completes or someone unmounts. Then it unmounts and commits all

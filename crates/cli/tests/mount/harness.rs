@@ -214,6 +214,10 @@ impl Mount {
         self.wait_for_exit()
     }
 
+    pub fn get_pid(&self) -> u32 {
+        self.process.id()
+    }
+
     pub fn has_exited(&mut self) -> bool {
         self.process.try_wait().unwrap().is_some()
     }

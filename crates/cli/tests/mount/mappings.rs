@@ -361,9 +361,9 @@ fn write_back_of_an_earlier_store_keeps_an_explicit_modification_time() {
     assert_eq!(file.metadata().unwrap().modified().unwrap(), time);
 }
 
-/// A known bug: a thread that waits in a notification keeps the connection to the kernel open.
+/// A thread that waits in a notification keeps the connection to the kernel open, unless that wait is
+/// killable, as in Linux 7.3.
 #[test]
-#[should_panic(expected = "the killed mount has not exited")]
 fn mount_that_is_killed_during_an_invalidation_exits() {
     const DELAY: Duration = Duration::from_secs(2);
     let (grid, _, mut mount) = start_mount(&[]);
@@ -371,10 +371,11 @@ fn mount_that_is_killed_during_an_invalidation_exits() {
     let mount_point = CString::new(mount.get_path("").to_str().unwrap()).unwrap();
     let mapping = map_for_writing(&file);
     file.lock().unwrap();
-    assert_eq!(mapping[0], 1);
+    // The last page starts no prefetch that could serve the first.
+    assert_eq!(mapping[SIZE - 1], 1);
     grid.signal_servers(&servers, Signal::STOP);
     // This starts the read of a page, for which the invalidation of the unlock then waits.
-    fadvise(&file, SIZE as u64 - 4096, None, Advice::WillNeed).unwrap();
+    fadvise(&file, 0, 4096.try_into().ok(), Advice::WillNeed).unwrap();
     let has_exited = std::thread::scope(|scope| {
         scope.spawn(|| file.unlock());
         std::thread::sleep(DELAY);
@@ -392,14 +393,48 @@ fn mount_that_is_killed_during_an_invalidation_exits() {
     assert!(has_exited, "the killed mount has not exited");
 }
 
-/// A known bug: Linux gives the error of a write-back to the call that has started it.
+/// A thread that is stopped at its exit keeps the connection open in every version of Linux.
 #[test]
-#[should_panic(expected = "the read has failed")]
+fn requests_fail_while_a_thread_of_a_killed_mount_remains() {
+    const TIMEOUT: Duration = Duration::from_secs(20);
+    let (grid, _, mut mount) = start_mount(&[]);
+    let (file, servers) = (File::open(mount.get_path("f")).unwrap(), grid.list_servers());
+    // Before Linux 6.9 the mount has no watchdog.
+    if mount.read_log().contains("needs Linux 6.9: Invalid argument") {
+        return;
+    }
+    let (pid, (sender, receiver)) = (mount.get_pid(), std::sync::mpsc::channel());
+    // SAFETY: these requests take no pointer.
+    let trace_mount =
+        |request, data: i32| unsafe { libc::ptrace(request, pid, 0usize, data as usize) };
+    assert_eq!(trace_mount(libc::PTRACE_SEIZE, libc::PTRACE_O_TRACEEXIT), 0);
+    grid.signal_servers(&servers, Signal::STOP);
+    let result = std::thread::scope(|scope| {
+        scope
+            .spawn(|| sender.send(file.read_exact_at(&mut [0], 0).map_err(|it| it.raw_os_error())));
+        std::thread::sleep(Duration::from_millis(500));
+        mount.signal_process(Signal::KILL);
+        let result = receiver.recv_timeout(TIMEOUT);
+        crate::common::wait_until("the thread is detached", || {
+            trace_mount(libc::PTRACE_DETACH, 0) == 0
+        });
+        result
+    });
+    grid.signal_servers(&servers, Signal::CONT);
+    mount.wait_for_exit();
+    assert_eq!(result, Ok(Err(Some(libc::ENOTCONN))));
+}
+
+/// Linux gives the error of a write-back to the call that has started it.
+#[test]
 fn refused_page_fails_no_read_through_another_descriptor() {
     let (grid, root, mount, reader) = open_first_version();
     let mut mapping = map_for_writing(&open_read_write(&mount.get_path("f")));
     assert_eq!(mapping[0], 1);
     put_version(&grid, &root, 2);
     mapping[0] = 3;
-    reader.read_exact_at(&mut [0], 0).expect("the read has failed");
+    let mut byte = [0];
+    reader.read_exact_at(&mut byte, 0).expect("the read has failed");
+    assert_eq!(byte, [2]);
+    assert_eq!(mapping.flush().unwrap_err().raw_os_error(), Some(libc::ESTALE));
 }

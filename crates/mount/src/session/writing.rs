@@ -156,7 +156,7 @@ impl Session {
             && changes_contents
         {
             self.abandon_rewrite(handle, failure).await;
-            // The error of a write-back reaches a program only if that calls `msync`.
+            // No program gets the error of a write-back.
             if !is_write_back {
                 _ = self.inspect_state(|state| state.report_writer_failure(handle));
             }
