@@ -10,6 +10,7 @@ failed. This page gives for each a fix, an attempt that was undone, or two execu
 |---|---|
 | Two liars and one old disk hide a durable root | [Four faulty holders](bugs/new-two-liars-vouch-for-an-old-disk.md) are needed, in any mix |
 | W voters and an unfinished write leave a file unwritable and unrepaired | [Honest voters decide it](bugs/35-classic-proposal.md) |
+| Three rollbacks during a move leave a file without repair | [Members that missed an epoch count](bugs/new-handover-ignored-non-voters.md) toward its handover |
 | A version that full disks lack blocks truncation | [The file can be emptied](bugs/34-full-disks.md) |
 
 ## Attempts

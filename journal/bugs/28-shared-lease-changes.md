@@ -25,4 +25,15 @@ the key fails as unavailable if it has neither R non-holders nor enough shares f
 the lease ends. `fenced_proposal_that_a_restart_has_spread_blocks_no_read` is the expected failure. Shares cannot take the holder's word that the proposal
 is undecided, because a hostile reader could then hide an acknowledged write.
 
+We made a sync skip a proposal that the share's fence excludes. The expected failure then passed, but `fence_on_old_disks_hides_no_acknowledged_write` read
+the version before an acknowledged write. So the change was undone. The restarted servers have the same state in both tests:
+
+| Execution | Three shares hold P, and seven have the lease, because | A read |
+|---|---|---|
+| A | The writer died before the lease | Must not return P while the lease lasts |
+| B | The lease was released, eight shares accepted P, and seven restarted on undetected old disks | Must not return the parent |
+
+Only the holder's renewals differ, and a hostile reader can send those in B too. A holder with the key could instead commit an empty version whenever k shares are silent.
+That would add a version to every shared lock during such an outage, and was not built.
+
 A [delayed writer](new-delayed-writer-passes-shared-lease.md) needed a further fix.
