@@ -12,4 +12,8 @@
 
 **Cost.** A full grid refuses to remove or purge directories a quarter earlier.
 
+**Still open.** That space is finite. A server cannot tell a record that no intent names from one whose intent a dead client has left, because directories are
+encrypted, so it must keep both. A removal without a permanent record needs another transaction protocol, which was not tried.
+
 **Test.** `full_grid::files_can_be_deleted_after_removals_of_directories_have_run_out_of_space` in `truckee-directory`.
+`any_number_of_directories_can_be_removed_from_a_full_grid` is the expected failure.

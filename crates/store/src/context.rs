@@ -201,14 +201,17 @@ impl Context {
     }
 
     /// Returns the length for the reserve file: the half of the headroom that no write may take, and the
-    /// reservations in multiples of that. It grows only while that leaves a quarter of the headroom.
+    /// reservations in multiples of that, and `removal_reserve_bytes`. It grows only
+    /// while that leaves a quarter of the headroom.
     pub fn compute_reserve_length(&self) -> u64 {
         let step_bytes = self.options.headroom_bytes / 2;
         let free_bytes = self.disk.get_space().map_or(0, |space| space.free_bytes);
         let max_bytes =
             self.reserve_file.get_allocated_bytes() + free_bytes.saturating_sub(step_bytes / 2);
         let length = max_bytes.min(step_bytes + self.get_reservation_bytes());
-        length.checked_div(step_bytes).unwrap_or(0) * step_bytes
+        let length = length.checked_div(step_bytes).unwrap_or(0) * step_bytes;
+        let extended_length = length + self.options.removal_reserve_bytes.min(step_bytes / 4);
+        if length > 0 && extended_length <= max_bytes { extended_length } else { length }
     }
 
     /// Fails unless `byte_count` more bytes fit.

@@ -53,6 +53,9 @@ pub struct StoreOptions {
     pub capacity_bytes: Option<u64>,
     /// The free disk space that records may not use, so that checkpoints can always finish.
     pub headroom_bytes: u64,
+    /// The part of `headroom_bytes`, at most an eighth, that the store allocates in advance for removals
+    /// on a disk that other programs have filled.
+    pub removal_reserve_bytes: u64,
     /// How many bytes of a pinned version may be overwritten before the pin is dropped.
     pub pin_quota_bytes: u64,
     /// How long a replaced version stays readable, unless the overlay or the log is half full.
@@ -80,6 +83,7 @@ impl Default for StoreOptions {
             staging_count: 1024,
             capacity_bytes: None,
             headroom_bytes: 64 * MIB,
+            removal_reserve_bytes: 8 * MIB,
             pin_quota_bytes: 128 << 30,
             retention: Duration::from_secs(2),
             checkpoint_interval: Duration::from_secs(30),
@@ -108,6 +112,7 @@ impl StoreOptions {
             share_cache_bytes: 16 << 10,
             free_extent_count: 16,
             headroom_bytes: MIB / 4,
+            removal_reserve_bytes: 0,
             checkpoint_interval: Duration::from_secs(5),
             ..Self::default()
         }

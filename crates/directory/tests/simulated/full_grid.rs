@@ -112,9 +112,28 @@ fn files_can_be_deleted_after_removals_of_directories_have_run_out_of_space() {
 }
 
 #[test]
-fn removal_reports_disks_that_another_program_has_filled() {
+fn files_can_be_removed_and_purged_after_another_program_has_filled_the_disks() {
     run_simulation(async {
         let options = GridOptions { server: Default::default(), ..GridOptions::default() };
+        let Fixture { grid, root } = &Fixture::from_options(options).await;
+        create_file(root, "file").await;
+        create_file(root, "large").await.write(0, vec![1; 12 << 20]).await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        for disk in (0..10).map(|server| grid.get_disk(server)) {
+            disk.set_capacity(disk.get_allocated_bytes());
+        }
+        sleep(Duration::from_secs(60)).await;
+        root.remove_file(b"file", Any).await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        root.delete_entry(&root.get_entry(b"large").await.unwrap()).await.unwrap();
+    });
+}
+
+#[test]
+fn removal_reports_disks_that_another_program_has_filled() {
+    run_simulation(async {
+        let mut options = GridOptions { server: Default::default(), ..GridOptions::default() };
+        options.server.store.removal_reserve_bytes = 0;
         let Fixture { grid, root } = &Fixture::from_options(options).await;
         create_file(root, "file").await;
         sleep(Duration::from_secs(60)).await;
