@@ -14,7 +14,7 @@ Descriptors with and without `O_SYNC` no longer share the inode's lock.
 
 **What failed.** A lease for each append of 256 bytes or more covers every `writev`. But a 4 KiB append then took 5 round trips from its `open`, and
 `lease_adds_no_round_trip_to_an_edit` failed. Each of three crashes of an appending mount also failed another mount's append with `EBUSY`, which would cost ordinary
-logs their lines. So a `writev` whose first 256 buffers have at most 4 KiB can still be interleaved.
+logs their lines. So a `writev` whose first 256 buffers have at most 4 KiB can still be interleaved, as were 48 of 80 with 1,000 buffers of 10 bytes.
 
 **What else remains.**
 
@@ -26,8 +26,9 @@ logs their lines. So a `writev` whose first 256 buffers have at most 4 KiB can s
 
 An append that holds the lease for longer than `--busy-timeout` fails other mounts' appends with `EBUSY`, which write nothing. That is the rule for any writer.
 
-**Cost.** An append of over 4 KiB takes and releases the lease. At 64 KiB, a debug build made 239 a second, where the previous release build made 447.
+**Cost.** An append of over 4 KiB takes and releases the lease. At 64 KiB on a loaded machine, a debug build made 239 to 367 a second from one mount and 102 to 190 from four.
+The previous release build made 447 and 336.
 A crash during one blocks other mounts' appends for 12 s, and they fail with `EBUSY` after 5 s. A background commit or an unlock after buffered writes starts a thread.
 
-**Test.** `large_writes.rs` in `crates/mount/tests/simulated`, with three expected failures, and `atomicity::other_threads_commit_no_part_of_a_large_write` in
+**Test.** `large_writes.rs` in `crates/mount/tests/simulated`, with four expected failures, and `atomicity::other_threads_commit_no_part_of_a_large_write` in
 `crates/cli/tests/mount`. On real processes, 67 of 80 records of 1,000 buffers were mixed before and none after. Through two inodes it was 16 of 16, and then none.

@@ -8,6 +8,7 @@ use futures::future::join_all;
 use libc::{O_APPEND, O_RDONLY, O_SYNC, O_TRUNC, O_WRONLY};
 use tokio::join;
 use tokio::time::{Instant, sleep};
+use truckee_client::Edit;
 use truckee_mount::{MAX_REQUEST_BYTES, ThreadId, Volume};
 
 use crate::page_cache::{PageCache, SECOND, TwoMounts, run_with_page_cache};
@@ -304,5 +305,61 @@ fn write_with_rwf_sync_commits_no_part_of_a_large_write() {
         let flags = (OpenFlags(O_WRONLY | O_SYNC), WriteFlags::empty());
         mounts.local.write_file(file.handle, 0, vec![2].into(), flags, ThreadId(2)).await.unwrap();
         assert_eq!(list_runs(mounts, "image").await, [(2, 1)], "part of the call is committed");
+    });
+}
+
+/// A known bug: the pages cannot wait, and one version cannot hold them all.
+#[test]
+#[should_panic(expected = "part of the call is committed")]
+fn write_back_of_many_pages_commits_no_part_of_a_large_write() {
+    run_with_page_cache(async |mounts| {
+        let file = mounts.open_file("file", O_WRONLY).await;
+        let _guard = mounts.pages.inode_lock.lock().await;
+        file.write_bytes(0, vec![1; MAX_REQUEST_BYTES]).await.unwrap();
+        for offset in (0..1800).map(|index| 2 * MIB + index * 8192) {
+            let (flags, caller) =
+                ((OpenFlags(0), WriteFlags::FUSE_WRITE_CACHE), ThreadId::UNMAPPED);
+            mounts
+                .local
+                .write_file(file.handle, offset, vec![2].into(), flags, caller)
+                .await
+                .unwrap();
+        }
+        sleep(5 * SECOND).await;
+        assert!(mounts.read_remotely("file").await == "old", "part of the call is committed");
+    });
+}
+
+#[test]
+fn staged_extents_match_a_byte_vector() {
+    run_with_page_cache(async |mounts| {
+        let (file, mut model) = (mounts.open_with_library("file").await, b"old".to_vec());
+        let mut random_bytes = blake3::Hasher::new().finalize_xof();
+        let mut generate_index = |count: usize| {
+            let mut bytes = [0; 4];
+            random_bytes.fill(&mut bytes);
+            u32::from_le_bytes(bytes) as usize % count
+        };
+        let segment_bytes = file.get_encoding().segment_bytes();
+        let lengths =
+            [0, 1, segment_bytes - 1, segment_bytes, 5 * segment_bytes, MAX_REQUEST_BYTES];
+        for value in 1..=120 {
+            let (mut extents, mut end) = (Vec::new(), 0);
+            for _ in 0..generate_index(6) {
+                let start = end + lengths[generate_index(lengths.len())];
+                end = start + lengths[generate_index(lengths.len())];
+                let has_data = generate_index(3) > 0;
+                model.resize(model.len().max(end), 0);
+                model[start..end].fill(if has_data { value } else { 0 });
+                let data = has_data.then(|| Bytes::from(vec![value; end - start]));
+                extents.push(Ok((start as u64..end as u64, data)));
+            }
+            let sizes = [model.len(), model.len() + 5000, end, end / 2];
+            model.resize(sizes[generate_index(sizes.len())], 0);
+            let (base, size) = (file.fetch_latest_view().await.unwrap(), model.len() as u64);
+            let edit = file.stage_extents(&base, size, futures::stream::iter(extents), Edit::new());
+            file.commit(edit.await.unwrap()).await.unwrap();
+            assert!(file.read(0, size + 1).await.unwrap().data == model, "edit {value}");
+        }
     });
 }
