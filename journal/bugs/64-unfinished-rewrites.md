@@ -20,6 +20,8 @@ and "write, close the last descriptor, crash of the mount" send the same request
 contents and the second the new ones. Outside the PID namespace an `open` names no caller, so a child's `close` before the first write likewise equals that of `: > file`.
 An earlier release looked for duplicates among the caller's descriptors (see `mount-atomic-writes.md`), which made a successful `close` acknowledge nothing.
 
+A save in two steps has no copy. Its `truncate` by path equals one that frees space, and its first `close` and release equal those of a complete save.
+
 A first version dropped the rewrite when any writer was killed, which failed a living parent's log. The opener now decides.
 A tester found three faults in the first copies. The release of a redirection cancelled a large one. Repeated killed saves purged the only complete version.
 And `trash restore` of a tree took copies for removed entries, so their records now carry a flag.

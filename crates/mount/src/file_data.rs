@@ -134,6 +134,17 @@ impl Volume {
         };
         let kind = base.classify_write(offset, end, session.get_size()).filter(|_| !is_append);
         open_file.begin_save(caller, offset..end, kind).await?;
+        if offset == 0
+            && !is_append
+            && !session.inspect_state(|state| state.has_locks())
+            && base.may_begin_unchecked_save()
+        {
+            open_file.apply_change(caller, Change::Claim(Some(offset..end))).await?;
+            if base.may_lack_changes(&session.get_base()) {
+                Box::pin(open_file.copy_before_save()).await?;
+                base.record_copy();
+            }
+        }
         if caller == ThreadId::UNMAPPED {
             open_file.check_unmapped_caller(None).await?;
         }

@@ -33,6 +33,8 @@ struct TrackerState {
     /// Whether it has passed the check of an extension, which covers no overwrite from offset 0.
     has_extended: bool,
     has_written: bool,
+    /// Whether an overwrite after a read has requested a trash copy.
+    has_requested_copy: bool,
     /// Whether a write has needed no check. Refusing a later resize would leave half of a save.
     has_unchecked_write: bool,
     /// Whether it is a shell's redirection or has locked the file, so that its save is no base.
@@ -135,6 +137,32 @@ impl BaseTracker {
         };
         state.has_unchecked_write |= kind.is_none();
         kind
+    }
+
+    /// Returns whether a write at offset 0 may begin a save that no check can refuse. After a read
+    /// through the descriptor, it equals an edit of the first record.
+    pub(crate) fn may_begin_unchecked_save(&self) -> bool {
+        let state = self.state.lock();
+        state.read_pass.is_some()
+            && !(state.is_saving || state.has_requested_copy)
+            && !self.write_back.is_ordered_by_lock(
+                self.process,
+                &self.display_path,
+                SaveKind::Edit(0),
+            )
+    }
+
+    /// Returns whether such a save over the version `status` needs a trash copy.
+    pub(crate) fn may_lack_changes(&self, status: &FileStatus) -> bool {
+        let table = &mut self.write_back.bases.lock();
+        !table.is_reassigned(&self.path.entry, self.file_id, self.placement_count)
+            && (table.find_base(self.process, &self.path))
+                .is_some_and(|base| base.may_lack_changes(Contents::new(self.file_id, status)))
+    }
+
+    /// Limits the descriptor to one such copy.
+    pub(crate) fn record_copy(&self) {
+        self.state.lock().has_requested_copy = true;
     }
 
     /// Returns the kind of save that a change of the size from `size` to `new_size` begins.

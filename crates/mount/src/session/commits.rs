@@ -114,11 +114,15 @@ impl State {
                 false => Some(CopyTiming::BeforeCommit),
             };
             batch.add_copy_request(rewriter.copy_state.request_copy(&rewriter.node, timing));
+            self.descriptors.values_mut().for_each(|it| it.has_read_rewrite = false);
         }
     }
 
     /// Fails the rewrite, so that the file keeps its old contents.
     pub(super) fn drop_rewrite(&mut self, failure: Failure, reason: &str) {
+        for descriptor in self.descriptors.values_mut() {
+            descriptor.is_refused |= take(&mut descriptor.has_read_rewrite);
+        }
         self.drop_batches(self.queue.batches.len() - 1, failure, reason);
     }
 

@@ -69,6 +69,8 @@ pub(crate) struct Descriptor {
     /// Whether it has written outside any lock, and keeps the exclusive lease until it is closed.
     pub(super) holds_lease: bool,
     pub(super) has_locked: bool,
+    /// Whether it has read the unfinished rewrite, whose drop would make it stale.
+    pub(super) has_read_rewrite: bool,
     /// A process that was killed during a rewrite, while it had a lock through this descriptor.
     killed_holder_pid: Option<u32>,
     pub(crate) copy_state: Arc<CopyState>,
@@ -112,6 +114,7 @@ impl Descriptor {
             failure: None,
             holds_lease: false,
             has_locked: false,
+            has_read_rewrite: false,
             killed_holder_pid: None,
             copy_state: Arc::default(),
             has_deferred_rewrite: false,

@@ -60,3 +60,34 @@ fn only_a_walk_through_the_old_name_sets_a_base_for_that_path() {
         });
     }
 }
+
+/// A known bug: a creation does not show whether its path was relative.
+#[test]
+#[should_panic(expected = "a file that was never read is refused")]
+fn creation_in_a_renamed_directory_is_no_base_for_its_old_path() {
+    async fn save_file(Process { volume, caller }: Process<'_>, parent: INodeNo, flags: i32) {
+        let owner = Owner { uid: 0, gid: 0, supplementary_gid: None };
+        let creation = Creation { parent, name: "g".into(), mode: 0o644, owner, caller };
+        let flags = (OpenFlags(flags | O_WRONLY | O_CREAT), fuser::WriteFlags::empty());
+        let (attributes, mut handle) = volume.create_open_file(&creation, flags.0).await.unwrap();
+        // A write through a second descriptor is no blind write.
+        if flags.0.0 & libc::O_APPEND != 0 {
+            volume.release_file(handle).await;
+            handle = volume.open_file(attributes.ino, flags.0, caller).await.unwrap();
+        }
+        volume.write_file(handle, 0, "data".into(), flags, caller).await.unwrap();
+        volume.sync_file(handle).await.unwrap();
+        volume.release_file(handle).await;
+    }
+    run_on_two_mounts(async |local, remote| {
+        create_shot(remote).await;
+        let working_directory = look_up_shot(local).await;
+        replace_shot(remote, "old").await;
+        save_file(local, working_directory, 0).await;
+        save_file(remote, look_up_shot(remote).await, libc::O_APPEND).await;
+        let Process { volume, caller } = local;
+        let entry = volume.look_up_entry(look_up_shot(local).await, b"g", caller).await.unwrap();
+        let result = volume.open_file(entry.ino, OpenFlags(O_WRONLY | O_TRUNC), caller).await;
+        assert!(result.is_ok(), "a file that was never read is refused");
+    });
+}

@@ -170,3 +170,82 @@ fn trash_copy_of_a_small_file_has_bounded_round_trips() {
         }
     });
 }
+
+#[test]
+fn kill_after_a_durable_write_leaves_the_old_version_in_the_trash() {
+    for flag in [O_APPEND, libc::O_SYNC] {
+        run_with_page_cache(async |mounts| {
+            let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+            let flags = O_WRONLY | O_TRUNC | flag;
+            Process::new(&volume, 1).write_at("file", flags, 0, "prefix").await.unwrap();
+            sleep(SECOND).await;
+            assert_eq!(read_trash(mounts, "file").await, ["old"]);
+        });
+    }
+}
+
+#[test]
+fn descriptor_that_has_read_a_dropped_rewrite_is_stale() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        let output = begin_rewrite(&volume, 1).await;
+        let editor = Process::new(&volume, SURVIVOR_PID).open_file("file", O_RDWR).await.unwrap();
+        assert_eq!(editor.read_bytes(0, 100).await.unwrap(), "prefix");
+        _ = output.close_file().await;
+        assert_eq!(editor.write_bytes(1, "X").await, Err(Errno::ESTALE));
+    });
+}
+
+#[test]
+fn overwrite_after_a_header_read_copies_the_remote_version() {
+    run_with_page_cache(async |mounts| {
+        let editor = Process::new(&mounts.local, 1);
+        editor.read_file("file").await;
+        mounts.write_remotely("file", 0, "remote").await;
+        let file = editor.open_file("file", O_RDWR).await.unwrap();
+        file.read_bytes(0, 1).await.unwrap();
+        file.write_bytes(0, "stale!").await.and(file.close_file().await).unwrap();
+        assert_eq!(read_trash(mounts, "file").await, ["remote"]);
+    });
+}
+
+/// A known bug: a process's base does not record that it has read an unfinished rewrite.
+#[test]
+#[should_panic(expected = "the edit is applied to other contents")]
+fn process_that_has_read_a_dropped_rewrite_cannot_edit_through_a_new_descriptor() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        let (output, editor) =
+            (begin_rewrite(&volume, 1).await, Process::new(&volume, SURVIVOR_PID));
+        assert_eq!(editor.read_file("file").await, "prefix");
+        _ = output.close_file().await;
+        let result = editor.write_at("file", O_RDWR, 1, "X").await;
+        assert!(result.is_err(), "the edit is applied to other contents");
+    });
+}
+
+/// A known bug: the first step sends the requests of a complete save.
+#[test]
+#[should_panic(expected = "the old version is lost")]
+fn killed_save_that_has_reopened_its_file_leaves_the_old_version_in_the_trash() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        Process::new(&volume, SURVIVOR_PID).write_file("file", "header").await.unwrap();
+        Process::new(&volume, 1).write_at("file", O_RDWR, 6, "prefix").await.unwrap();
+        sleep(SECOND).await;
+        assert!(read_trash(mounts, "file").await == ["old"], "the old version is lost");
+    });
+}
+
+/// A known bug: a database that empties its log sends the same requests, and needs the truncation.
+#[test]
+#[should_panic(expected = "the prefix is published")]
+fn killed_save_that_begins_with_ftruncate_keeps_the_old_contents_in_place() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        let file = Process::new(&volume, 1).open_file("file", O_RDWR).await.unwrap();
+        file.set_size(0).await.and(file.write_bytes(0, "prefix").await).unwrap();
+        _ = file.close_file().await;
+        assert!(mounts.read_remotely("file").await == "old", "the prefix is published");
+    });
+}
