@@ -27,6 +27,7 @@ A tester found three faults in the first copies. The release of a redirection ca
 And `trash restore` of a tree took copies for removed entries, so their records now carry a flag.
 
 A commit now [waits for its copy and fails with it](new-killed-lock-holder-publishes-rewrite.md). Only a copy that follows the commit is still lost if the mount crashes or the servers are full.
+Copying before every `close` was tried and undone. It closed that gap, and also kept the old version of a save in two steps and of a `cp` over a colleague's save. But every overwrite then left a copy, and `ftruncate` could not empty a file on full servers.
 
 **Cost.** A shell's `> file` over a file with data, and every overwrite from outside the PID namespace, first downloads and uploads the old version.
 Up to three copies of a file stay in the trash for each mount. Every other overwrite sends a pin and its release, and waits for neither.
