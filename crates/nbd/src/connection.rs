@@ -11,7 +11,7 @@ use crate::transmission::serve_requests;
 use crate::wire::{
     ExportInfo, GREETING, Handshake, HandshakeStep, OPTION_HEADER_BYTES, OptionHeader, Session,
 };
-use crate::{Export, SendQueueProbe};
+use crate::{Export, ReceiveQueueProbe, SendQueueProbe};
 
 /// The time that a client has to reach the transmission phase.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -51,14 +51,15 @@ pub async fn serve_connection(
     export: &Export,
     shutdown: &CancellationToken,
 ) -> io::Result<()> {
-    serve_network_connection(stream, None, export, shutdown).await
+    serve_network_connection(stream, None, Box::new(|| None), export, shutdown).await
 }
 
 /// Like [`serve_connection`]. A stream that can deliver requests after its client has closed it
-/// needs a `probe`.
+/// needs a `probe`. `receive_probe` orders unread requests among the writes of other connections.
 pub async fn serve_network_connection(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
     probe: Option<SendQueueProbe>,
+    receive_probe: ReceiveQueueProbe,
     export: &Export,
     shutdown: &CancellationToken,
 ) -> io::Result<()> {
@@ -67,7 +68,9 @@ pub async fn serve_network_connection(
         negotiate_session(&mut stream, info).await
     };
     match shutdown.run_until_cancelled(negotiate).await.transpose()?.flatten() {
-        Some(session) => serve_requests(stream, probe, export, session, shutdown).await,
+        Some(session) => {
+            serve_requests(stream, probe, receive_probe, export, session, shutdown).await
+        }
         None => Ok(()),
     }
 }

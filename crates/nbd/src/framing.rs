@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use tokio_util::io::poll_read_buf;
 
 use crate::liveness::{Liveness, SendQueueProbe};
+use crate::receive_queue::ReceiveQueue;
 use crate::wire::{
     Failure, REQUEST_HEADER_BYTES, Request, Response, Session, encode_reply, encode_reply_as,
     get_reply_magic,
@@ -54,6 +55,7 @@ struct QueuedReply<'a> {
 
 pub(crate) struct FramedStream<'a, S> {
     stream: S,
+    receive_queue: &'a ReceiveQueue,
     session: Session,
     read_buffer: BytesMut,
     header_buffer: BytesMut,
@@ -66,9 +68,15 @@ pub(crate) struct FramedStream<'a, S> {
 }
 
 impl<'a, S: AsyncRead + AsyncWrite + Unpin> FramedStream<'a, S> {
-    pub(crate) fn new(stream: S, probe: Option<SendQueueProbe>, session: Session) -> Self {
+    pub(crate) fn new(
+        stream: S,
+        probe: Option<SendQueueProbe>,
+        receive_queue: &'a ReceiveQueue,
+        session: Session,
+    ) -> Self {
         Self {
             stream,
+            receive_queue,
             session,
             read_buffer: BytesMut::new(),
             header_buffer: BytesMut::with_capacity(HEADER_BUFFER_BYTES),
@@ -110,10 +118,17 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> FramedStream<'a, S> {
                 self.read_buffer.reserve(missing_bytes.max(READ_BUFFER_BYTES));
             }
             let stream = Pin::new(&mut self.stream);
-            if ready!(poll_read_buf(stream, context, &mut self.read_buffer))? == 0 {
-                return Poll::Ready(Ok(Input::EndOfStream));
+            let mut read_bytes = self.receive_queue.read_bytes.lock();
+            match ready!(poll_read_buf(stream, context, &mut self.read_buffer))? {
+                0 => return Poll::Ready(Ok(Input::EndOfStream)),
+                byte_count => *read_bytes += byte_count as u64,
             }
         }
+    }
+
+    /// Returns the stream offset after the last request that [`Self::poll_input`] has returned.
+    pub(crate) fn get_input_offset(&self) -> u64 {
+        *self.receive_queue.read_bytes.lock() - self.read_buffer.len() as u64
     }
 
     pub(crate) fn count_queued_replies(&self) -> usize {

@@ -18,8 +18,8 @@ use tokio_util::task::TaskTracker;
 use truckee_listener::{accept_tcp_connection, accept_unix_connection};
 
 use crate::peer::check_peer_user;
-use crate::tcp_peer::TcpPeer;
-use crate::{Export, serve_network_connection};
+use crate::tcp_peer::{TcpPeer, count_unread_bytes};
+use crate::{Export, ReceiveQueueProbe, serve_network_connection};
 
 /// The most open connections. A further one is closed at once.
 const MAX_CONNECTION_COUNT: usize = 128;
@@ -134,10 +134,17 @@ impl Listener {
                     check_peer_user(stream.local_addr()?, peer_address, allowed_user_ids).await?;
                 }
                 let peer = TcpPeer::configure_socket(SockRef::from(&stream).try_clone()?)?;
-                Ok((Box::new(stream), Some(Arc::new(peer))))
+                let peer = Arc::new(peer);
+                Ok((
+                    Box::new(stream),
+                    Some(peer.clone()),
+                    Box::new(move || peer.count_unread_bytes()),
+                ))
             }
             Socket::Unix(listener, _) => {
-                Ok((Box::new(accept_unix_connection("nbd", listener).await), None))
+                let stream = accept_unix_connection("nbd", listener).await;
+                let socket = SockRef::from(&stream).try_clone()?;
+                Ok((Box::new(stream), None, Box::new(move || count_unread_bytes(&socket))))
             }
         }
     }
@@ -186,10 +193,10 @@ impl Drop for Listener {
     }
 }
 
-type AcceptedStream = (Box<dyn Stream>, Option<Arc<TcpPeer>>);
+type AcceptedStream = (Box<dyn Stream>, Option<Arc<TcpPeer>>, ReceiveQueueProbe);
 
 async fn serve_client(
-    (stream, peer): AcceptedStream,
+    (stream, peer, receive_probe): AcceptedStream,
     export: Arc<Export>,
     token: CancellationToken,
 ) {
@@ -197,7 +204,7 @@ async fn serve_client(
     let silence = OptionFuture::from(peer.as_deref().map(TcpPeer::wait_for_silence));
     let result = tokio::select! {
         biased;
-        result = serve_network_connection(stream, peer.clone().map(build_probe), &export, &token) => result,
+        result = serve_network_connection(stream, peer.clone().map(build_probe), receive_probe, &export, &token) => result,
         Some(error) = silence => Err(error),
     };
     if let Err(error) = result

@@ -1,6 +1,6 @@
-//! What the kernel knows of the other end of a TCP connection.
+//! What the kernel knows of the other end of a TCP connection, and of a socket's queues.
 
-#![expect(unsafe_code, reason = "no library wraps SIOCOUTQ or TCP_INFO")]
+#![expect(unsafe_code, reason = "no library wraps SIOCOUTQ, SO_MEMINFO or TCP_INFO")]
 
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
@@ -27,6 +27,14 @@ fn is_silent(info: &libc::tcp_info) -> bool {
         && (info.tcpi_unacked > 0 || info.tcpi_probes > 1)
 }
 
+/// Returns the number of bytes in the receive queue of `socket`.
+pub(crate) fn count_unread_bytes(socket: &Socket) -> Option<u64> {
+    let mut byte_count: libc::c_int = 0;
+    // SAFETY: the descriptor is open, and the request writes one `c_int`.
+    let status = unsafe { libc::ioctl(socket.as_raw_fd(), libc::FIONREAD, &raw mut byte_count) };
+    (status == 0).then_some(byte_count as u64)
+}
+
 impl TcpPeer {
     pub(crate) fn configure_socket(socket: Socket) -> io::Result<Self> {
         socket.set_tcp_nodelay(true)?;
@@ -44,6 +52,20 @@ impl TcpPeer {
             0 => Ok(byte_count as u64),
             _ => Err(io::Error::last_os_error()),
         }
+    }
+
+    /// Implements [`crate::ReceiveQueueProbe`]. Linux closes the receive window only after half of
+    /// the buffer is allocated, so it is open below a quarter.
+    pub(crate) fn count_unread_bytes(&self) -> Option<u64> {
+        let mut values = [0_u32; 2];
+        let mut length = size_of_val(&values) as libc::socklen_t;
+        let (descriptor, pointer) = (self.0.as_raw_fd(), values.as_mut_ptr().cast());
+        // SAFETY: the descriptor is open, and the kernel writes at most `length` bytes of `values`.
+        let status = unsafe {
+            libc::getsockopt(descriptor, libc::SOL_SOCKET, libc::SO_MEMINFO, pointer, &mut length)
+        };
+        let [allocated_bytes, buffer_bytes] = values;
+        count_unread_bytes(&self.0).filter(|_| status == 0 && allocated_bytes < buffer_bytes / 4)
     }
 
     fn read_info(&self) -> io::Result<libc::tcp_info> {
@@ -78,6 +100,7 @@ impl TcpPeer {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
     use std::net::{Shutdown, TcpListener, TcpStream};
 
     use super::*;
@@ -86,6 +109,17 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         (client, TcpPeer::configure_socket(listener.accept().unwrap().0.into()).unwrap())
+    }
+
+    #[test]
+    fn unread_byte_count_is_unknown_under_flow_control() {
+        let (mut client, peer) = connect_sockets();
+        client.write_all(b"data").unwrap();
+        peer.0.peek(&mut [std::mem::MaybeUninit::uninit()]).unwrap();
+        assert_eq!(peer.count_unread_bytes(), Some(4));
+        client.set_write_timeout(Some(Duration::from_millis(300))).unwrap();
+        while client.write(&[0; 1 << 16]).is_ok() {}
+        assert_eq!(peer.count_unread_bytes(), None);
     }
 
     #[test]

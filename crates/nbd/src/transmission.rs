@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -16,15 +17,16 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::Semaphore;
 use tokio::task::coop::has_budget_remaining;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::export::ReadState;
 use crate::framing::{FramedStream, Input, Reply};
+use crate::receive_queue::ReceiveQueue;
 use crate::wire::{Command, MAX_PAYLOAD_BYTES, Request, Response, Session};
-use crate::write_order::Reservation;
+use crate::write_order::{Backlog, Reservation};
 use crate::write_runs::{MIN_JOINED_BYTES, WriteRuns};
-use crate::{Export, SendQueueProbe};
+use crate::{Export, ReceiveQueueProbe, SendQueueProbe};
 
 /// The most requests of a connection that are running or whose replies are unsent.
 const MAX_REQUEST_COUNT: usize = 4096;
@@ -34,21 +36,11 @@ const MAX_WRITE_BYTES: usize = 2 * MAX_PAYLOAD_BYTES as usize;
 const MAX_READ_BYTES: u32 = MAX_PAYLOAD_BYTES;
 /// The most reads and block status requests that a connection has started and not answered.
 const MAX_READ_COUNT: u32 = 256;
-/// A backlog loses its precedence after this much data, which is more than socket buffers hold.
-/// Otherwise a client that is always at a limit would starve the other connections.
-const MAX_BACKLOG_BYTES: usize = 64 << 20;
-/// The least that one request counts towards [`MAX_BACKLOG_BYTES`].
-const MIN_BACKLOG_REQUEST_BYTES: usize = 512;
+/// How often arrivals are recorded while several connections have a backlog.
+const ARRIVAL_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// How long a connection may acknowledge nothing while its held write delays other connections' writes.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(4);
-
-/// Requests that were in the socket when the connection reached a limit. They may be the last ones
-/// of a client that has reconnected, so they precede all later writes of other connections.
-struct Backlog<'a> {
-    reservation: Reservation<'a>,
-    read_bytes: usize,
-}
 
 /// Why a write has not started.
 struct Hold {
@@ -90,14 +82,17 @@ async fn run_request<'a, 'export>(
 pub(crate) async fn serve_requests(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     probe: Option<SendQueueProbe>,
+    receive_probe: ReceiveQueueProbe,
     export: &Export,
     session: Session,
     shutdown: &CancellationToken,
 ) -> io::Result<()> {
     let (order, read_permits) = (&export.write_order, Semaphore::new(MAX_READ_BYTES as usize));
     let (runs, read_state) = (WriteRuns::default(), export.create_read_state());
+    let receive_queue = Arc::new(ReceiveQueue::new(receive_probe));
+    let mut arrival_timer = pin!(sleep(Duration::ZERO));
     let (connection, mut stream) =
-        (order.register_connection(), FramedStream::new(stream, probe, session));
+        (order.register_connection(), FramedStream::new(stream, probe, &receive_queue, session));
     let (mut running, mut cancelled) = (FuturesUnordered::new(), pin!(shutdown.cancelled()));
     let (mut backlog, mut write_bytes, mut is_closing) = (None::<Backlog>, 0, false);
     // Writes that wait for a proof that the client has not closed the connection.
@@ -105,6 +100,10 @@ pub(crate) async fn serve_requests(
     let (mut has_disconnected, mut is_reset) = (false, false);
     poll_fn(|context| {
         'poll: loop {
+            if backlog.is_some() {
+                // Reading the socket would hide that flow control has blocked its peer.
+                order.record_arrivals();
+            }
             while !is_closing {
                 let request_count = running.len() + held.len() + stream.count_queued_replies();
                 let has_room = |request: &Request| {
@@ -120,9 +119,8 @@ pub(crate) async fn serve_requests(
                 let (request, payload) = match input {
                     Input::Request(request, payload) => (request, payload),
                     Input::Backlog => {
-                        backlog.get_or_insert_with(|| Backlog {
-                            reservation: order.reserve_backlog(connection),
-                            read_bytes: 0,
+                        backlog.get_or_insert_with(|| {
+                            order.reserve_backlog(connection, receive_queue.clone())
                         });
                         break;
                     }
@@ -132,11 +130,11 @@ pub(crate) async fn serve_requests(
                     }
                     Input::EndOfStream => return Poll::Ready(Ok(())),
                 };
+                let end_offset = stream.get_input_offset();
                 match request.validate(&session) {
                     Ok(command) => {
                         let reservation = command.changes_data().then(|| {
-                            let backlog = backlog.as_ref().map(|backlog| &backlog.reservation);
-                            order.reserve_range(connection, request.get_range(), backlog)
+                            order.reserve_range(connection, request.get_range(), end_offset)
                         });
                         write_bytes += payload.len();
                         let rival_time =
@@ -161,11 +159,15 @@ pub(crate) async fn serve_requests(
                         stream.queue_reply(Reply { request, result: Err(failure), permit: None });
                     }
                 }
-                backlog.take_if(|backlog| {
-                    backlog.read_bytes +=
-                        request.count_payload_bytes().max(MIN_BACKLOG_REQUEST_BYTES);
-                    backlog.read_bytes > MAX_BACKLOG_BYTES
-                });
+                if let Some(backlog) = &mut backlog {
+                    backlog.release_request(end_offset, request.count_payload_bytes());
+                }
+            }
+            while backlog.is_some()
+                && order.count_backlogs() > 1
+                && arrival_timer.as_mut().poll(context).is_ready()
+            {
+                arrival_timer.as_mut().reset(Instant::now() + ARRIVAL_POLL_INTERVAL);
             }
             is_closing =
                 is_closing || (backlog.is_none() && cancelled.as_mut().poll(context).is_ready());

@@ -4,11 +4,13 @@
 use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::task::JoinHandle;
+use tokio_util::io::{InspectReader, InspectWriter};
 use tokio_util::sync::CancellationToken;
 use truckee_client::{Capability, Encoding, Error, File, Version};
 use truckee_nbd::{Export, ExportOptions, SendQueueProbe, serve_network_connection};
@@ -42,6 +44,8 @@ pub struct Fixture {
     pub socket_buffer_bytes: usize,
     /// Makes the next connection one of TCP.
     pub probe: Cell<Option<SendQueueProbe>>,
+    /// Makes the unread byte count of later connections unknown, as with a closed TCP window.
+    pub is_flow_controlled: bool,
     export: Arc<Export>,
 }
 
@@ -68,6 +72,7 @@ impl Fixture {
             shutdown: CancellationToken::new(),
             socket_buffer_bytes: SOCKET_BUFFER_BYTES,
             probe: Cell::default(),
+            is_flow_controlled: false,
         }
     }
 
@@ -89,9 +94,19 @@ impl Fixture {
     pub async fn start_handshake(&self, client_flags: u32) -> RawClient {
         let probe = self.probe.take();
         let (stream, server_stream) = tokio::io::duplex(self.socket_buffer_bytes);
+        let unread_bytes = Arc::new(AtomicU64::new(0));
+        let (writer_count, reader_count) = (unread_bytes.clone(), unread_bytes.clone());
+        let record_write: WriteCallback =
+            Box::new(move |bytes| _ = writer_count.fetch_add(bytes.len() as u64, SeqCst));
+        let stream = InspectWriter::new(stream, record_write);
+        let server_stream = InspectReader::new(server_stream, move |bytes: &[u8]| {
+            reader_count.fetch_sub(bytes.len() as u64, SeqCst);
+        });
+        let is_count_known = !self.is_flow_controlled;
+        let receive_probe = Box::new(move || is_count_known.then(|| unread_bytes.load(SeqCst)));
         let (export, shutdown) = (self.export.clone(), self.shutdown.clone());
         let server = tokio::spawn(async move {
-            serve_network_connection(server_stream, probe, &export, &shutdown).await
+            serve_network_connection(server_stream, probe, receive_probe, &export, &shutdown).await
         });
         let mut client = RawClient { stream, server, size: 0, flags: 0 };
         assert_eq!(client.read_bytes(18).await, b"NBDMAGICIHAVEOPT\0\x03");
@@ -136,8 +151,10 @@ pub fn encode_request(command: u16, flags: u16, cookie: u64, offset: u64, length
     bytes
 }
 
+type WriteCallback = Box<dyn FnMut(&[u8]) + Send + Sync>;
+
 pub struct RawClient {
-    pub stream: DuplexStream,
+    pub stream: InspectWriter<DuplexStream, WriteCallback>,
     server: JoinHandle<io::Result<()>>,
     pub size: u64,
     pub flags: u16,

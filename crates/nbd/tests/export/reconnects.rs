@@ -53,9 +53,10 @@ enum Ending {
 }
 
 /// The outages end at different phases of the two connections' retries.
-fn check_reconnect_during_outage(ending: Ending) {
+fn check_reconnect_during_outage(ending: Ending, is_flow_controlled: bool) {
     run_simulation(async move {
-        let fixture = start_fixture().await;
+        let mut fixture = start_fixture().await;
+        fixture.is_flow_controlled = is_flow_controlled;
         let network = fixture.grid.get_network();
         for block_count in BLOCK_COUNTS {
             for (old_seconds, new_seconds) in [(1, 1), (6, 2), (3, 6), (13, 2)] {
@@ -87,24 +88,33 @@ fn check_reconnect_during_outage(ending: Ending) {
 
 #[test]
 fn writes_of_a_closed_connection_overwrite_no_later_write() {
-    check_reconnect_during_outage(Ending::Close);
+    check_reconnect_during_outage(Ending::Close, false);
+    check_reconnect_during_outage(Ending::Close, true);
 }
 
 #[test]
 fn writes_before_a_disconnect_request_overwrite_no_later_write() {
-    check_reconnect_during_outage(Ending::DisconnectRequest);
+    check_reconnect_during_outage(Ending::DisconnectRequest, false);
+    check_reconnect_during_outage(Ending::DisconnectRequest, true);
 }
 
 #[test]
 fn writes_of_a_half_open_connection_overwrite_no_later_write() {
-    check_reconnect_during_outage(Ending::HalfOpen);
+    check_reconnect_during_outage(Ending::HalfOpen, false);
+    check_reconnect_during_outage(Ending::HalfOpen, true);
 }
 
 /// Linux repeats a dead connection's requests on another one that is already open.
 #[test]
 fn unread_writes_precede_those_of_a_connection_that_was_already_open() {
-    run_simulation(async {
-        let fixture = start_fixture().await;
+    check_failover_to_open_connection(false);
+    check_failover_to_open_connection(true);
+}
+
+fn check_failover_to_open_connection(is_flow_controlled: bool) {
+    run_simulation(async move {
+        let mut fixture = start_fixture().await;
+        fixture.is_flow_controlled = is_flow_controlled;
         let mut spare_client = fixture.connect_client(false).await;
         let mut client = fixture.connect_client(false).await;
         fixture.grid.get_network().set_extra_delay(fixture.export_node, Duration::from_millis(50));
@@ -116,6 +126,55 @@ fn unread_writes_precede_those_of_a_connection_that_was_already_open() {
         sleep(Duration::from_secs(30)).await;
         assert_eq!((count_blocks(&fixture, 1).await, count_blocks(&fixture, 2).await), (7999, 1));
     });
+}
+
+/// Two connections send `block_counts` writes during an outage. The one at `old_index` then writes
+/// "old" and disconnects, before the other one writes "new".
+fn check_order_behind_backlogs(block_counts: [u64; 2], old_index: usize, is_flow_controlled: bool) {
+    const OFFSET: u64 = 3 << 20;
+    run_simulation(async move {
+        let mut fixture = start_fixture().await;
+        fixture.is_flow_controlled = is_flow_controlled;
+        let mut clients =
+            vec![fixture.connect_client(false).await, fixture.connect_client(false).await];
+        fixture.grid.get_network().isolate_nodes(&[fixture.export_node]);
+        for (client, block_count) in clients.iter_mut().zip(block_counts) {
+            send_blocks(client, block_count, 1).await;
+            sleep(Duration::from_millis(100)).await;
+        }
+        let (mut old_client, mut new_client) = (clients.remove(old_index), clients.remove(0));
+        old_client.send_write(OFFSET, b"old").await;
+        old_client.send_bytes(&encode_request(DISCONNECT, 0, 0, 0, 0)).await;
+        drop(old_client);
+        sleep(Duration::from_millis(5)).await;
+        new_client.send_write(OFFSET, b"new").await;
+        fixture.grid.get_network().heal_partitions();
+        for _ in 0..=block_counts[1 - old_index] {
+            assert_eq!(new_client.receive_reply(0).await.1, Ok(vec![]));
+        }
+        sleep(Duration::from_secs(10)).await;
+        let data = new_client.read_range(OFFSET, 3).await.unwrap();
+        assert_eq!(data, b"new", "the older write replaced the newer one");
+    });
+}
+
+#[test]
+fn write_behind_one_backlog_is_ordered_by_its_own_arrival() {
+    check_order_behind_backlogs([5000, 0], 0, false);
+    check_order_behind_backlogs([5000, 0], 1, false);
+}
+
+#[test]
+fn writes_behind_two_backlogs_are_ordered_by_their_own_arrival() {
+    check_order_behind_backlogs([5000, 5000], 0, false);
+    check_order_behind_backlogs([5000, 5000], 1, false);
+}
+
+/// A known issue: see `journal/bugs/new-nbd-backlog-order.md`.
+#[test]
+#[should_panic(expected = "the older write replaced the newer one")]
+fn write_behind_a_closed_tcp_window_is_ordered_by_its_send_time() {
+    check_order_behind_backlogs([5000, 0], 1, true);
 }
 
 #[test]
