@@ -10,7 +10,8 @@ the path asked for a directory. `cp` refused it.
 **Fix.** Resolving the last name of a command's target, or of an HTTP request that changes it, checks its type. No file is created
 under such a path.
 
-**What failed.** Nothing.
+**What failed.** The first fix checked only a last name. A model tester then deleted files with `CAP/`, `ALIAS:/`, `/alias/ALIAS/` and
+`main:file/.`. A path without a name now checks the kind in the file's own attributes, and a final `.` counts as a slash.
 
 **Cost.** One more lookup for a path with a trailing slash.
 

@@ -70,9 +70,12 @@ impl Target {
         Ok(split_path(self.split_origin().1)?)
     }
 
-    /// Returns whether the path ends with a slash, which requires a directory.
+    /// Returns whether the target ends with a slash or a `.` component, which requires a directory.
     pub fn has_trailing_slash(&self) -> bool {
-        self.split_origin().1.ends_with(b"/")
+        match self.split_origin() {
+            (Origin::File(_), _) => false,
+            (_, path) => self.0.as_bytes().ends_with(b"/") || path == b"." || path.ends_with(b"/."),
+        }
     }
 
     /// Returns whether [`Target::load_capability`] can do without a grid.
@@ -107,7 +110,14 @@ impl Target {
         directories: &Directories,
     ) -> Result<Option<(Directory, Vec<u8>)>> {
         let mut names = self.list_names()?;
-        let Some(name) = names.pop() else { return Ok(None) };
+        let Some(name) = names.pop() else {
+            if self.has_trailing_slash() {
+                let capability =
+                    self.split_origin().0.load_capability(Some(directories.get_client()))?;
+                directories.check_trailing_slash(&capability).await?;
+            }
+            return Ok(None);
+        };
         let parent = self.open_names(directories, &names).await?;
         if self.has_trailing_slash() {
             parent.check_trailing_slash(&name).await?;

@@ -165,7 +165,15 @@ fn copy_replaces_neither_its_source_nor_the_files_behind_a_link() {
 fn trailing_slash_never_names_a_file() {
     let grid = start_grid();
     grid.run_with_input(&["put", "-", "main:file"], b"saved").expect_text();
+    run_line(&grid, "alias add file main:file").expect_text();
+    let capability = run_line(&grid, "alias show file").expect_text();
     for line in [
+        "delete file:/",
+        "delete file:.",
+        &format!("delete {capability}/"),
+        &format!("put - {capability}/"),
+        &format!("truncate --size 0 {capability}/"),
+        "rm main:file/.",
         "rm -r main:file/",
         "delete main:file/",
         "put - main:file/",
@@ -176,7 +184,15 @@ fn trailing_slash_never_names_a_file() {
     }
     run_line(&grid, "create main:new/").expect_failure(1, "trailing slash");
     grid.assert_contents("main:file", b"saved");
-    for line in ["mkdir main:new/", "ls main:new/", "mv main:new/ main:old", "rm main:old/"] {
+    for line in [
+        "stat main:/",
+        "ls main:.",
+        "mkdir main:new/",
+        "ls main:new/.",
+        "ls main:new/",
+        "mv main:new/ main:old",
+        "rm main:old/",
+    ] {
         run_line(&grid, line).expect_text();
     }
     assert_eq!(run_line(&grid, "ls main:").expect_text(), "file");

@@ -9,12 +9,27 @@ use std::future::ready;
 use std::pin::pin;
 
 use futures::future::{BoxFuture, maybe_done};
-use truckee_client::File;
+use truckee_client::{Capability, File};
 
-use crate::{Directory, Entry, Error, FileKind, Result, validate_name};
+use crate::{Attributes, Directories, Directory, Entry, Error, FileKind, Result, validate_name};
 
 /// The names that are followed at once, which bounds the recursion.
 const MAX_PARALLEL_NAMES: usize = 16;
+
+impl Directories {
+    /// Like [`Directory::check_trailing_slash`], for a path that has no name after `capability`. A verify
+    /// capability passes, because it can neither read the file's kind nor change its contents.
+    pub async fn check_trailing_slash(&self, capability: &Capability) -> Result<()> {
+        if capability.get_read_key().is_none() {
+            return Ok(());
+        }
+        let status = self.get_client().open_file(capability).await?.get_status().await?;
+        match Attributes::from_metadata(&status.metadata).kind {
+            FileKind::Directory => Ok(()),
+            _ => Err(Error::NotDirectory),
+        }
+    }
+}
 
 impl Directory {
     /// Returns the result of `read` for the entry with `name`, or [`Error::NotFound`].

@@ -208,7 +208,12 @@ impl Gateway {
         mut names: Vec<Vec<u8>>,
         has_trailing_slash: bool,
     ) -> Result<Target> {
-        let Some(name) = names.pop() else { return Ok(Target::Root(root)) };
+        let Some(name) = names.pop() else {
+            if has_trailing_slash {
+                self.directories.check_trailing_slash(&root.capability).await?;
+            }
+            return Ok(Target::Root(root));
+        };
         let root = self.directories.open_root(&root.capability).await?;
         let parent = Parent { directory: root.open_path(&names).await?, names };
         if has_trailing_slash {

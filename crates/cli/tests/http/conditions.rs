@@ -219,6 +219,10 @@ fn change_with_a_trailing_slash_needs_a_directory() {
     gateway.send_request("PUT /alias/main/file", &[], b"saved").expect_status(201);
     gateway.send_request("DELETE /alias/main/file/?recursive=true", &[], &[]).expect_status(404);
     gateway.send_request("PUT /alias/main/file/", &[], b"new").expect_status(404);
+    gateway.grid.run(&["alias", "add", "file", "main:file"]).expect_text();
+    gateway.send_request("PUT /alias/file/", &[], b"new").expect_status(404);
+    gateway.send_request("DELETE /alias/file/", &[], &[]).expect_status(404);
+    gateway.assert_contents("/alias/file", b"saved");
     gateway.assert_contents("/alias/main/file", b"saved");
     gateway.send_request("PUT /alias/main/new/", &[], b"new").expect_status(400);
     gateway.send_request("MKCOL /alias/main/new/", &[], &[]).expect_status(201);
