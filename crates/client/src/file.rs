@@ -1,6 +1,7 @@
 //! A handle to one file.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::task::JoinHandle;
@@ -166,7 +167,13 @@ impl File {
     /// Like [`File::settle_writes`], and asks other writers to wait up to 2.5 s for this client's next
     /// write. Use it after a conflict, if that write needs several round trips to prepare.
     pub async fn reserve_turn(&self) -> Result<FileStatus> {
-        self.settle_with_priority(Priority::LONGEST_TURN).await
+        self.reserve_turn_for(Duration::ZERO).await
+    }
+
+    /// Like [`File::reserve_turn`], with a turn of up to 40 s that covers `attempt_duration`.
+    pub async fn reserve_turn_for(&self, attempt_duration: Duration) -> Result<FileStatus> {
+        let priority = Priority::LONGEST_TURN.max(Priority::from_slow_attempt(attempt_duration));
+        self.settle_with_priority(priority).await
     }
 
     async fn settle_with_priority(&self, priority: Priority) -> Result<FileStatus> {

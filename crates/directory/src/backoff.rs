@@ -42,6 +42,11 @@ impl Backoff {
             && Instant::now() + CONTENTION_TIMEOUT >= self.deadline + STARVATION_DURATION
     }
 
+    /// Returns the shortest duration of the lost attempts, or zero before the second.
+    pub(crate) fn get_attempt_duration(&self) -> Duration {
+        if self.attempt_count > 1 { self.shortest_attempt } else { Duration::ZERO }
+    }
+
     /// Sleeps after a lost attempt, or fails with [`Error::Contended`] after the deadline.
     pub(crate) async fn wait_for_retry(&mut self) -> Result<()> {
         self.shortest_attempt = self.shortest_attempt.min(self.attempt_start.elapsed());

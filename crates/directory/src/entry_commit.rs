@@ -3,6 +3,8 @@
 //! Data cannot wait in an intent, so the edit itself is the decision of this transaction. Its only
 //! intent locks the entry, and a client that needs the entry aborts it with an empty version.
 
+use std::time::Duration;
+
 use truckee_client::{Edit, Error as ClientError, File, WriteReceipt};
 
 use crate::backoff::Backoff;
@@ -31,8 +33,9 @@ impl Directory {
         let may_retry = edit.should_retry_conflicts() && edit.get_base_version().is_none();
         let (mut backoff, mut has_lost) = (Backoff::new(self.get_entropy()), false);
         loop {
+            let lost_duration = has_lost.then(|| backoff.get_attempt_duration());
             let attempt =
-                self.commit_under_lock(parent_names, entry, &file, edit.clone(), has_lost);
+                self.commit_under_lock(parent_names, entry, &file, edit.clone(), lost_duration);
             match Box::pin(attempt).await {
                 Err(Error::Client(ClientError::Conflict { .. })) if may_retry => has_lost = true,
                 result => return result,
@@ -47,7 +50,7 @@ impl Directory {
         entry: &Entry,
         file: &File,
         edit: Edit,
-        has_lost: bool,
+        lost_duration: Option<Duration>,
     ) -> Result<WriteReceipt> {
         let base = match edit.get_base_version() {
             Some(version) => version,
@@ -55,8 +58,10 @@ impl Directory {
                 // Aborting a dead writer's lock makes a version, so it precedes the choice of `base`.
                 self.read_settled_tree(None, |tree| tree.get_entry(&entry.name)).await?;
                 // Any rival's version before the commit fails this attempt.
-                let status =
-                    if has_lost { file.reserve_turn().await } else { file.settle_writes().await };
+                let status = match lost_duration {
+                    Some(duration) => file.reserve_turn_for(duration).await,
+                    None => file.settle_writes().await,
+                };
                 status.map_err(|error| Error::from(error).into_definite())?.version
             }
         };

@@ -339,7 +339,8 @@ impl PageStore {
                 backoff.wait_for_retry().await?;
                 // Any other error concerns only the turn, or repeats in the commit.
                 if backoff.is_starving()
-                    && let Err(error @ ClientError::Unavailable(_)) = self.file.reserve_turn().await
+                    && let Err(error @ ClientError::Unavailable(_)) =
+                        self.file.reserve_turn_for(backoff.get_attempt_duration()).await
                 {
                     return Err(error.into());
                 }

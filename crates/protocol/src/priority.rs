@@ -9,15 +9,18 @@ use truckee_format::Ballot;
 /// The top 24 bits of the `writer_id` of a ballot with a priority. The next 8 bits are the priority.
 const PREFIX: u64 = 0x9e_37_79;
 const FIRST_TURN_DURATION: Duration = Duration::from_millis(50);
-/// The longest wait for one ballot. It is about a third of the default timeout.
+/// The longest turn that is not extended. It is about a third of the default timeout.
 const MAX_TURN_DURATION: Duration = Duration::from_millis(2500);
+/// Backoffs earn at most this priority. Every second one above it doubles the turn.
+const MAX_BACKOFF_PRIORITY: u8 = 16;
+const MAX_TURN_DOUBLINGS: u8 = 4;
 
 /// It grows with the attempts that a ballot's writer has lost, and with that writer's round trip.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Priority(pub u8);
 
 impl Priority {
-    /// The lowest priority with the longest turn.
+    /// The lowest priority with the longest turn that is not extended.
     pub const LONGEST_TURN: Self = Self(6);
 
     /// Returns the priority of `ballot`, which is 0 if it has none.
@@ -30,6 +33,21 @@ impl Priority {
     pub fn from_duration(duration: Duration) -> Self {
         let turn_count = duration.as_millis() / FIRST_TURN_DURATION.as_millis();
         Self(turn_count.max(1).ilog2() as u8).min(Self::LONGEST_TURN)
+    }
+
+    /// Returns the lowest priority whose extended turn covers 1.5 times `attempt_duration`, up to 40 s,
+    /// or 0 if that needs no extension.
+    pub fn from_slow_attempt(attempt_duration: Duration) -> Self {
+        let is_too_short = |count: &u8| MAX_TURN_DURATION * (1 << count) * 2 / 3 < attempt_duration;
+        match (0..MAX_TURN_DOUBLINGS).filter(is_too_short).count() as u8 {
+            0 => Self(0),
+            doubling_count => Self(MAX_BACKOFF_PRIORITY + 2 * doubling_count),
+        }
+    }
+
+    /// Returns whether the turn is too long to count toward a rival's timeout.
+    pub fn has_extended_turn(self) -> bool {
+        self.get_turn_duration() > MAX_TURN_DURATION
     }
 
     /// Returns the nonce of a ballot with this priority, for [`crate::ClientId::build_ballot`].
@@ -47,6 +65,9 @@ impl Priority {
 
     /// Returns how long rivals wait for the version of a ballot with this priority.
     pub fn get_turn_duration(self) -> Duration {
+        let doubling_count =
+            (self.0.saturating_sub(MAX_BACKOFF_PRIORITY) / 2).min(MAX_TURN_DOUBLINGS);
         (FIRST_TURN_DURATION * (1 << self.min(Self::LONGEST_TURN).0)).min(MAX_TURN_DURATION)
+            * (1 << doubling_count)
     }
 }

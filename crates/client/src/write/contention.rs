@@ -14,6 +14,8 @@ use crate::{Error, Result};
 
 /// For how many timeouts one batch tries while other writers commit.
 const MAX_CONTENDED_TIMEOUTS: u32 = 16;
+/// For how many timeouts a writer waits for one extended turn.
+const MAX_TURN_TIMEOUTS: u32 = 6;
 /// The base-2 logarithm of the most counters that a writer skips after a backoff.
 const MAX_SKIP_EXPONENT: u32 = 16;
 /// A takeover, a read of partial segments and a proposal fit this many hedge delays.
@@ -38,6 +40,10 @@ pub(super) struct Contention {
     min_priority: Priority,
     /// The batch's last ballot. A liar can replay a lower one, whose turn is over.
     own_ballot: Option<Ballot>,
+    /// When that ballot was made, until it has failed.
+    ballot_time: Option<Instant>,
+    /// The two longest durations of failed ballots, in descending order. One alone may include a pause.
+    longest_attempts: [Duration; 2],
     /// The priority of a rival for which the next backoff waits.
     rival_priority: Option<Priority>,
 }
@@ -50,10 +56,19 @@ impl Contention {
     pub(super) fn get_priority(&self) -> Priority {
         Priority((self.backoff_count + self.distance_priority).min(MAX_SKIP_EXPONENT) as u8)
             .max(self.min_priority)
+            .max(Priority::from_slow_attempt(self.longest_attempts[1]))
+    }
+
+    fn record_attempt_end(&mut self) {
+        let duration = self.ballot_time.take().map_or(Duration::ZERO, |time| time.elapsed());
+        let [first, second] = self.longest_attempts;
+        self.longest_attempts = [first.max(duration), duration.clamp(second, first)];
     }
 
     pub(super) fn record_own_ballot(&mut self, ballot: Ballot) {
         (self.own_ballot, self.rival_priority) = (Some(ballot), None);
+        self.record_attempt_end();
+        self.ballot_time = Some(Instant::now());
     }
 
     /// Records that a share has refused this writer during the turn of `ballot`.
@@ -80,7 +95,7 @@ impl Contention {
 
     /// Returns how many counters the next ballot skips. It doubles with each backoff.
     pub(super) fn get_counter_step(&self) -> u64 {
-        1 << self.get_priority().0
+        1 << MAX_SKIP_EXPONENT.min(self.get_priority().0.into())
     }
 
     /// Returns a future that sleeps for a random time that doubles with each call, so that one rival
@@ -89,13 +104,16 @@ impl Contention {
     /// After a refusal for a rival with priority, the future also waits a while for that rival's version.
     /// Otherwise a writer with a shorter round trip would always outbid it before its proposal.
     /// `proposal` is this writer's failed one, if any.
+    ///
+    /// The output is the wait for an extended turn, which `deadline` must not count.
     pub(super) fn start_backoff(
         &mut self,
         context: &WriteContext,
         deadline: Instant,
         proposal: Option<Arc<SignedProposal>>,
-    ) -> impl Future<Output = ()> + use<> {
+    ) -> impl Future<Output = Duration> + use<> {
         let remote = context.remote.clone();
+        self.record_attempt_end();
         if self.start_time.is_none() {
             self.start_time = Some(Instant::now());
             self.last_version = remote.get_highest_version();
@@ -105,15 +123,21 @@ impl Contention {
         self.backoff_count += 1;
         self.distance_priority = Priority::from_duration(TURN_HEDGE_DELAYS * hedge_delay).0.into();
         let delay = generate_delay(remote.get_entropy(), limit.min(context.timeout / 2));
-        let turn_end_time = self.rival_priority.take().map(|priority| {
-            Instant::now() + priority.get_turn_duration().min((deadline - Instant::now()) / 3)
-        });
+        let (start_time, mut extension) = (Instant::now(), Duration::ZERO);
+        let is_extended = self.rival_priority.is_some_and(Priority::has_extended_turn);
+        let max_wait = if is_extended {
+            context.timeout * MAX_TURN_TIMEOUTS
+        } else {
+            (deadline - start_time) / 3
+        };
+        let turn_end_time =
+            self.rival_priority.take().map(|it| start_time + it.get_turn_duration().min(max_wait));
         async move {
             // The read below needs time to see the rivals' progress.
             sleep(delay.min((deadline - Instant::now()) / 2)).await;
             // A preemption carries no root. If this read fails, the next ballot reports why.
             let _ = remote.refresh_highest_root(deadline).await;
-            let Some(end_time) = turn_end_time else { return };
+            let Some(end_time) = turn_end_time else { return extension };
             let version = (proposal.as_ref())
                 .map_or(remote.get_highest_version().get_next(), |own| own.body.version);
             // The rival may first have to finish this writer's proposal.
@@ -124,8 +148,17 @@ impl Contention {
             };
             while !has_rival_won() && Instant::now() < end_time {
                 sleep(hedge_delay.max(MIN_YIELD_POLL_INTERVAL)).await;
-                let _ = remote.refresh_highest_root(deadline).await;
+                let result = remote.refresh_highest_root(deadline + extension).await;
+                if is_extended {
+                    let placement = remote.get_placement();
+                    let reachable_shares = remote.get_reachable_shares(&placement);
+                    if result.is_err() || !placement.quorums.is_write_quorum(reachable_shares) {
+                        return extension.saturating_sub(remote.get_pool().get_stall_timeout());
+                    }
+                    extension = start_time.elapsed();
+                }
             }
+            extension
         }
     }
 

@@ -8,8 +8,8 @@ use truckee_testkit::run_simulation;
 
 use crate::support::{Fixture, LONG_RETENTION, create_directory, create_file};
 
-#[test]
-fn busy_rival_does_not_starve_a_distant_writer_by_path() {
+/// `delay` is the latency of each direction.
+fn assert_writes_by_path_commit(delay: Duration) {
     run_simulation(async {
         let fixture = Fixture::start(1).await;
         let rival = create_file(&fixture.root, "f").await;
@@ -17,7 +17,7 @@ fn busy_rival_does_not_starve_a_distant_writer_by_path() {
         let entry = root.get_entry(b"f").await.unwrap();
         let file = root.open_file(&entry).await.unwrap();
         let network = fixture.grid.get_network();
-        network.set_extra_delay(client.process.get_node(), Duration::from_millis(50));
+        network.set_extra_delay(client.process.get_node(), delay);
         let build_edit = || Edit::new().write(0, "new").retry_on_conflict();
         root.commit_to_entry(&[], &entry, build_edit()).await.unwrap();
         let write_continuously = async {
@@ -27,7 +27,7 @@ fn busy_rival_does_not_starve_a_distant_writer_by_path() {
             }
         };
         let write_from_a_distance = async {
-            let max_duration = Duration::from_secs(30);
+            let max_duration = 600 * delay;
             sleep(Duration::from_millis(200)).await;
             let result = timeout(max_duration, file.commit(build_edit())).await;
             result.expect("the commit by capability timed out").unwrap();
@@ -35,7 +35,7 @@ fn busy_rival_does_not_starve_a_distant_writer_by_path() {
                 sleep(Duration::from_secs(3)).await;
                 let result =
                     timeout(max_duration, root.commit_to_entry(&[], &entry, build_edit())).await;
-                result.expect("commit_to_entry did not finish within 30 s").unwrap();
+                result.expect("commit_to_entry took over 300 round trips").unwrap();
             }
         };
         tokio::select! {
@@ -44,6 +44,16 @@ fn busy_rival_does_not_starve_a_distant_writer_by_path() {
             _ = write_continuously => {}
         }
     });
+}
+
+#[test]
+fn busy_rival_does_not_starve_a_distant_writer_by_path() {
+    assert_writes_by_path_commit(Duration::from_millis(50));
+}
+
+#[test]
+fn busy_rival_does_not_starve_a_writer_by_path_with_a_round_trip_of_600_ms() {
+    assert_writes_by_path_commit(Duration::from_millis(300));
 }
 
 #[test]

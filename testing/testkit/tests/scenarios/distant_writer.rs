@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use truckee_client::Edit;
+use truckee_client::{Edit, Error};
 use truckee_testkit::run_simulation;
 
 use crate::support::{KIB, create_filled_file, reopen_file, start_grid};
@@ -124,4 +124,62 @@ fn unused_turn_delays_a_writer_for_at_most_a_third_of_its_timeout() {
         let duration = start_time.elapsed();
         assert!((2000..2500).contains(&duration.as_millis()), "{duration:?}");
     });
+}
+
+fn assert_slow_writes_commit(bits_per_second: u32) {
+    for byte_count in [512 * KIB, 2048 * KIB] {
+        run_simulation(async {
+            let grid = start_grid(10, 1);
+            let ((rival, _), client) =
+                (create_filled_file(&grid, 16 * KIB).await, grid.create_client());
+            let file = client.open_file(rival.get_capability()).await.unwrap();
+            grid.get_network().set_link_rate(client.process.get_node(), Some(bits_per_second));
+            let write_repeatedly = async {
+                loop {
+                    rival.commit(Edit::new().write(0, "near").retry_on_conflict()).await.unwrap();
+                    sleep(Duration::from_millis(100)).await;
+                }
+            };
+            let edit = Edit::new().write(0, vec![1; byte_count as usize]).retry_on_conflict();
+            tokio::select! {
+                biased;
+                _ = write_repeatedly => {}
+                result = file.commit(edit) => drop(result.expect("the slow writer starved")),
+            }
+        });
+    }
+}
+
+#[test]
+fn busy_rival_does_not_starve_a_writer_with_a_slow_uplink() {
+    assert_slow_writes_commit(4_000_000);
+}
+
+#[test]
+#[should_panic(expected = "the slow writer starved")]
+fn busy_rival_does_not_starve_a_proposal_of_over_40_seconds() {
+    assert_slow_writes_commit(250_000);
+}
+
+#[test]
+fn unused_extended_turn_neither_fails_a_write_nor_hides_an_outage() {
+    for paused_count in [0, 4, 10] {
+        run_simulation(async {
+            let grid = start_grid(10, 1);
+            let (file, _) = create_filled_file(&grid, 16 * KIB).await;
+            let other = reopen_file(&grid, &file).await;
+            file.reserve_turn_for(Duration::MAX).await.unwrap();
+            let start_time = Instant::now();
+            let pause_servers = async {
+                sleep(Duration::from_secs(15)).await;
+                (0..paused_count)
+                    .for_each(|it| grid.get_network().set_paused(grid.get_node(it), true));
+            };
+            let (result, ()) = tokio::join!(other.write(0, "next"), pause_servers);
+            match (paused_count, result, start_time.elapsed().as_secs()) {
+                (0, Ok(_), 39..=40) | (1.., Err(Error::Unavailable(_)), 20..25) => {}
+                outcome => panic!("unexpected (paused_count, result, seconds): {outcome:?}"),
+            }
+        });
+    }
 }

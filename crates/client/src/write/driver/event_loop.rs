@@ -22,7 +22,8 @@ use crate::write::upload::Records;
 const MOVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) enum JobOutput {
-    BackoffEnded,
+    /// With the time that the deadline must not count.
+    BackoffEnded(Duration),
     /// The records of an unfinished proposal, and how long their fetch took.
     Records(Records, Duration),
     Proof(TreeProof),
@@ -295,7 +296,7 @@ impl Driver {
                 _ => {
                     let proposal = self.operation.proposal.take();
                     let backoff = self.host.contention.start_backoff(&context, deadline, proposal);
-                    backoff.map(|()| Ok(JobOutput::BackoffEnded)).boxed()
+                    backoff.map(|extension| Ok(JobOutput::BackoffEnded(extension))).boxed()
                 }
             },
             Job::FetchRecords { parent, proposal, holders } => Box::pin(async move {
@@ -332,8 +333,15 @@ impl Driver {
         operation.job = None;
         operation.exchange.iter_mut().for_each(|exchange| exchange.round.resume_polling());
         let event = match result {
-            Ok(JobOutput::BackoffEnded) => {
-                if self.host.contention.observe_progress(&context.remote) {
+            Ok(JobOutput::BackoffEnded(extension)) => {
+                operation.deadline += extension;
+                let placement = context.remote.get_placement();
+                // A root from the start of an extended turn says nothing about an outage at its end.
+                let is_outage = !extension.is_zero()
+                    && !placement
+                        .quorums
+                        .is_write_quorum(context.remote.get_reachable_shares(&placement));
+                if self.host.contention.observe_progress(&context.remote) && !is_outage {
                     operation.deadline = Instant::now() + context.timeout;
                 }
                 match context.remote.get_pool().is_past_deadline(operation.deadline) {
