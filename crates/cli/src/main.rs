@@ -15,6 +15,7 @@ mod redact;
 mod runtime;
 mod session;
 mod signals;
+mod standard_streams;
 mod target;
 mod transfer;
 mod units;

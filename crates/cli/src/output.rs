@@ -2,9 +2,7 @@
 //! panics on a closed pipe.
 
 use std::fmt::Display;
-use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -15,6 +13,7 @@ use truckee_client::{Capability, Version};
 use truckee_directory::escape_name;
 
 use crate::redact::redact_capabilities;
+use crate::standard_streams::duplicate_standard_output;
 
 /// Prints a result.
 pub fn print_line(line: impl Display) -> Result<()> {
@@ -56,7 +55,7 @@ pub fn print_new_capability(capability: &Capability) -> Result<()> {
 
 /// Syncs standard output if it is a regular file.
 pub fn sync_standard_output() -> io::Result<()> {
-    let file = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    let file = duplicate_standard_output()?;
     if file.metadata()?.is_file() { file.sync_all() } else { Ok(()) }
 }
 

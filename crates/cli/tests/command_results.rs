@@ -4,6 +4,7 @@ mod common;
 
 use std::fs;
 use std::io::Write;
+use std::process::Stdio;
 
 use common::{Grid, Outcome, build_command, generate_data, run_command, send_signal, wait_until};
 use rustix::process::Signal;
@@ -196,4 +197,45 @@ fn trailing_slash_never_names_a_file() {
         run_line(&grid, line).expect_text();
     }
     assert_eq!(run_line(&grid, "ls main:").expect_text(), "file");
+}
+
+/// Runs `line`, which may have redirections, as the arguments of the binary in a shell.
+fn run_in_shell(grid: &Grid, line: &str) -> Outcome {
+    let template = grid.build_command(&[]);
+    let mut command = std::process::Command::new("sh");
+    command.args(["-c", &format!("exec \"$0\" {line}")]).arg(template.get_program());
+    command.envs(template.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    run_command(&mut command, b"")
+}
+
+#[test]
+fn closed_standard_input_commits_nothing() {
+    let grid = start_grid();
+    run_line(&grid, "put - main:scene").expect_text();
+    for (line, message) in [
+        ("put - main:scene <&-", "standard input is closed"),
+        ("write main:scene --offset 9 <&-", "standard input is closed"),
+        ("put /dev/stdin main:scene <&-", "cannot read /dev/stdin"),
+    ] {
+        let outcome = run_in_shell(&grid, line);
+        grid.assert_contents("main:scene", b"input");
+        outcome.expect_failure(1, message);
+    }
+    run_in_shell(&grid, "put /dev/null main:scene <&- >&-").expect_text();
+    grid.assert_contents("main:scene", b"");
+    run_in_shell(&grid, "put - main:empty <>/dev/null").expect_text();
+    grid.assert_contents("main:empty", b"");
+}
+
+#[test]
+fn closed_standard_output_fails_a_command_whose_result_it_would_discard() {
+    let grid = start_grid();
+    run_line(&grid, "put - main:scene").expect_text();
+    for line in
+        ["get main:scene -", "read main:scene --offset 0 --length 1", "put -", "alias remove main"]
+    {
+        run_in_shell(&grid, &format!("{line} >&-")).expect_failure(1, "standard output is closed");
+    }
+    grid.assert_contents("main:scene", b"input");
 }

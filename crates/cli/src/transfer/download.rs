@@ -2,7 +2,6 @@
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, IsTerminal, Read, Seek, Write};
-use std::os::fd::AsFd;
 use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
 
@@ -18,6 +17,7 @@ use super::replacement::Replacement;
 use super::{AttributePolicy, LatestVersion, STANDARD_STREAM_PATH};
 use crate::output::escape_path;
 use crate::progress::Progress;
+use crate::standard_streams::duplicate_standard_output;
 
 /// The kernel's limit for one path.
 const MAX_SYMLINK_COUNT: usize = 40;
@@ -112,10 +112,6 @@ impl LocalTarget {
         };
         Ok(Destination { file: Arc::new(file), name: self.name, replacement })
     }
-}
-
-fn duplicate_standard_output() -> io::Result<File> {
-    Ok(io::stdout().as_fd().try_clone_to_owned()?.into())
 }
 
 fn is_all_zeros(bytes: &[u8]) -> bool {

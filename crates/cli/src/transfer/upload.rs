@@ -1,8 +1,7 @@
 //! The local side of a streamed write.
 
 use std::fs;
-use std::io::{self, IsTerminal, Seek};
-use std::os::fd::AsFd;
+use std::io::{IsTerminal, Seek};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -18,6 +17,7 @@ use super::sparse::{is_sparse, stream_extents};
 use crate::output::escape_path;
 use crate::progress::Progress;
 use crate::signals::check_signals;
+use crate::standard_streams::duplicate_standard_input;
 
 /// Above this size, a round trip that may save the upload is negligible.
 const MIN_PRECHECK_BYTES: u64 = 4 << 20;
@@ -41,7 +41,7 @@ impl Source {
 
     /// Opens standard input.
     pub fn open_standard_input() -> Result<Self> {
-        Self::from_file(io::stdin().as_fd().try_clone_to_owned()?.into())
+        Self::from_file(duplicate_standard_input()?)
     }
 
     fn from_file(file: fs::File) -> Result<Self> {
