@@ -323,3 +323,15 @@ Each run used new seeds, on a commit with the fixes of the run before it.
 
 The last run had 200,016 plain seeds, 4,800 managed ones, 4,800 with old disks and 12,000 with old disks past the bound.
 The file system simulation passed 3,000 new seeds on commit 192a8c1.
+
+## Nine failures in 200,000 seeds
+
+This run was on commit f2c7366. Its [failures](bugs/new-failures-of-the-long-runs.md) are open.
+
+| Mode | First seed | Seeds | Failed |
+|---|---|---|---|
+| Plain | 92000000 | 185,000 | 6 |
+| Managed | 93000000 | 3,000 | 1 |
+| Old disks | 94000000 | 4,000 | 1 |
+| Managed, with old disks | 95000000 | 2,000 | 1 |
+| Old disks past the bound | 96000000 | 6,000 | 0 |

@@ -1,8 +1,8 @@
 //! A sample of the randomized simulation. `truckee-simulate` runs more seeds and replays one.
 
 use truckee_testkit::{
-    Event, run_managed_old_disk_seed, run_old_disk_seed, run_seed, run_seeds, run_seeds_with,
-    run_unbounded_old_disk_seed,
+    Event, run_managed_old_disk_seed, run_managed_seed, run_old_disk_seed, run_seed, run_seeds,
+    run_seeds_with, run_unbounded_old_disk_seed,
 };
 
 const SEED_COUNT: u64 = 5000;
@@ -79,4 +79,60 @@ fn faults_may_start_before_all_initial_shares_exist() {
 fn syncing_share_receives_the_fork_proof_from_its_peers() {
     let report = run_unbounded_old_disk_seed(3_470_084).unwrap();
     assert!(report.coverage.list_counts().any(|entry| entry == (Event::ForkAlarm, 1)));
+}
+
+// Open failures. journal/bugs/new-failures-of-the-long-runs.md describes each.
+
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn rootless_write_survives_three_old_disks() {
+    run_old_disk_seed(94_000_023).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "StaleRead")]
+fn write_survives_three_old_disks_and_a_lost_server() {
+    run_managed_old_disk_seed(95_000_314).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "is acknowledged with blocks only on")]
+fn write_amid_full_disks_is_stored_on_a_write_quorum() {
+    run_seed(92_084_041).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "is acknowledged with blocks only on")]
+fn acknowledged_write_is_stored_on_a_write_quorum() {
+    run_seed(92_159_416).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "settling an earlier write")]
+fn takeover_finishes_with_all_reports() {
+    run_seed(92_079_030).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "settling an earlier write")]
+fn takeover_finishes_with_a_silent_server_and_a_missing_share() {
+    run_seed(92_089_464).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "settling an earlier write")]
+fn takeover_finishes_with_two_silent_servers() {
+    run_seed(92_158_502).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "has leased the file")]
+fn write_that_meets_a_lease_has_a_definite_outcome() {
+    run_seed(92_115_907).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "failed under tolerable faults")]
+fn managed_write_finishes_under_tolerable_faults() {
+    run_managed_seed(93_001_598).unwrap();
 }

@@ -49,3 +49,22 @@ fn write_quorum_of_acceptances_signs_no_root_before_its_confirmations() {
         assert_contents(&file, b"new").await;
     });
 }
+
+#[test]
+#[should_panic(expected = "excluding an unfinished write from the shared lease")]
+fn classic_proposal_on_fewer_than_k_shares_does_not_block_a_readers_lease() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let file = grid.create_client().allocate_file(build_encoding()).await.unwrap();
+        file.write(0, vec![1; 4096]).await.unwrap();
+        let servers = grid.list_holders(&file);
+        run_dying_writer(&grid, &file, &servers[4..], |it| {
+            matches!(it, FileRequest::Propose { .. })
+        })
+        .await;
+        kill_servers(&grid, &servers[8..]);
+        let capability = file.get_capability().to_read().unwrap();
+        let reader = grid.create_client().open_file(&capability).await.unwrap();
+        reader.acquire_lease(truckee_client::LeaseMode::Shared).await.map(drop).unwrap();
+    });
+}
