@@ -14,15 +14,22 @@ each backlog's socket has received (`FIONREAD`). While several connections have 
 writes are still in the client's send buffer, and would replace newer ones. So once a quarter of the receive buffer is allocated
 (`SO_MEMINFO`), the next 64 MiB keep their precedence as before, until the socket is empty.
 
-**What stays open.** The symptom remains on such a TCP connection. With a closed window, take two executions: A's client sends its write
-before B's, or after it. The write stays in the client's kernel in both, and the export receives the same bytes at the same times. The first
-must end with B's data, so the second does too. Between a quarter of the buffer and a closed window, the same choice is only a safety margin.
+**Second fix.** That precedence kept the symptom on such a TCP connection. With a closed window, the export receives the same bytes whether A's client
+sent its write before B's or after it. But the order matters only if one of the two connections was given up, since NBD does not order unanswered writes.
+So the export records each applied write that has passed an earlier arrival. Before the passed write starts, its connection must prove to be open.
+Otherwise it changes only the other bytes, as in arrival order. It then gets `EIO`, because it may have been the newer one.
+
+We rejected two designs without building them. `EIO` for every such overlap would fail `fio` with several busy connections. Ending the precedence at B's
+`NBD_CMD_DISC` misses a client that has vanished, and a request behind B's own backlog.
+
+**What stays open.** A connection that was given up and still acknowledges output looks like a live one, as for [delayed writes](45-nbd-delayed-write.md).
 Writes behind two backlogs that arrive within one timer interval are ordered by the age of their connections.
 
 **Cost.** One more descriptor for each Unix connection. While a backlog exists, one or two system calls for it at each wakeup of a
 connection with a backlog, and at each write of another connection. A write that the network or a proxy still holds no longer gets precedence
 from a backlog whose length is known. It follows the rules for [delayed writes](45-nbd-delayed-write.md).
+A passed write waits 20 ms and a round trip for its proof. A live client gets a false `EIO` for it if it sends `NBD_CMD_DISC` before the reply, or can give no proof for 4 s.
 
 **Test.** `reconnects::write_behind_one_backlog_is_ordered_by_its_own_arrival`, `writes_behind_two_backlogs_are_ordered_by_their_own_arrival`
-and `unread_byte_count_is_unknown_under_flow_control` in `truckee-nbd`. `write_behind_a_closed_tcp_window_is_ordered_by_its_send_time` is an
-expected failure.
+and `write_behind_a_closed_tcp_window_is_ordered_by_its_send_time` in `truckee-nbd`. Also `receive_status_reports_flow_control`, and the two tests in
+`delayed_writes` that name a flow-controlled backlog or connection.

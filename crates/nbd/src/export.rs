@@ -233,6 +233,27 @@ impl Export {
         }
     }
 
+    /// Carries out a validated request that changes data, but only within its `ranges`.
+    pub(crate) async fn change_ranges(
+        &self,
+        (command, request, payload): (Command, Request, Bytes),
+        ranges: Vec<Range<u64>>,
+        arrival_time: Instant,
+    ) -> Result<(), Failure> {
+        let mut edit = Edit::new();
+        for Range { start, end } in ranges {
+            if command == Command::Write {
+                let indexes = (start - request.offset) as usize..(end - request.offset) as usize;
+                edit = edit.write(start, payload.slice(indexes));
+            } else if command == Command::PunchHole {
+                edit = edit.zero(start, end - start);
+            } else {
+                self.fill_with_zeros(start..end, arrival_time).await?;
+            }
+        }
+        self.commit_edit(edit, payload.len(), arrival_time).await.map(drop)
+    }
+
     async fn read_range(
         &self,
         range: Range<u64>,

@@ -31,6 +31,8 @@ const MAX_SLICES_PER_WRITE: usize = 64;
 pub(crate) enum Input {
     /// A request with all of its payload.
     Request(Request, Bytes),
+    /// The header of a request whose payload is incomplete. [`Input::Request`] follows.
+    Header(Request),
     /// The next request stays unread, because the caller has no room for it.
     Backlog,
     /// The client asks to finish the running requests and close.
@@ -58,6 +60,8 @@ pub(crate) struct FramedStream<'a, S> {
     receive_queue: &'a ReceiveQueue,
     session: Session,
     read_buffer: BytesMut,
+    /// Whether [`Input::Header`] was returned for the request at the start of `read_buffer`.
+    is_header_reported: bool,
     header_buffer: BytesMut,
     replies: VecDeque<QueuedReply<'a>>,
     is_output_closed: bool,
@@ -79,6 +83,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> FramedStream<'a, S> {
             receive_queue,
             session,
             read_buffer: BytesMut::new(),
+            is_header_reported: false,
             header_buffer: BytesMut::with_capacity(HEADER_BUFFER_BYTES),
             replies: VecDeque::new(),
             is_output_closed: false,
@@ -109,7 +114,11 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> FramedStream<'a, S> {
                 if missing_bytes == 0 {
                     self.read_buffer.advance(REQUEST_HEADER_BYTES);
                     let payload = self.read_buffer.split_to(payload_bytes).freeze();
+                    self.is_header_reported = false;
                     return Poll::Ready(Ok(Input::Request(request, payload)));
+                }
+                if !std::mem::replace(&mut self.is_header_reported, true) {
+                    return Poll::Ready(Ok(Input::Header(request)));
                 }
             }
             // Growing the buffer copies its bytes, so a payload that fits is never moved.

@@ -22,4 +22,4 @@ pub use connection::{serve_connection, serve_network_connection};
 pub use export::{Export, ExportOptions};
 pub use listener::{ListenAddress, Listener};
 pub use liveness::SendQueueProbe;
-pub use receive_queue::ReceiveQueueProbe;
+pub use receive_queue::{ReceiveQueueProbe, ReceiveStatus};

@@ -18,7 +18,7 @@ use tokio_util::task::TaskTracker;
 use truckee_listener::{accept_tcp_connection, accept_unix_connection};
 
 use crate::peer::check_peer_user;
-use crate::tcp_peer::{TcpPeer, count_unread_bytes};
+use crate::tcp_peer::{TcpPeer, read_receive_status};
 use crate::{Export, ReceiveQueueProbe, serve_network_connection};
 
 /// The most open connections. A further one is closed at once.
@@ -138,13 +138,13 @@ impl Listener {
                 Ok((
                     Box::new(stream),
                     Some(peer.clone()),
-                    Box::new(move || peer.count_unread_bytes()),
+                    Box::new(move || peer.read_receive_status()),
                 ))
             }
             Socket::Unix(listener, _) => {
                 let stream = accept_unix_connection("nbd", listener).await;
                 let socket = SockRef::from(&stream).try_clone()?;
-                Ok((Box::new(stream), None, Box::new(move || count_unread_bytes(&socket))))
+                Ok((Box::new(stream), None, Box::new(move || read_receive_status(&socket))))
             }
         }
     }

@@ -15,7 +15,8 @@ use tokio::time::{Instant, Sleep, sleep};
 
 /// Linux retransmits no sooner, so a request that follows a proof within this time was not delayed.
 const PROOF_LIFETIME: Duration = Duration::from_millis(200);
-const MARK_INTERVAL: Duration = Duration::from_millis(20);
+/// Output within this time after a mark proves nothing more than that mark.
+pub(crate) const MARK_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_MARK_COUNT: usize = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 

@@ -9,6 +9,8 @@ use std::time::Duration;
 use socket2::{Socket, TcpKeepalive};
 use tokio::time::sleep;
 
+use crate::ReceiveStatus;
+
 /// Frees the connection of an idle client that vanished without a FIN or RST after 50 s of silence.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(20))
@@ -27,12 +29,13 @@ fn is_silent(info: &libc::tcp_info) -> bool {
         && (info.tcpi_unacked > 0 || info.tcpi_probes > 1)
 }
 
-/// Returns the number of bytes in the receive queue of `socket`.
-pub(crate) fn count_unread_bytes(socket: &Socket) -> Option<u64> {
+/// Implements [`crate::ReceiveQueueProbe`] for a `socket` whose peer has no separate send buffer.
+pub(crate) fn read_receive_status(socket: &Socket) -> Option<ReceiveStatus> {
     let mut byte_count: libc::c_int = 0;
     // SAFETY: the descriptor is open, and the request writes one `c_int`.
     let status = unsafe { libc::ioctl(socket.as_raw_fd(), libc::FIONREAD, &raw mut byte_count) };
-    (status == 0).then_some(byte_count as u64)
+    (status == 0)
+        .then_some(ReceiveStatus { unread_bytes: byte_count as u64, is_flow_controlled: false })
 }
 
 impl TcpPeer {
@@ -56,7 +59,7 @@ impl TcpPeer {
 
     /// Implements [`crate::ReceiveQueueProbe`]. Linux closes the receive window only after half of
     /// the buffer is allocated, so it is open below a quarter.
-    pub(crate) fn count_unread_bytes(&self) -> Option<u64> {
+    pub(crate) fn read_receive_status(&self) -> Option<ReceiveStatus> {
         let mut values = [0_u32; 2];
         let mut length = size_of_val(&values) as libc::socklen_t;
         let (descriptor, pointer) = (self.0.as_raw_fd(), values.as_mut_ptr().cast());
@@ -65,7 +68,8 @@ impl TcpPeer {
             libc::getsockopt(descriptor, libc::SOL_SOCKET, libc::SO_MEMINFO, pointer, &mut length)
         };
         let [allocated_bytes, buffer_bytes] = values;
-        count_unread_bytes(&self.0).filter(|_| status == 0 && allocated_bytes < buffer_bytes / 4)
+        let is_flow_controlled = status != 0 || allocated_bytes >= buffer_bytes / 4;
+        Some(ReceiveStatus { is_flow_controlled, ..read_receive_status(&self.0)? })
     }
 
     fn read_info(&self) -> io::Result<libc::tcp_info> {
@@ -112,14 +116,16 @@ mod tests {
     }
 
     #[test]
-    fn unread_byte_count_is_unknown_under_flow_control() {
+    fn receive_status_reports_flow_control() {
         let (mut client, peer) = connect_sockets();
         client.write_all(b"data").unwrap();
         peer.0.peek(&mut [std::mem::MaybeUninit::uninit()]).unwrap();
-        assert_eq!(peer.count_unread_bytes(), Some(4));
+        let expected = ReceiveStatus { unread_bytes: 4, is_flow_controlled: false };
+        assert_eq!(peer.read_receive_status(), Some(expected));
         client.set_write_timeout(Some(Duration::from_millis(300))).unwrap();
         while client.write(&[0; 1 << 16]).is_ok() {}
-        assert_eq!(peer.count_unread_bytes(), None);
+        let status = peer.read_receive_status().unwrap();
+        assert!(status.is_flow_controlled && status.unread_bytes > 4, "{status:?}");
     }
 
     #[test]

@@ -14,16 +14,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::coop::has_budget_remaining;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::export::ReadState;
 use crate::framing::{FramedStream, Input, Reply};
+use crate::liveness::MARK_INTERVAL;
 use crate::receive_queue::ReceiveQueue;
-use crate::wire::{Command, MAX_PAYLOAD_BYTES, Request, Response, Session};
+use crate::wire::{
+    Command, Errno, Failure, MAX_PAYLOAD_BYTES, REQUEST_HEADER_BYTES, Request, Response, Session,
+};
 use crate::write_order::{Backlog, Reservation};
 use crate::write_runs::{MIN_JOINED_BYTES, WriteRuns};
 use crate::{Export, ReceiveQueueProbe, SendQueueProbe};
@@ -41,6 +45,24 @@ const ARRIVAL_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// How long a connection may acknowledge nothing while its held write delays other connections' writes.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long a write with an incomplete payload delays the overlapping writes of other connections.
+const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Asks for a proof that the connection was open from `required_time` on. Dropping it denies that.
+struct ProofRequest {
+    required_time: Instant,
+    deadline: Instant,
+    sender: oneshot::Sender<()>,
+}
+
+type ProofRequests = Mutex<VecDeque<ProofRequest>>;
+
+async fn request_proof(requests: &ProofRequests, required_time: Instant) -> bool {
+    sleep(MARK_INTERVAL).await;
+    let ((sender, receiver), deadline) = (oneshot::channel(), Instant::now() + PROOF_TIMEOUT);
+    requests.lock().push_back(ProofRequest { required_time, deadline, sender });
+    receiver.await.is_ok()
+}
 
 /// Why a write has not started.
 struct Hold {
@@ -54,22 +76,37 @@ async fn run_request<'a, 'export>(
     (request, command, payload, arrival_time): (Request, Command, Bytes, Instant),
     reservation: Option<Reservation<'_>>,
     read_permits: &'a Semaphore,
+    proof_requests: &ProofRequests,
 ) -> Reply<'a> {
-    let mut permit = None;
+    let (mut permit, mut remaining_ranges) = (None, None);
     if let Some(reservation) = &reservation {
         reservation.wait_for_predecessors().await;
+        // Unanswered writes of open connections have no order. If this connection has ended, the write
+        // that arrived later must remain.
+        if let Some((read_time, ranges)) = reservation.find_inversions()
+            && !Box::pin(request_proof(proof_requests, read_time)).await
+        {
+            remaining_ranges = Some(ranges);
+        }
     } else if request.returns_content() {
         let data_bytes = if command == Command::Read { request.length } else { 0 };
         let permit_count = data_bytes.max(MAX_READ_BYTES / MAX_READ_COUNT);
         permit = read_permits.acquire_many(permit_count).await.ok();
     }
-    let result = match command {
-        Command::Write if payload.len() >= MIN_JOINED_BYTES => runs
-            .add_write(export, request.offset, payload, arrival_time)
-            .await
-            .map(|()| Response::Empty),
-        _ => export.execute_command(command, request, payload, read_state, arrival_time).await,
+    let result = if let Some(ranges) = remaining_ranges {
+        // Success would be false if flow control had delayed the other write and this one is newer.
+        let message = "another connection's write has replaced this write of an ended connection";
+        let change = export.change_ranges((command, request, payload), ranges, arrival_time);
+        Box::pin(change).await.and(Err(Failure::new(Errno::InputOutput, message)))
+    } else if command == Command::Write && payload.len() >= MIN_JOINED_BYTES {
+        let commit = runs.add_write(export, request.offset, payload, arrival_time);
+        commit.await.map(|()| Response::Empty)
+    } else {
+        export.execute_command(command, request, payload, read_state, arrival_time).await
     };
+    if let Some(reservation) = reservation.filter(|_| result.is_ok()) {
+        reservation.record_success();
+    }
     let result = result.inspect_err(|failure| export.log_failure(command, &request, failure));
     Reply { request, result, permit }
 }
@@ -91,6 +128,9 @@ pub(crate) async fn serve_requests(
     let (runs, read_state) = (WriteRuns::default(), export.create_read_state());
     let receive_queue = Arc::new(ReceiveQueue::new(receive_probe));
     let mut arrival_timer = pin!(sleep(Duration::ZERO));
+    let proof_requests = ProofRequests::default();
+    // The reservation of a write whose payload is incomplete. It ends with `payload_timer`.
+    let (mut header_reservation, mut payload_timer) = (None, pin!(sleep(Duration::ZERO)));
     let (connection, mut stream) =
         (order.register_connection(), FramedStream::new(stream, probe, &receive_queue, session));
     let (mut running, mut cancelled) = (FuturesUnordered::new(), pin!(shutdown.cancelled()));
@@ -118,6 +158,13 @@ pub(crate) async fn serve_requests(
                 };
                 let (request, payload) = match input {
                     Input::Request(request, payload) => (request, payload),
+                    Input::Header(request) => {
+                        let offset = stream.get_input_offset() + REQUEST_HEADER_BYTES as u64;
+                        header_reservation = (request.validate(&session).ok())
+                            .map(|_| order.reserve_range(connection, request.get_range(), offset));
+                        payload_timer.as_mut().reset(Instant::now() + PAYLOAD_TIMEOUT);
+                        continue;
+                    }
                     Input::Backlog => {
                         backlog.get_or_insert_with(|| {
                             order.reserve_backlog(connection, receive_queue.clone())
@@ -134,7 +181,10 @@ pub(crate) async fn serve_requests(
                 match request.validate(&session) {
                     Ok(command) => {
                         let reservation = command.changes_data().then(|| {
-                            order.reserve_range(connection, request.get_range(), end_offset)
+                            let offset = end_offset - payload.len() as u64;
+                            header_reservation.take().unwrap_or_else(|| {
+                                order.reserve_range(connection, request.get_range(), offset)
+                            })
                         });
                         write_bytes += payload.len();
                         let rival_time =
@@ -146,6 +196,7 @@ pub(crate) async fn serve_requests(
                             input,
                             reservation,
                             &read_permits,
+                            &proof_requests,
                         );
                         match stream.find_required_time(rival_time) {
                             Some(required_time) => {
@@ -163,6 +214,7 @@ pub(crate) async fn serve_requests(
                     backlog.release_request(end_offset, request.count_payload_bytes());
                 }
             }
+            header_reservation.take_if(|_| payload_timer.as_mut().poll(context).is_ready());
             while backlog.is_some()
                 && order.count_backlogs() > 1
                 && arrival_timer.as_mut().poll(context).is_ready()
@@ -201,6 +253,21 @@ pub(crate) async fn serve_requests(
                 write_bytes -= reply.request.count_payload_bytes();
                 stream.queue_reply(reply);
             }
+            let mut requests = proof_requests.lock();
+            while let Some(request) = requests.pop_front() {
+                if has_disconnected {
+                    continue;
+                }
+                match stream.poll_liveness(context, request.required_time) {
+                    Poll::Ready(Ok(())) => _ = request.sender.send(()),
+                    Poll::Pending if Instant::now() < request.deadline => {
+                        requests.push_front(request);
+                        break;
+                    }
+                    _ => {}
+                }
+            }
+            drop(requests);
             if stream.count_queued_replies() == 0 {
                 let is_finished = is_closing && running.is_empty() && held.is_empty();
                 return if is_finished { Poll::Ready(Ok(())) } else { Poll::Pending };

@@ -3,6 +3,10 @@
 //! A client that loses a connection continues on another one, and cannot learn when the first
 //! one's writes end. Retries reorder writes, so an old one could otherwise overwrite a newer one
 //! that is already answered. Within one connection, the client orders writes by their replies.
+//!
+//! Flow control can keep old writes in a client's send buffer. So the writes of a flow-controlled backlog
+//! have *precedence*: they are applied before writes that arrived earlier. They may also be newer than
+//! those, so each such *inversion* is recorded.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -14,13 +18,13 @@ use tokio_util::sync::CancellationToken;
 
 use crate::receive_queue::ReceiveQueue;
 
-/// An arrival of unknown length loses its precedence after this much data, which is more than socket
+/// A flow-controlled backlog loses its precedence after this much data, which is more than socket
 /// buffers hold. Otherwise a client that is always at a limit would starve the other connections.
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
 /// The least that one request counts towards [`MAX_BACKLOG_BYTES`].
 const MIN_BACKLOG_REQUEST_BYTES: usize = 512;
-/// The `end_offset` of an arrival of unknown length.
-const UNKNOWN_OFFSET: u64 = u64::MAX;
+/// Obsolete inversions are removed each time this many have been recorded.
+const INVERSION_SWEEP_INTERVAL: u64 = 1024;
 /// The second part of the key of a backlog's entry.
 const BACKLOG_INDEX: u64 = 0;
 
@@ -36,6 +40,11 @@ struct State {
     /// The second part of a key is unique, or [`BACKLOG_INDEX`].
     entries: BTreeMap<(ConnectionId, u64), Entry>,
     backlogs: BTreeMap<ConnectionId, BacklogState>,
+    /// The key is the write's first byte and the second part of its entry's key.
+    inversions: BTreeMap<(u64, u64), Inversion>,
+    inversion_count: u64,
+    /// No range in `inversions` is longer.
+    max_inversion_bytes: u64,
     counter: u64,
     /// The last two connections that have reserved a range, and when. The later one is first.
     last_writers: [Option<(ConnectionId, Instant)>; 2],
@@ -43,8 +52,19 @@ struct State {
 
 struct BacklogState {
     receive_queue: Arc<ReceiveQueue>,
-    /// Both fields ascend. The backlog's entry has the first sequence number.
+    /// Both fields ascend.
     arrivals: VecDeque<Arrival>,
+    /// The sequence number from which flow control may have delayed requests.
+    precedence_number: Option<u64>,
+}
+
+/// An applied write whose `sequence_number` is below its `arrival_number`.
+struct Inversion {
+    connection: ConnectionId,
+    range: Range<u64>,
+    sequence_number: u64,
+    arrival_number: u64,
+    read_time: Instant,
 }
 
 /// The requests up to the stream offset `end_offset` had arrived when `sequence_number` was assigned.
@@ -58,7 +78,7 @@ struct Arrival {
 pub(crate) struct Backlog<'a> {
     order: &'a WriteOrder,
     connection: ConnectionId,
-    /// The data that was read from an arrival of unknown length.
+    /// The data that was read under the current `precedence_number`.
     read_bytes: usize,
 }
 
@@ -74,6 +94,9 @@ pub(crate) struct Reservation<'a> {
     order: &'a WriteOrder,
     key: (ConnectionId, u64),
     sequence_number: u64,
+    /// The sequence number that the write would have without precedence.
+    arrival_number: u64,
+    read_time: Instant,
 }
 
 impl State {
@@ -84,16 +107,17 @@ impl State {
 
     /// Assigns a sequence number to the bytes that each backlog has received since the last call.
     fn record_arrivals(&mut self) {
-        for (&connection, BacklogState { receive_queue, arrivals }) in &mut self.backlogs {
-            let last_offset = arrivals.back().map_or(0, |arrival| arrival.end_offset);
-            if last_offset == UNKNOWN_OFFSET {
-                continue;
-            }
-            let end_offset = receive_queue.count_received_bytes().unwrap_or(UNKNOWN_OFFSET);
-            if end_offset > last_offset {
+        for (&connection, backlog) in &mut self.backlogs {
+            let last_offset = backlog.arrivals.back().map_or(0, |arrival| arrival.end_offset);
+            let (end_offset, is_flow_controlled) = backlog.receive_queue.count_received_bytes();
+            let gains_precedence = is_flow_controlled && backlog.precedence_number.is_none();
+            if end_offset > last_offset || gains_precedence {
                 self.counter += 1;
                 let sequence_number = self.counter;
-                arrivals.push_back(Arrival { end_offset, sequence_number });
+                backlog.arrivals.push_back(Arrival { end_offset, sequence_number });
+                if gains_precedence {
+                    backlog.precedence_number = Some(sequence_number);
+                }
                 let entry = self.entries.entry((connection, BACKLOG_INDEX));
                 entry.or_insert(Entry::from_backlog(sequence_number));
             }
@@ -134,9 +158,10 @@ impl WriteOrder {
         let mut state = self.0.lock();
         // The existing backlogs precede the new one.
         state.record_arrivals();
-        state
-            .backlogs
-            .insert(connection, BacklogState { receive_queue, arrivals: VecDeque::new() });
+        state.backlogs.insert(
+            connection,
+            BacklogState { receive_queue, arrivals: VecDeque::new(), precedence_number: None },
+        );
         state.record_arrivals();
         Backlog { order: self, connection, read_bytes: 0 }
     }
@@ -150,8 +175,7 @@ impl WriteOrder {
         self.0.lock().record_arrivals();
     }
 
-    /// Reserves `range` for the write that ends at the stream offset `end_offset`. A write from a
-    /// backlog has the sequence number of its last byte's arrival.
+    /// Reserves `range` for the write whose header ends at the stream offset `end_offset`.
     pub(crate) fn reserve_range(
         &self,
         connection: ConnectionId,
@@ -171,10 +195,13 @@ impl WriteOrder {
         if state.last_writers[0].is_some_and(|(last, _)| last != connection) {
             state.last_writers.swap(0, 1);
         }
-        state.last_writers[0] = Some((connection, Instant::now()));
-        let sequence_number = arrival_number.unwrap_or(key.1);
+        let read_time = Instant::now();
+        state.last_writers[0] = Some((connection, read_time));
+        let arrival_number = arrival_number.unwrap_or(key.1);
+        let precedence_number = state.backlogs.get(&connection).and_then(|it| it.precedence_number);
+        let sequence_number = arrival_number.min(precedence_number.unwrap_or(u64::MAX));
         state.entries.insert(key, Entry { sequence_number, range, removal: None });
-        Reservation { order: self, key, sequence_number }
+        Reservation { order: self, key, sequence_number, arrival_number, read_time }
     }
 }
 
@@ -182,24 +209,21 @@ impl Backlog<'_> {
     /// Removes the request that ends at the stream offset `end_offset`, after its range is reserved.
     pub(crate) fn release_request(&mut self, end_offset: u64, payload_bytes: usize) {
         let mut state = self.order.0.lock();
-        let Some(BacklogState { arrivals, .. }) = state.backlogs.get_mut(&self.connection) else {
-            return;
-        };
-        let Some(first) = arrivals.front_mut() else { return };
-        if first.end_offset == UNKNOWN_OFFSET {
+        let Some(backlog) = state.backlogs.get_mut(&self.connection) else { return };
+        while backlog.arrivals.pop_front_if(|arrival| arrival.end_offset <= end_offset).is_some() {}
+        let arrival_number = backlog.arrivals.front().map(|arrival| arrival.sequence_number);
+        if backlog.precedence_number.is_some_and(|it| it <= arrival_number.unwrap_or(u64::MAX)) {
             self.read_bytes += payload_bytes.max(MIN_BACKLOG_REQUEST_BYTES);
             if self.read_bytes > MAX_BACKLOG_BYTES {
-                (first.end_offset, self.read_bytes) = (end_offset, 0);
+                (backlog.precedence_number, self.read_bytes) = (None, 0);
             }
         }
-        if first.end_offset > end_offset {
-            return;
-        }
-        while arrivals.pop_front_if(|arrival| arrival.end_offset <= end_offset).is_some() {}
+        let next_number = arrival_number.into_iter().chain(backlog.precedence_number).min();
         let key = (self.connection, BACKLOG_INDEX);
-        let next = arrivals.front().map(|next| (key, Entry::from_backlog(next.sequence_number)));
-        state.remove_entry(key);
-        state.entries.extend(next);
+        if state.entries.get(&key).map(|entry| entry.sequence_number) != next_number {
+            state.remove_entry(key);
+            state.entries.extend(next_number.map(|number| (key, Entry::from_backlog(number))));
+        }
     }
 }
 
@@ -217,6 +241,52 @@ impl Reservation<'_> {
         while let Some(removal) = self.find_predecessor() {
             removal.cancelled().await;
         }
+    }
+
+    /// Records that the write is applied.
+    pub(crate) fn record_success(self) {
+        let Self { key, sequence_number, arrival_number, read_time, .. } = self;
+        if sequence_number == arrival_number {
+            return;
+        }
+        let state = &mut *self.order.0.lock();
+        let (connection, range) = (key.0, state.entries[&key].range.clone());
+        state.max_inversion_bytes = state.max_inversion_bytes.max(range.end - range.start);
+        let inversion = Inversion { connection, range, sequence_number, arrival_number, read_time };
+        state.inversions.insert((inversion.range.start, key.1), inversion);
+        state.inversion_count += 1;
+        if state.inversion_count.is_multiple_of(INVERSION_SWEEP_INTERVAL) {
+            let first_number = state.entries.values().map(|entry| entry.sequence_number).min();
+            state.inversions.retain(|_, it| Some(it.arrival_number) > first_number);
+            let lengths = state.inversions.values().map(|it| it.range.end - it.range.start);
+            state.max_inversion_bytes = lengths.max().unwrap_or(0);
+        }
+    }
+
+    /// Looks for overlapping writes of other connections that arrived after this one and are applied.
+    /// Returns when the last one was read, and the parts of this write's range that none covers.
+    pub(crate) fn find_inversions(&self) -> Option<(Instant, Vec<Range<u64>>)> {
+        let state = self.order.0.lock();
+        let Range { mut start, end } = state.entries[&self.key].range;
+        let keys = (start.saturating_sub(state.max_inversion_bytes), 0)..(end, 0);
+        let (mut read_time, mut remaining_ranges) = (None, Vec::new());
+        let is_inverted = {
+            let first_byte = start;
+            move |other: &&Inversion| {
+                other.connection != self.key.0
+                    && other.range.start.max(first_byte) < other.range.end.min(end)
+                    && other.sequence_number < self.sequence_number
+                    && other.arrival_number > self.arrival_number
+            }
+        };
+        for other in state.inversions.range(keys).map(|(_, other)| other).filter(is_inverted) {
+            read_time = read_time.max(Some(other.read_time));
+            remaining_ranges.push(start..other.range.start);
+            start = start.max(other.range.end);
+        }
+        remaining_ranges.extend(read_time.map(|_| start..end));
+        remaining_ranges.retain(|range| !range.is_empty());
+        Some((read_time?, remaining_ranges))
     }
 
     fn find_predecessor(&self) -> Option<CancellationToken> {

@@ -168,3 +168,104 @@ fn outage_closes_no_live_connection() {
         }
     });
 }
+
+/// An older write of 9 bytes waits for a flow-controlled backlog, whose client then writes 3 of them.
+/// The older connection sends `backlog_count` other writes first. Returns the final bytes and its client.
+async fn run_inversion(peer_state: Peer, backlog_count: u64) -> (Vec<u8>, RawClient) {
+    const WRITE_COUNT: u64 = 10_000;
+    let mut fixture = Fixture::start(1 << 20).await;
+    (fixture.socket_buffer_bytes, fixture.is_flow_controlled) = (1 << 20, true);
+    let (mut client, _) = connect_over_tcp(&fixture, false).await;
+    fixture.is_flow_controlled = false;
+    let (mut old_client, peer) = connect_over_tcp(&fixture, false).await;
+    fixture.grid.get_network().isolate_nodes(&[fixture.export_node]);
+    for (client, write_count) in [(&mut client, WRITE_COUNT), (&mut old_client, backlog_count)] {
+        for index in 0..write_count {
+            client.send_write(2 * write_count + index, &[7]).await;
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+    old_client.send_write(0, b"oldoldold").await;
+    sleep(Duration::from_millis(50)).await;
+    *peer.lock() = peer_state;
+    if matches!(peer_state, Peer::Reset) {
+        old_client.send_bytes(&encode_request(DISCONNECT, 0, 0, 0, 0)).await;
+    }
+    sleep(Duration::from_secs(1)).await;
+    client.send_write(3, b"new").await;
+    fixture.grid.get_network().heal_partitions();
+    for _ in 0..=WRITE_COUNT {
+        assert_eq!(client.receive_reply(0).await.1, Ok(Vec::new()));
+    }
+    sleep(Duration::from_secs(10)).await;
+    (client.read_range(0, 9).await.unwrap(), old_client)
+}
+
+#[test]
+fn write_of_an_ended_connection_keeps_a_later_write_of_a_flow_controlled_one() {
+    for (peer_state, backlog_count) in
+        [(Peer::Reset, 0), (Peer::Reset, 5000), (Peer::Unreachable, 0)]
+    {
+        run_simulation(async move {
+            let (data, mut old_client) = run_inversion(peer_state, backlog_count).await;
+            assert_eq!(data, b"oldnewold", "backlog_count = {backlog_count}");
+            let mut error_count = 0;
+            for _ in 0..=backlog_count {
+                error_count += usize::from(old_client.receive_reply(0).await.1.is_err());
+            }
+            assert_eq!(error_count, 1);
+        });
+    }
+}
+
+#[test]
+fn write_of_an_open_connection_follows_a_flow_controlled_backlog() {
+    run_simulation(async {
+        let (data, mut old_client) = run_inversion(Peer::Open, 0).await;
+        assert_eq!(data, b"oldoldold");
+        assert_eq!(old_client.receive_reply(0).await.1, Ok(Vec::new()));
+    });
+}
+
+/// The end of a payload is still in the closed socket's send buffer when the newer write arrives.
+#[test]
+fn large_write_is_ordered_by_its_header() {
+    const WRITE_BYTES: usize = 256 << 10;
+    for sends_disconnect in [false, true] {
+        run_simulation(async move {
+            let fixture = Fixture::start(WRITE_BYTES as u64).await;
+            let (mut old_client, peer) = connect_over_tcp(&fixture, false).await;
+            let (mut client, _) = connect_over_tcp(&fixture, false).await;
+            old_client.send_bytes(&encode_request(WRITE, 0, 0, 0, WRITE_BYTES as u32)).await;
+            *peer.lock() = Peer::Reset;
+            sleep(Duration::from_millis(10)).await;
+            client.send_write(0, b"newer").await;
+            sleep(Duration::from_millis(50)).await;
+            old_client.send_bytes(&vec![7; WRITE_BYTES]).await;
+            sleep(Duration::from_millis(1)).await;
+            if sends_disconnect {
+                old_client.send_bytes(&encode_request(DISCONNECT, 0, 0, 0, 0)).await;
+            }
+            drop(old_client);
+            assert_eq!(client.receive_reply(0).await.1, Ok(Vec::new()));
+            sleep(RETRANSMISSION_DELAY).await;
+            assert_eq!(client.read_range(0, 5).await.unwrap(), b"newer");
+        });
+    }
+}
+
+#[test]
+fn incomplete_payload_delays_an_overlapping_write_only_briefly() {
+    run_simulation(async {
+        let fixture = Fixture::start(4096).await;
+        let (mut old_client, peer) = connect_over_tcp(&fixture, false).await;
+        let (mut client, _) = connect_over_tcp(&fixture, false).await;
+        old_client.send_bytes(&encode_request(WRITE, 0, 0, 0, 5)).await;
+        sleep(Duration::from_secs(1)).await;
+        timeout(Duration::from_secs(4), client.write_range(0, b"newer")).await.unwrap().unwrap();
+        *peer.lock() = Peer::Reset;
+        old_client.send_bytes(b"older").await;
+        sleep(RETRANSMISSION_DELAY).await;
+        assert_eq!(client.read_range(0, 5).await.unwrap(), b"newer");
+    });
+}

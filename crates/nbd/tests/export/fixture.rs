@@ -13,7 +13,7 @@ use tokio::task::JoinHandle;
 use tokio_util::io::{InspectReader, InspectWriter};
 use tokio_util::sync::CancellationToken;
 use truckee_client::{Capability, Encoding, Error, File, Version};
-use truckee_nbd::{Export, ExportOptions, SendQueueProbe, serve_network_connection};
+use truckee_nbd::{Export, ExportOptions, ReceiveStatus, SendQueueProbe, serve_network_connection};
 use truckee_testkit::{GridOptions, Node, SimulatedGrid};
 
 pub const READ: u16 = 0;
@@ -103,7 +103,12 @@ impl Fixture {
             reader_count.fetch_sub(bytes.len() as u64, SeqCst);
         });
         let is_count_known = !self.is_flow_controlled;
-        let receive_probe = Box::new(move || is_count_known.then(|| unread_bytes.load(SeqCst)));
+        let receive_probe = Box::new(move || {
+            is_count_known.then(|| ReceiveStatus {
+                unread_bytes: unread_bytes.load(SeqCst),
+                is_flow_controlled: false,
+            })
+        });
         let (export, shutdown) = (self.export.clone(), self.shutdown.clone());
         let server = tokio::spawn(async move {
             serve_network_connection(server_stream, probe, receive_probe, &export, &shutdown).await

@@ -170,9 +170,7 @@ fn writes_behind_two_backlogs_are_ordered_by_their_own_arrival() {
     check_order_behind_backlogs([5000, 5000], 1, false);
 }
 
-/// A known issue: see `journal/bugs/new-nbd-backlog-order.md`.
 #[test]
-#[should_panic(expected = "the older write replaced the newer one")]
 fn write_behind_a_closed_tcp_window_is_ordered_by_its_send_time() {
     check_order_behind_backlogs([5000, 0], 1, true);
 }
