@@ -206,7 +206,11 @@ fn rival_writer_makes_fio_fail_and_keeps_the_last_version() {
     let arguments = ["write", &capability, "--offset", "0", "--retry", "--timeout", "60s"];
     grid.run_with_input(&arguments[..4], b"lost").expect_failure(3, "locked by");
     grid.run(&["nbd", &capability, "--listen", "x.sock"]).expect_failure(3, "locked by");
-    assert!(fio.try_wait().unwrap().is_none(), "a refused writer has made fio fail");
+    if fio.try_wait().unwrap().is_some() {
+        let Outcome { exit_code, stdout, stderr } = Outcome::wait_for_child(fio);
+        let (stdout, log) = (String::from_utf8_lossy(&stdout), export.stop_process());
+        panic!("fio exited with {exit_code:?} before the break: {stdout}{stderr}export: {log}");
+    }
     grid.run(&["lock", "break", &capability]).expect_text();
     let rival_version = grid.run_with_input(&arguments, b"rival").expect_text();
     assert_ne!(Outcome::wait_for_child(fio).exit_code, Some(0));
