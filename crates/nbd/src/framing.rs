@@ -165,6 +165,11 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> FramedStream<'a, S> {
         self.liveness.as_ref().map_or(Duration::ZERO, Liveness::get_silence_duration)
     }
 
+    /// Like [`Liveness::get_poll_duration`].
+    pub(crate) fn get_poll_duration(&self) -> Duration {
+        self.liveness.as_ref().map_or(Duration::ZERO, Liveness::get_poll_duration)
+    }
+
     /// Waits for a proof that the client's socket was open from `required_time` on. NBD has no message
     /// for that, so without other output it queues one byte of the next reply in advance.
     pub(crate) fn poll_liveness(

@@ -19,6 +19,8 @@ const PROOF_LIFETIME: Duration = Duration::from_millis(200);
 pub(crate) const MARK_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_MARK_COUNT: usize = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// A longer time between two polls counts as this, since a stalled export has sent nothing to acknowledge.
+const MAX_POLL_GAP: Duration = Duration::from_millis(100);
 
 /// Returns how many of a socket's written bytes its peer has not acknowledged. It fails after a reset.
 pub type SendQueueProbe = Box<dyn Fn() -> io::Result<u64> + Send + Sync>;
@@ -32,22 +34,27 @@ pub(crate) struct Liveness {
     /// The peer's socket was open at this time.
     proof_time: Instant,
     acknowledged_bytes: u64,
-    /// When the peer last acknowledged more output, or had none left to acknowledge.
-    progress_time: Instant,
+    /// The total time for which proofs were polled, up to `poll_time`.
+    poll_duration: Duration,
+    poll_time: Instant,
+    /// The `poll_duration` when the peer last acknowledged more output, or had none left to acknowledge.
+    progress_duration: Duration,
     timer: Pin<Box<Sleep>>,
 }
 
 impl Liveness {
     pub(crate) fn new(probe: SendQueueProbe) -> Self {
         let (marks, timer) = (VecDeque::new(), Box::pin(sleep(Duration::ZERO)));
-        let (proof_time, progress_time) = (Instant::now(), Instant::now());
+        let (proof_time, poll_time) = (Instant::now(), Instant::now());
         Self {
             probe,
             sent_bytes: 0,
             marks,
             proof_time,
             acknowledged_bytes: 0,
-            progress_time,
+            poll_duration: Duration::ZERO,
+            poll_time,
+            progress_duration: Duration::ZERO,
             timer,
         }
     }
@@ -78,7 +85,12 @@ impl Liveness {
 
     /// Returns how long [`Self::poll_proof`] has seen the same output unacknowledged.
     pub(crate) fn get_silence_duration(&self) -> Duration {
-        self.progress_time.elapsed()
+        self.poll_duration - self.progress_duration
+    }
+
+    /// Returns how long [`Self::poll_proof`] has waited in all.
+    pub(crate) fn get_poll_duration(&self) -> Duration {
+        self.poll_duration
     }
 
     /// Waits until the peer has acknowledged a byte from `required_time` on.
@@ -89,11 +101,13 @@ impl Liveness {
     ) -> Poll<io::Result<()>> {
         while self.proof_time < required_time {
             ready!(self.timer.as_mut().poll(context));
+            self.poll_duration += self.poll_time.elapsed().min(MAX_POLL_GAP);
+            self.poll_time = Instant::now();
             let acknowledged_bytes = self.sent_bytes.saturating_sub((self.probe)()?);
             if acknowledged_bytes > self.acknowledged_bytes || acknowledged_bytes == self.sent_bytes
             {
-                (self.acknowledged_bytes, self.progress_time) =
-                    (acknowledged_bytes, Instant::now());
+                (self.acknowledged_bytes, self.progress_duration) =
+                    (acknowledged_bytes, self.poll_duration);
             }
             while let Some((_, time)) =
                 self.marks.pop_front_if(|(offset, _)| *offset < acknowledged_bytes)

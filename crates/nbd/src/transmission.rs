@@ -51,7 +51,8 @@ const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(4);
 /// Asks for a proof that the connection was open from `required_time` on. Dropping it denies that.
 struct ProofRequest {
     required_time: Instant,
-    deadline: Instant,
+    /// The limit of [`FramedStream::get_poll_duration`]. The connection sets it.
+    deadline: Option<Duration>,
     sender: oneshot::Sender<()>,
 }
 
@@ -59,8 +60,8 @@ type ProofRequests = Mutex<VecDeque<ProofRequest>>;
 
 async fn request_proof(requests: &ProofRequests, required_time: Instant) -> bool {
     sleep(MARK_INTERVAL).await;
-    let ((sender, receiver), deadline) = (oneshot::channel(), Instant::now() + PROOF_TIMEOUT);
-    requests.lock().push_back(ProofRequest { required_time, deadline, sender });
+    let (sender, receiver) = oneshot::channel();
+    requests.lock().push_back(ProofRequest { required_time, deadline: None, sender });
     receiver.await.is_ok()
 }
 
@@ -254,13 +255,16 @@ pub(crate) async fn serve_requests(
                 stream.queue_reply(reply);
             }
             let mut requests = proof_requests.lock();
+            for request in requests.iter_mut().rev().take_while(|it| it.deadline.is_none()) {
+                request.deadline = Some(stream.get_poll_duration() + PROOF_TIMEOUT);
+            }
             while let Some(request) = requests.pop_front() {
                 if has_disconnected {
                     continue;
                 }
                 match stream.poll_liveness(context, request.required_time) {
                     Poll::Ready(Ok(())) => _ = request.sender.send(()),
-                    Poll::Pending if Instant::now() < request.deadline => {
+                    Poll::Pending if Some(stream.get_poll_duration()) < request.deadline => {
                         requests.push_front(request);
                         break;
                     }

@@ -269,3 +269,23 @@ fn incomplete_payload_delays_an_overlapping_write_only_briefly() {
         assert_eq!(client.read_range(0, 5).await.unwrap(), b"newer");
     });
 }
+
+#[test]
+fn stall_of_the_export_closes_no_live_connection() {
+    run_simulation(async {
+        let fixture = Fixture::start(4096).await;
+        let (mut client, peer) = connect_over_tcp(&fixture, false).await;
+        let (mut other_client, _) = connect_over_tcp(&fixture, false).await;
+        sleep(RETRANSMISSION_DELAY).await;
+        other_client.write_range(100, b"first").await.unwrap();
+        *peer.lock() = Peer::Unreachable;
+        client.send_write(0, b"held").await;
+        sleep(Duration::from_millis(1)).await;
+        other_client.write_range(100, b"later").await.unwrap();
+        // The export stalls before it sends its byte, so the acknowledgement follows the stall.
+        tokio::time::advance(Duration::from_secs(5)).await;
+        sleep(Duration::from_millis(40)).await;
+        *peer.lock() = Peer::Open;
+        assert_eq!(client.receive_reply(0).await.1, Ok(Vec::new()));
+    });
+}
