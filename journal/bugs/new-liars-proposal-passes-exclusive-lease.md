@@ -15,4 +15,6 @@ that promise outlasts expiries, restarts and moves.
 
 **Test.** The partitioned cases of `lease_continuity::proposal_that_only_liars_hold_does_not_apply_under_a_lease`.
 
-**Limit.** A sync adopts a proposal from k holders. If an encoding has k at most f, those can all be liars. This follows from the rule and was not run.
+**With k at most f.** A sync adopts a proposal from k holders, which can then all be liars. With 2-of-10, a restart spread the proposal and a recovery committed it under the lease.
+The holder of such a file now always commits an empty version, which costs one write for each exclusive lease. Small grids of four to seven racks have such encodings by default.
+The test is `proposal_that_liars_supply_to_a_sync_does_not_apply_under_an_exclusive_lease`.

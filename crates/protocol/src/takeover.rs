@@ -115,7 +115,13 @@ impl Takeover {
     /// Returns whether a share may hold a proposal for the version after the head. An exclusion only shows
     /// that it is not decided yet: a later takeover or recovery could still commit it.
     pub fn may_hide_proposal(&self) -> bool {
-        !self.has_all_reports() || self.get_evidence().list_signed_proposals().next().is_some()
+        self.may_miss_proposal() || self.get_evidence().list_signed_proposals().next().is_some()
+    }
+
+    /// Returns whether a proposal that no report shows could still commit. If k is at most f, liars alone
+    /// can supply one to a sync or a handover.
+    pub fn may_miss_proposal(&self) -> bool {
+        !self.has_all_reports() || self.encoding.needed_shares() <= self.encoding.tolerated_liars()
     }
 
     /// Returns whether a report holds a proposal for the version after the head above `ballot`.

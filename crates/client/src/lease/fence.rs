@@ -2,6 +2,7 @@
 //!
 //! A read only shows that a proposal is not decided yet. So each share that grants the lease accepts no
 //! change after its fence version, and the holder needs R fences that are not above the latest root.
+//! X of them must be on shares without a change, and the others on shares that have confirmed none.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -133,6 +134,16 @@ impl File {
                 }
             }
             (terms, round) = request.request_grant(root.version, STRAGGLER_TIMEOUT).await?;
+            if root.version < round.get_fence_version() && round.excludes_fast_quorum(root.version)
+            {
+                // An extension lowers the fences of the proposal's holders, which then confirm nothing.
+                let claim = driver.build_claim(&terms, ticket)?;
+                let extension = LeaseRequest::Extend { claim, grant_count: 0 };
+                let replies = request.run_round(extension, Duration::ZERO).await?;
+                if replies.get_fence_version() <= root.version {
+                    break;
+                }
+            }
             if root.version < round.get_fence_version() {
                 sleep(MAX_POLL_INTERVAL).await;
             }

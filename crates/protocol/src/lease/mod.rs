@@ -211,6 +211,7 @@ pub enum LeaseRequest {
     List,
     /// Like [`LeaseRequest::Renew`], for a lease that cannot have expired. A share that the holder could
     /// not reach for a while withdraws its own revocation. The fence also covers a held proposal.
+    /// The reply's fence version is not below the latest root's, or that of a confirmed change.
     Extend {
         /// The lease.
         claim: Arc<LeaseClaim>,

@@ -202,6 +202,7 @@ impl LockedShare<'_> {
         let known_version = open_change
             .as_ref()
             .map_or(get_root_version(self.store.get_latest_root()), |held| held.body.version);
+        let confirmed_version = self.get_machine().get_confirmed_version();
         let leases = &self.server.leases;
         let mut table = leases.table.lock();
         let notify_waiters = |table: &LeaseTable| {
@@ -247,7 +248,7 @@ impl LockedShare<'_> {
             LeaseRequest::Extend { claim, grant_count } => {
                 check_claim(caller, claim)?;
                 let result = table.extend_lease(file_id, holder, (claim, *grant_count), now);
-                result.map(|version| Some((claim.client_id, version)))
+                result.map(|version| Some((claim.client_id, version.max(confirmed_version))))
             }
             LeaseRequest::RecordSharedUse { client_id, ballot } => {
                 vote?;

@@ -27,6 +27,9 @@ struct Share {
     trailer: ControlTrailer,
     /// Whether it holds the writer's change for the next version.
     is_holder: bool,
+    has_confirmed: bool,
+    /// The peers' records, from a restart until the end of its sync. The share casts no vote meanwhile.
+    sync_records: Option<Vec<LeaseRecord>>,
 }
 
 impl Share {
@@ -48,6 +51,7 @@ impl Share {
         }
         peer.trailer.shared_ballot.iter().for_each(|it| self.trailer.raise_shared_ballot(it));
         self.is_holder |= peer.is_holder;
+        self.has_confirmed |= peer.has_confirmed;
     }
 }
 
@@ -59,7 +63,9 @@ pub(super) struct Shares {
     writer_ballot: Ballot,
     /// Whether a rival has won a version, after which the writer needs a new ballot.
     has_writer_lost: bool,
-    /// Whether W shares have accepted the change, which has no root yet.
+    /// Whether W shares have accepted the change, so that it can be confirmed.
+    is_accepted: bool,
+    /// Whether the change has F acceptances or W confirmations, and no root yet.
     is_decided: bool,
     pub(super) now: Duration,
     /// The latest version. Its root reaches all shares at once.
@@ -77,6 +83,7 @@ impl Shares {
             honest_shares: vec![Share::default(); honest_count],
             writer_ballot: WRITER_ID.build_ballot(0, 0),
             has_writer_lost: false,
+            is_accepted: false,
             is_decided: false,
             now: Duration::ZERO,
             version: Version(1),
@@ -105,6 +112,22 @@ impl Shares {
         index: ShareIndex,
         request: LeaseRequest,
     ) -> Response {
+        if self.honest_shares.get(index.as_usize()).is_none_or(|it| it.sync_records.is_none()) {
+            return self.apply_request(round_id, index, request);
+        }
+        // Renewals and releases take effect during a sync.
+        if !matches!(request, LeaseRequest::Acquire(_) | LeaseRequest::RecordSharedUse { .. }) {
+            _ = self.apply_request(round_id, index, request);
+        }
+        Err(Refusal::Syncing)
+    }
+
+    fn apply_request(
+        &mut self,
+        round_id: usize,
+        index: ShareIndex,
+        request: LeaseRequest,
+    ) -> Response {
         let (proposal, now) = (self.build_proposal(self.writer_ballot), self.now);
         let Some(share) = self.honest_shares.get_mut(index.as_usize()) else {
             return Ok(Reply::LeaseUpdated {
@@ -121,6 +144,9 @@ impl Shares {
             }
             _ => self.version,
         };
+        let is_confirmed =
+            share.has_confirmed && self.mutation != Some(LockMutation::FenceIgnoresConfirmation);
+        let confirmed_version = if is_confirmed { self.version.get_next() } else { self.version };
         let table = &mut share.table;
         let (client_id, fence_version) = match &request {
             LeaseRequest::Acquire(claim) => (
@@ -131,7 +157,8 @@ impl Shares {
                 (claim.client_id, table.renew_lease(FILE_ID, CALLER, (claim, known_version), now)?)
             }
             LeaseRequest::Extend { claim, grant_count } => {
-                (claim.client_id, table.extend_lease(FILE_ID, CALLER, (claim, *grant_count), now)?)
+                let version = table.extend_lease(FILE_ID, CALLER, (claim, *grant_count), now)?;
+                (claim.client_id, version.max(confirmed_version))
             }
             LeaseRequest::Release { client_id, generation } => {
                 table.release_lease(FILE_ID, CALLER, *client_id, *generation);
@@ -164,11 +191,13 @@ impl Shares {
     }
 
     /// Restarts the honest shares among `shares`. An idle one may have removed its expired leases.
-    pub(super) fn restart_shares(&mut self, shares: ShareSet, has_removed_expired: bool) {
-        let peers = self.honest_shares.iter();
-        let mut records = Vec::from_iter(peers.map(|it| it.table.build_record(FILE_ID, self.now)));
-        records.resize(self.placement.members.len(), LeaseRecord::default());
-        let (records, read_quorum) = (Vec::from_iter(&records), self.placement.quorums.read.into());
+    /// Each then collects the records of the peers that `choose_peers` returns.
+    pub(super) fn restart_shares(
+        &mut self,
+        shares: ShareSet,
+        has_removed_expired: bool,
+        mut choose_peers: impl FnMut() -> ShareSet,
+    ) {
         for index in shares.iter() {
             let Some(share) = self.honest_shares.get_mut(index.as_usize()) else { continue };
             if has_removed_expired {
@@ -177,9 +206,30 @@ impl Shares {
             share.table = LeaseTable::default();
             if self.mutation != Some(LockMutation::RestartForgetsLeases) {
                 share.table.inherit_record(FILE_ID, share.trailer.leases.clone(), self.now);
-                share.table.demote_denied_leases(FILE_ID, &records, read_quorum);
-                share.log_leases(self.now);
             }
+        }
+        let peers = self.honest_shares.iter();
+        let mut records = Vec::from_iter(peers.map(|it| it.table.build_record(FILE_ID, self.now)));
+        records.resize(self.placement.members.len(), LeaseRecord::default());
+        for index in shares.iter() {
+            let Some(share) = self.honest_shares.get_mut(index.as_usize()) else { continue };
+            let peers = choose_peers().iter().filter(|peer| *peer != index);
+            share.sync_records = Some(peers.map(|it| records[it.as_usize()].clone()).collect());
+        }
+    }
+
+    /// Ends the syncs of `shares` like `ShareMachine::inherit_after_sync`.
+    pub(super) fn finish_syncs(&mut self, shares: ShareSet) {
+        let liar_count = self.placement.encoding.tolerated_liars();
+        for index in shares.iter() {
+            let Some(share) = self.honest_shares.get_mut(index.as_usize()) else { continue };
+            let Some(records) = share.sync_records.take() else { continue };
+            let records = Vec::from_iter(&records);
+            let mut record = LeaseRecord::merge_records(&records, liar_count);
+            record.leases.retain(|lease| lease.is_proven);
+            share.table.inherit_record(FILE_ID, record, self.now);
+            share.table.demote_denied_leases(FILE_ID, &records, self.placement.quorums.read.into());
+            share.log_leases(self.now);
         }
     }
 
@@ -200,6 +250,8 @@ impl Shares {
         }
         joiner.table.inherit_record(FILE_ID, record, self.now);
         joiner.log_leases(self.now);
+        // No quorum mixes epochs.
+        self.is_accepted = false;
         for (index, share) in self.placement.get_all_shares().iter().zip(&mut self.honest_shares) {
             if shares.contains(index) {
                 *share = joiner.clone();
@@ -209,16 +261,18 @@ impl Shares {
         }
     }
 
-    /// Calls `vote` on the honest ones of `shares`, and returns whether W shares agree.
+    /// Calls `vote` on the honest ones of `shares`, and returns the shares that agree.
     fn collect_votes(
         &mut self,
         shares: ShareSet,
         mut vote: impl FnMut(&mut Share) -> Result<(), Refusal>,
-    ) -> bool {
+    ) -> ShareSet {
         let voters = shares.iter().filter(|index| {
-            self.honest_shares.get_mut(index.as_usize()).is_none_or(|share| vote(share).is_ok())
+            self.honest_shares
+                .get_mut(index.as_usize())
+                .is_none_or(|share| share.sync_records.is_none() && vote(share).is_ok())
         });
-        self.placement.quorums.is_write_quorum(voters.collect())
+        voters.collect()
     }
 
     /// Lets the writer ask `shares` for the ballot `counter`.
@@ -228,7 +282,8 @@ impl Shares {
             share.table.admit_writer(FILE_ID, WRITER_ID, now)?;
             share.promise_ballot(ballot)
         };
-        if self.collect_votes(shares, promise_ballot) {
+        let promisers = self.collect_votes(shares, promise_ballot);
+        if self.placement.quorums.is_write_quorum(promisers) {
             (self.writer_ballot, self.has_writer_lost) = (ballot, false);
         }
     }
@@ -257,7 +312,31 @@ impl Shares {
             share.is_holder = true;
             Ok(())
         };
-        self.is_decided = self.collect_votes(shares, accept_proposal);
+        let acceptors = self.collect_votes(shares, accept_proposal);
+        self.is_accepted |= self.placement.quorums.is_write_quorum(acceptors);
+        self.is_decided =
+            self.placement.quorums.is_fast_quorum(&self.placement.encoding, acceptors);
+    }
+
+    /// Asks all shares to confirm an accepted change. A decided change gets its root instead.
+    pub(super) fn confirm_change(&mut self) {
+        if self.is_decided {
+            return self.close_version();
+        }
+        if !self.is_accepted {
+            return;
+        }
+        let (proposal, now, mutation) =
+            (self.build_proposal(self.writer_ballot), self.now, self.mutation);
+        let confirm_proposal = |share: &mut Share| {
+            if mutation != Some(LockMutation::ConfirmationPassesFence) {
+                share.table.check_fences(&proposal, now)?;
+            }
+            share.has_confirmed = share.is_holder;
+            share.is_holder.then_some(()).ok_or(Refusal::Behind)
+        };
+        let confirmers = self.collect_votes(self.placement.get_all_shares(), confirm_proposal);
+        self.is_decided = self.placement.quorums.is_write_quorum(confirmers);
     }
 
     /// Lets an exclusive holder finish a decided change, or else commit an empty version.
@@ -270,6 +349,9 @@ impl Shares {
     fn close_version(&mut self) {
         self.change_count += u64::from(std::mem::take(&mut self.is_decided));
         self.version = self.version.get_next();
-        self.honest_shares.iter_mut().for_each(|share| share.is_holder = false);
+        self.is_accepted = false;
+        for share in &mut self.honest_shares {
+            (share.is_holder, share.has_confirmed) = (false, false);
+        }
     }
 }

@@ -6,13 +6,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use truckee_format::ShareIndex;
+use truckee_format::{Encoding, ShareIndex};
 use truckee_protocol::machine::lease::{
     LeaseAction, LeaseEvent, LeaseRound, LeaseSession, LeaseTerms, RenewalVerdict,
 };
 use truckee_protocol::{
     AcceptorReport, BootTime, ClientId, Credential, Epoch, KnownRivals, LeaseClaim, LeaseMode,
-    LeaseRequest, Response, Role, SignedPlacement, Takeover,
+    LeaseRequest, Placement, Response, Role, SignedPlacement, Takeover,
 };
 
 use super::lock_shares::{CALLER, Shares};
@@ -21,6 +21,9 @@ use crate::records::{replace_quorums, sign_record};
 
 const STEP_COUNT: usize = 1500;
 const CLIENT_COUNT: usize = 3;
+/// k, N, f and W. Each k is above f, since an exclusive holder otherwise always commits an empty version.
+const CONFIGURATIONS: [(u8, u8, u8, u8); 5] =
+    [(2, 4, 1, 3), (2, 5, 1, 4), (3, 10, 2, 7), (3, 10, 2, 8), (5, 10, 2, 8)];
 
 /// An unsafe variant of shared and exclusive leases.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -49,6 +52,10 @@ pub enum LockMutation {
     FenceIgnoresProposal,
     /// A recovery is exempt from a shared lease's fence.
     RecoveryPassesFence,
+    /// A confirmation is exempt from a shared lease's fence.
+    ConfirmationPassesFence,
+    /// A share that has confirmed a proposal counts toward a shared holder's R fences.
+    FenceIgnoresConfirmation,
     /// A late renewal ignores the shares' ballots.
     RenewalIgnoresRivals,
 }
@@ -64,10 +71,12 @@ enum Step {
     Lose,
     Suspend,
     Restart,
+    Sync,
     Move,
     Promise,
     Propose,
     Recover,
+    Confirm,
 }
 
 #[derive(Clone)]
@@ -85,6 +94,8 @@ struct OpenRound {
     /// The rivals of a shared grant, and the change count that its holder has read. This round then
     /// records the shared use.
     shared_grant: Option<(KnownRivals, u64)>,
+    /// The grants of an acquisition, if this round is the extension that fences a proposal's holders.
+    grant_tally: Option<LeaseRound>,
 }
 
 #[derive(Default)]
@@ -158,6 +169,7 @@ impl Run {
             is_acquisition,
             tally,
             shared_grant: None,
+            grant_tally: None,
         });
     }
 
@@ -207,7 +219,11 @@ impl Run {
         if state.session.get_granted_mode() >= Some(mode) {
             return state.held_modes.push(mode);
         }
-        let terms = state.session.begin_acquisition(mode, state.now);
+        let mut terms = state.session.begin_acquisition(mode, state.now);
+        // The driver's repeated requests name the version that it has read.
+        if mode == LeaseMode::Shared && self.last_round_id % 4 < 2 {
+            terms.fence_version = self.shares.version;
+        }
         self.start_round(client, terms, true);
     }
 
@@ -255,12 +271,23 @@ impl Run {
         let OpenRound { client, terms, tally, .. } = &round;
         let is_late = session.get_granted_mode().is_some() && !session.is_valid(*now);
         // The driver's read follows the round.
-        let has_open_change = tally.get_fence_version() > self.shares.version;
+        let is_extension = round.grant_tally.is_some();
+        let version = if is_extension { terms.fence_version } else { self.shares.version };
+        let has_open_change = tally.get_fence_version() > version;
         let event = if round.is_acquisition {
             let needs_fence = terms.mode == LeaseMode::Shared && round.shared_grant.is_none();
             // The driver renews a late shared lease before its upgrade counts, and retries for a fence.
             if tally.has_quorum() && !is_late && !(needs_fence && has_open_change) {
                 return self.finish_acquisition(round);
+            }
+            if needs_fence
+                && tally.has_quorum()
+                && !is_late
+                && !is_extension
+                && terms.fence_version == version
+                && tally.excludes_fast_quorum(version)
+            {
+                return self.fence_holders(round);
             }
             LeaseEvent::Left(terms.mode)
         } else if tally.has_quorum() {
@@ -277,6 +304,15 @@ impl Run {
             LeaseEvent::RenewalFailed(*now)
         };
         self.apply_event(*client, event);
+    }
+
+    /// Continues the acquisition of `round` with an extension.
+    fn fence_holders(&mut self, round: OpenRound) {
+        let claim = self.build_claim(round.client, &round.terms);
+        let request = LeaseRequest::Extend { claim, grant_count: 0 };
+        self.send_request(&request);
+        let (id, tally) = (self.last_round_id, LeaseRound::new(self.placement.clone(), &request));
+        self.rounds.push(OpenRound { id, tally, grant_tally: Some(round.tally), ..round });
     }
 
     /// Commits an empty version if the promises in `tally` may hide a proposal.
@@ -297,7 +333,8 @@ impl Run {
     }
 
     fn finish_acquisition(&mut self, round: OpenRound) {
-        let OpenRound { id, client, mut terms, tally, shared_grant, .. } = round;
+        let OpenRound { id, client, mut terms, tally, shared_grant, grant_tally, .. } = round;
+        let tally = grant_tally.unwrap_or(tally);
         let (client_id, mode) = (ClientId(client as u64 + 1), terms.mode);
         let (rivals, change_count) = match shared_grant {
             Some(grant) => grant,
@@ -322,6 +359,7 @@ impl Run {
                         is_acquisition: true,
                         tally: LeaseRound::new(self.placement.clone(), &request),
                         shared_grant: Some(grant),
+                        grant_tally: None,
                     });
                 }
                 grant
@@ -370,15 +408,20 @@ pub fn check_lock_leases(seed: u64, mutation: Option<LockMutation>) -> LeaseRunR
         (Lose, 1),
         (Suspend, 1),
         (Restart, 1),
+        (Sync, 8),
         (Move, 1),
         (Promise, 1),
         (Propose, 1),
         (Recover, 1),
+        (Confirm, 2),
     ];
     let mut scheduler = Scheduler::new(seed, &weights);
-    let (share_count, liar_count, write) =
-        [(4, 1, 3), (5, 1, 4), (10, 2, 7)][scheduler.choose_index(3)];
+    let (needed, total, liar_count, write) =
+        CONFIGURATIONS[scheduler.choose_index(CONFIGURATIONS.len())];
+    let share_count = usize::from(total);
     let placement = build_placement(Epoch(0), &Vec::from_iter(0..share_count), liar_count, write);
+    let encoding = Encoding::new(needed, total, liar_count, 4096).expect("the encoding is valid");
+    let placement = replace_quorums(&Placement { encoding, ..placement.placement.clone() }, |_| {});
     let mut run = Run {
         mutation,
         placement: replace_quorums(&placement, |quorums| {
@@ -417,7 +460,19 @@ pub fn check_lock_leases(seed: u64, mutation: Option<LockMutation>) -> LeaseRunR
             }
             Restart => {
                 let count = 1 + scheduler.choose_index(share_count);
-                run.shares.restart_shares(scheduler.choose_shares(share_count, count), client > 0);
+                let (shares, read) = (
+                    scheduler.choose_shares(share_count, count),
+                    usize::from(placement.quorums.read),
+                );
+                run.shares.restart_shares(shares, client > 0, || {
+                    let peer_count = read + scheduler.choose_index(share_count + 1 - read);
+                    scheduler.choose_shares(share_count, peer_count)
+                });
+            }
+            Sync => {
+                let count =
+                    if client > 0 { share_count } else { scheduler.choose_index(share_count) };
+                run.shares.finish_syncs(scheduler.choose_shares(share_count, count));
             }
             Move => {
                 let count = 1 + scheduler.choose_index(share_count);
@@ -437,6 +492,7 @@ pub fn check_lock_leases(seed: u64, mutation: Option<LockMutation>) -> LeaseRunR
                     run.shares.propose_change(shares, matches!(step, Recover));
                 }
             }
+            Confirm => run.shares.confirm_change(),
             Deliver | Renew | Leave | TimeOut => {}
         }
         if run.list_holders().any(|Client { rival_mode, session, .. }| {

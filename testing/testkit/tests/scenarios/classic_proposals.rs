@@ -51,7 +51,6 @@ fn write_quorum_of_acceptances_signs_no_root_before_its_confirmations() {
 }
 
 #[test]
-#[should_panic(expected = "excluding an unfinished write from the shared lease")]
 fn classic_proposal_on_fewer_than_k_shares_does_not_block_a_readers_lease() {
     run_simulation(async {
         let grid = start_grid(10, 0);

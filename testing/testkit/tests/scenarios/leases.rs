@@ -45,7 +45,10 @@ fn exclusive_lease_excludes_other_clients_until_its_release() {
             let grid = start_grid(rack_count, 1);
             let (_, file, other) = create_shared_file(&grid).await;
             let lease = file.acquire_lease(Exclusive).await.unwrap();
-            assert_eq!(lease.get_status().version, Version(1));
+            // If k is at most f, each acquisition commits an empty version.
+            let encoding = file.get_encoding();
+            let empty_count = u64::from(encoding.needed_shares() <= encoding.tolerated_liars());
+            assert_eq!(lease.get_status().version, Version(1 + empty_count));
             sleep(5 * LEASE_LIFETIME).await;
             assert_leased(other.acquire_lease(Exclusive).await);
             assert_leased(other.acquire_lease(Shared).await);
@@ -54,9 +57,10 @@ fn exclusive_lease_excludes_other_clients_until_its_release() {
             assert_leased(other.delete().await);
             let holders = other.list_leases().await.unwrap();
             assert_eq!(holders.iter().map(|holder| holder.mode).collect::<Vec<_>>(), [Exclusive]);
-            assert_eq!(file.write(0, "mine").await.unwrap().version, Version(2));
+            assert_eq!(file.write(0, "mine").await.unwrap().version, Version(2 + empty_count));
             lease.release().await;
-            assert_eq!(other.acquire_lease(Exclusive).await.unwrap().get_status().version.0, 2);
+            let next_lease = other.acquire_lease(Exclusive).await.unwrap();
+            assert_eq!(next_lease.get_status().version, Version(2 + 2 * empty_count));
         });
     }
 }

@@ -186,6 +186,14 @@ impl LeaseRound {
         self.list_fence_versions().partition_point(|version| *version < fence_version)
     }
 
+    /// Returns whether X fences are not above `version`, so that no later change has F acceptances. An
+    /// extension's [`Self::get_fence_version`] then shows whether W confirmations can decide one.
+    pub fn excludes_fast_quorum(&self, version: Version) -> bool {
+        let fence_count = self.list_fence_versions().partition_point(|fence| *fence <= version);
+        fence_count
+            >= self.placement.quorums.get_exclusion_threshold(&self.placement.encoding, false)
+    }
+
     /// Returns whether R shares have the lowest fence version, so that no further reply is likely to
     /// lower [`Self::get_fence_version`].
     fn has_uniform_fence(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use truckee_format::{SignedBallot, SignedProposal};
+use truckee_format::{SignedBallot, SignedProposal, Version};
 
 use super::{ShareHost, ShareMachine};
 use crate::{LeaseRecord, Refusal, changes_contents, get_root_version};
@@ -25,7 +25,19 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         })
     }
 
-    /// Every acceptance calls this: under any ballot, and also of a proposal that the share holds.
+    /// Returns the highest version that may be decided although X shares lack its proposal: that of the
+    /// latest root, or of an open change that is confirmed or legacy.
+    pub fn get_confirmed_version(&self) -> Version {
+        let confirmation = self.host.get_control().fast_votes.confirmation.as_ref();
+        let confirmed = self.get_open_change().filter(|held| {
+            held.body.write_id.is_legacy()
+                || confirmation.is_some_and(|it| it.get_subject().version == held.body.version)
+        });
+        let root_version = get_root_version(self.host.get_acceptor().latest_root);
+        confirmed.map_or(root_version, |held| held.body.version)
+    }
+
+    /// Every acceptance and confirmation calls this: under any ballot, and also for a held proposal.
     pub(super) fn check_lease_fences(&self, proposal: &SignedProposal) -> Result<(), Refusal> {
         if self.changes_contents(proposal) {
             self.host.check_lease_fences(proposal)

@@ -126,11 +126,11 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         self.host.get_acceptor().check_undecided(subject.version)?;
         self.check_rank(subject.rank)?;
         let report = self.host.build_acceptor_report();
-        if report.fast_votes.acceptance != Some((subject.epoch, subject.rank))
-            || report.accepted.is_none_or(|held| held.body.compute_digest() != subject.digest)
-        {
-            return Err(Refusal::Behind);
-        }
+        let held = report.accepted.filter(|held| {
+            report.fast_votes.acceptance == Some((subject.epoch, subject.rank))
+                && held.body.compute_digest() == subject.digest
+        });
+        self.check_lease_fences(held.as_ref().ok_or(Refusal::Behind)?)?;
         self.log_vote(|control| control.fast_votes.confirmation = Some(confirmation.clone()))
     }
 }

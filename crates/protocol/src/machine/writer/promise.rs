@@ -295,7 +295,7 @@ impl<H: WriterHost> Transition<'_, H> {
             let needs_fence = match step {
                 TakeoverStep::Proceed => round.takeover.may_hide_proposal(),
                 // The candidate's writer may have sent its successor to a share that has not reported.
-                _ => !round.takeover.has_all_reports(),
+                _ => round.takeover.may_miss_proposal(),
             };
             // The last promises may spare a new holder its fencing version.
             if needs_fence

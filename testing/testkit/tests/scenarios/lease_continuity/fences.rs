@@ -1,6 +1,9 @@
 //! The fences with which a shared lease stops earlier proposals.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use super::*;
+use crate::support::drop_request;
 
 /// Takes a reader's lease that three unreachable holders of a truncation lack, and pauses its holder.
 async fn fence_hidden_truncation(fixture: &Fixture) -> Lease {
@@ -216,6 +219,104 @@ fn shared_lease_is_unavailable_while_a_classic_proposal_may_still_commit() {
             start_servers(grid, &servers[6..8]);
             sleep(5 * SECOND).await;
             assert_eq!(file.acquire_lease(Shared).await.unwrap().get_status().version, Version(2));
+        });
+    }
+}
+
+/// A known issue: see `journal/bugs/new-delayed-writer-passes-shared-lease.md`.
+#[test]
+#[should_panic(expected = "excluding an unfinished write from the shared lease")]
+fn dead_writer_blocks_no_shared_lease_on_five_racks_without_two() {
+    run_simulation(async {
+        let mut fixture = Fixture::start_with_racks(5, 55).await;
+        fixture.servers.sort_by_key(|server| fixture.grid.get_rack(*server));
+        fixture.run_dying_writer(Edit::new().write(0, vec![1; 4096]), 2).await;
+        kill_servers(&fixture.grid, &fixture.servers[6..]);
+        fixture.holder.acquire_lease(Shared).await.map(drop).unwrap();
+    });
+}
+
+/// W = 8, R = 5, F = 9 and X = 4, so proposals are classic.
+async fn start_five_of_ten(seed: u64) -> Fixture {
+    Fixture::start_with_encoding(Encoding::new(5, 10, 2, 4096).unwrap(), 10, seed).await
+}
+
+#[test]
+fn write_quorum_grants_a_readers_lease_beside_any_dead_proposal() {
+    for (write_quorum, holder_count) in (1..=8).flat_map(|count| [(7, count), (8, count)]) {
+        run_simulation(async {
+            let fixture = match write_quorum {
+                7 => Fixture::start(56).await,
+                _ => start_five_of_ten(56).await,
+            };
+            fixture.run_dying_writer(Edit::new().write(0, vec![1; 4096]), holder_count).await;
+            kill_servers(&fixture.grid, &fixture.servers[write_quorum..]);
+            let file = fixture.open_file(false).await;
+            let case = format!("write_quorum = {write_quorum}, holder_count = {holder_count}");
+            let lease = file.acquire_lease(Shared).await.expect(&case);
+            start_servers(&fixture.grid, &fixture.servers[write_quorum..]);
+            sleep(5 * SECOND).await;
+            fixture.force_recovery().await;
+            assert!(lease.verify_held().await.unwrap(), "{case}");
+            let status = file.get_status().await.unwrap();
+            assert_eq!(status.content_id, lease.get_status().content_id, "{case}");
+        });
+    }
+}
+
+/// Eight shares accept the proposal. Two of them stop and two hide it, so the reader sees X non-holders.
+#[test]
+fn delayed_confirmations_do_not_apply_a_write_under_a_readers_lease() {
+    for is_confirmed in [false, true] {
+        run_simulation(async {
+            let fixture = start_five_of_ten(57).await;
+            let (grid, servers) = (&fixture.grid, &fixture.servers);
+            let (reader, writer) = (grid.create_client(), fixture.holder.clone());
+            let capability = writer.get_capability().to_read().unwrap();
+            let (file, reader_key) =
+                (reader.open_file(&capability).await.unwrap(), reader.key.get_public_key());
+            let (writer_key, writer_node) =
+                (fixture.client.key.get_public_key(), fixture.client.process.get_node());
+            let reply_count = Arc::new(AtomicUsize::new(0));
+            for (index, server) in servers.iter().enumerate() {
+                let (network, reply_count) = (grid.get_network().clone(), reply_count.clone());
+                let filter = move |handler: &dyn Handler, caller: &Caller, request: Request| {
+                    let Request::File(_, file_request) = &request else {
+                        return handler.handle_request(caller, request);
+                    };
+                    let is_last_step = match (index, file_request) {
+                        (8.., FileRequest::Propose { .. }) => return drop_request(),
+                        (..8, FileRequest::Propose { .. }) => !is_confirmed,
+                        (..8, FileRequest::Confirm { .. }) => is_confirmed,
+                        _ if caller.key == writer_key => false,
+                        (4 | 5, FileRequest::Lease { .. }) => {
+                            return Outcome::Ready(Ok(Reply::LeaseUpdated {
+                                fence_version: Version(1),
+                                rival_ballot: None,
+                                shared_ballot: None,
+                                open_proposal: None,
+                            }));
+                        }
+                        (4 | 5, _) if caller.key == reader_key => false,
+                        (4..8, _) => return drop_request(),
+                        _ => false,
+                    };
+                    if is_last_step && reply_count.fetch_add(1, Ordering::Relaxed) == 7 {
+                        network.set_paused(writer_node, true);
+                    }
+                    handler.handle_request(caller, request)
+                };
+                grid.set_interceptor(*server, Some(Arc::new(filter)));
+            }
+            fixture.client.process.spawn_task(async move { writer.write(0, vec![1; 4096]).await });
+            sleep(SECOND / 10).await;
+            assert_eq!(reply_count.load(Ordering::Relaxed), 8);
+            let lease = tokio::time::timeout(5 * SECOND, file.acquire_lease(Shared)).await;
+            assert_eq!(matches!(lease, Ok(Ok(_))), !is_confirmed, "is_confirmed = {is_confirmed}");
+            fixture.set_holder_paused(false);
+            sleep(5 * SECOND).await;
+            let is_applied = file.read(0, 4096).await.unwrap().data == vec![1; 4096];
+            assert!(is_confirmed || !is_applied, "the write has committed under the lease");
         });
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use truckee_client::LeaseMode::{Exclusive, Shared};
-use truckee_client::{Edit, Error, File, LEASE_LIFETIME, Lease, Version};
+use truckee_client::{Edit, Encoding, Error, File, LEASE_LIFETIME, Lease, Version};
 use truckee_format::ShareIndex;
 use truckee_protocol::{
     FileRequest, HeadRequest, Member, Placement, PlacementCertificate, Refusal, Reply, Request,
@@ -19,8 +19,8 @@ use truckee_transport::{Caller, Handler, Lane, Outcome};
 
 use crate::old_disks::{kill_servers, start_servers};
 use crate::support::{
-    KIB, RawManager, assert_contents, create_filled_file, drop_requests, map_response, reopen_file,
-    start_grid, wait_until_current,
+    KIB, RawManager, assert_contents, drop_requests, map_response, reopen_file, start_grid,
+    wait_until_current,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -57,8 +57,14 @@ impl Fixture {
     }
 
     async fn start_with_racks(rack_count: usize, seed: u64) -> Self {
+        Self::start_with_encoding(Encoding::THREE_OF_TEN, rack_count, seed).await
+    }
+
+    async fn start_with_encoding(encoding: Encoding, rack_count: usize, seed: u64) -> Self {
         let grid = start_grid(rack_count, seed);
-        let (rival, contents) = create_filled_file(&grid, 12 * KIB).await;
+        let contents = grid.fork_generator().generate_bytes(12 * KIB as usize);
+        let rival = grid.create_client().allocate_file(encoding).await.unwrap();
+        rival.write(0, contents.clone()).await.unwrap();
         wait_until_current(&rival).await;
         let (client, servers) = (grid.create_client(), grid.list_holders(&rival));
         let holder = client.open_file(rival.get_capability()).await.unwrap();
@@ -359,6 +365,39 @@ fn racing_write_does_not_apply_under_a_shared_lease() {
     }
 }
 
+/// Answers like a liar that shows its proposal only to other servers.
+fn hide_proposal(handler: &dyn Handler, caller: &Caller, request: Request) -> Outcome {
+    map_response(handler.handle_request(caller, request), |mut response| {
+        match &mut response {
+            Ok(Reply::Promised { report, .. }) => {
+                (report.accepted, report.fast_votes) = Default::default()
+            }
+            Ok(Reply::LeaseUpdated { open_proposal, .. }) => *open_proposal = None,
+            _ => {}
+        }
+        response
+    })
+}
+
+/// With k = f = 2, the liars have enough blocks for the restarted shares to adopt the proposal.
+#[test]
+fn proposal_that_liars_supply_to_a_sync_does_not_apply_under_an_exclusive_lease() {
+    run_simulation(async {
+        let encoding = Encoding::new(2, 10, 2, 4096).unwrap();
+        let fixture = Fixture::start_with_encoding(encoding, 20, 52).await;
+        fixture.run_dying_writer(Edit::new().write(0, vec![1; 4096]), 2).await;
+        for server in &fixture.servers[..2] {
+            fixture.grid.set_interceptor(*server, Some(Arc::new(hide_proposal)));
+        }
+        let lease = fixture.holder.acquire_lease(Exclusive).await.unwrap();
+        start_servers(&fixture.grid, &fixture.servers[2..]);
+        sleep(5 * SECOND).await;
+        fixture.force_recovery().await;
+        assert!(lease.verify_held().await.unwrap());
+        assert_contents(&fixture.holder, &fixture.contents).await;
+    });
+}
+
 #[test]
 fn proposal_that_only_liars_hold_does_not_apply_under_a_lease() {
     for (mode, is_partitioned) in
@@ -367,18 +406,6 @@ fn proposal_that_only_liars_hold_does_not_apply_under_a_lease() {
         run_simulation(async {
             let fixture = Fixture::start(11).await;
             fixture.run_dying_writer(Edit::new().set_size(0), 2).await;
-            let hide_proposal = |handler: &dyn Handler, caller: &Caller, request| {
-                map_response(handler.handle_request(caller, request), |mut response| {
-                    match &mut response {
-                        Ok(Reply::Promised { report, .. }) => {
-                            (report.accepted, report.fast_votes) = Default::default()
-                        }
-                        Ok(Reply::LeaseUpdated { open_proposal, .. }) => *open_proposal = None,
-                        _ => {}
-                    }
-                    response
-                })
-            };
             for server in &fixture.servers[..2] {
                 fixture.grid.set_interceptor(*server, Some(Arc::new(hide_proposal)));
             }

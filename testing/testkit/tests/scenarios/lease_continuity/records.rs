@@ -317,3 +317,47 @@ fn restarted_servers_keep_a_lease_whose_request_has_not_reached_their_peers() {
         _ = tokio::join!(fixture.holder.acquire_lease(Shared), restart_servers);
     });
 }
+
+/// A known issue: see `journal/bugs/new-released-lease-returns.md`.
+#[test]
+#[should_panic(expected = "the released lease has delayed the write")]
+fn write_does_not_wait_for_a_server_that_has_missed_a_release() {
+    run_simulation(async {
+        let fixture = Fixture::start(53).await;
+        let (grid, servers) = (&fixture.grid, &fixture.servers);
+        let lease = fixture.holder.acquire_lease(Exclusive).await.unwrap();
+        sleep(SECOND).await;
+        kill_servers(grid, &servers[..3]);
+        lease.release().await;
+        sleep(2 * LEASE_LIFETIME).await;
+        start_servers(grid, &servers[..3]);
+        let start_time = Instant::now();
+        sleep(3 * SECOND).await;
+        kill_servers(grid, &servers[9..]);
+        fixture.rival.write(0, "next").await.unwrap();
+        let uptime = start_time.elapsed();
+        assert!(uptime < LEASE_LIFETIME + SECOND, "the write has outlasted the lease: {uptime:?}");
+        assert!(uptime < 5 * SECOND, "the released lease has delayed the write: {uptime:?}");
+    });
+}
+
+/// On five racks, R shares grant the lease and the other R deny it in each sync.
+#[test]
+fn shared_lease_on_half_of_the_shares_outlasts_their_restart() {
+    run_simulation(async {
+        let fixture = Fixture::start_with_racks(5, 54).await;
+        let writer = fixture.open_file(true).await;
+        fixture.partition_holder(&fixture.servers[5..]);
+        let lease = fixture.holder.acquire_lease(Shared).await.unwrap();
+        fixture.set_holder_paused(true);
+        start_servers(&fixture.grid, &fixture.servers[..5]);
+        let resume_holder = async {
+            sleep(4 * SECOND).await;
+            fixture.set_holder_paused(false);
+        };
+        let (result, ()) = tokio::join!(writer.write(0, "lost"), resume_holder);
+        assert!(matches!(result, Err(Error::Leased { .. })), "{result:?}");
+        assert!(lease.verify_held().await.unwrap());
+        assert_contents(&fixture.rival, &fixture.contents).await;
+    });
+}
