@@ -15,6 +15,7 @@ use crate::kernel::ThreadId;
 use crate::nodes::Node;
 use crate::open_file::OpenFile;
 use crate::session::{Change, FlushScope, Session, SizeRequest};
+use crate::trash_copy::CopyTiming;
 use crate::volume::Volume;
 
 /// `st_blksize`, by which programs size their buffers. Each read request costs a round trip.
@@ -241,6 +242,11 @@ impl Volume {
             self.register_open_file(node.clone(), OpenAccMode::O_WRONLY, caller, None).await?;
         let truncate = async {
             self.check_unpinned(node)?;
+            // It may be the first step of a save. Without the lease, other clients' appends go on.
+            if size == 0 && !open_file.base.is_database_journal() {
+                Box::pin(open_file.copy_before_save(CopyTiming::BeforeTruncation)).await?;
+                open_file.copy_state.request_pin();
+            }
             open_file.apply_change(caller, Change::Claim(None)).await?;
             let session = open_file.truncate_file(caller, size, change).await?;
             session.flush_changes(FlushScope::AllThrough(open_file.handle)).await.map(|()| session)
@@ -258,6 +264,9 @@ impl OpenFile {
         size: u64,
         change: AttributeChange,
     ) -> Result<Arc<Session>> {
+        if size > 0 {
+            self.check_edit().await?;
+        }
         let (old_size, has_locks) =
             (self.session.get_size(), self.session.inspect_state(|state| state.has_locks()));
         self.begin_save(caller, 0..0, self.base.classify_resize(old_size, size, has_locks)).await?;

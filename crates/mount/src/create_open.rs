@@ -28,6 +28,15 @@ impl Volume {
         creation: &Creation,
         flags: OpenFlags,
     ) -> Result<(FileAttr, FileHandle)> {
+        let change = Box::pin(self.create_or_open_file(creation, flags));
+        self.run_entry_change([creation.parent; 2], creation.caller, change).await
+    }
+
+    async fn create_or_open_file(
+        &self,
+        creation: &Creation,
+        flags: OpenFlags,
+    ) -> Result<(FileAttr, FileHandle)> {
         let is_save = flags.acc_mode() != OpenAccMode::O_RDONLY && !has_flag(flags, OFlags::APPEND);
         let is_exclusive = has_flag(flags, OFlags::EXCL);
         for _ in 0..MAX_ATTEMPT_COUNT {

@@ -11,6 +11,7 @@ use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::open_file::{OpenFile, has_flag};
 use crate::session::{Change, FlushScope, WriteRequest};
+use crate::trash_copy::CopyTiming;
 use crate::volume::Volume;
 
 impl Volume {
@@ -26,6 +27,7 @@ impl Volume {
         let OpenFile { session, reader, base, .. } = &*open_file;
         let bytes = offset..offset.saturating_add(length.into());
         session.inspect_state(|state| state.check_reader(handle, false))?;
+        let drop_flag = open_file.find_rewrite_drop_flag();
         let (view, data) = match reader.is_pinned() {
             true => reader.read_range(bytes.clone()).await?,
             false => open_file.read_in_pass(caller, bytes.clone()).await?,
@@ -34,6 +36,8 @@ impl Volume {
         session.inspect_state(|state| state.check_reader(handle, needs_base))?;
         let contents = Contents::new(open_file.node.get_file_id(), view.get_status());
         base.record_read(offset, data.len(), contents, session.get_size());
+        let drop_flag = drop_flag.or_else(|| open_file.find_rewrite_drop_flag());
+        base.record_rewrite_read(offset, drop_flag.filter(|_| !reader.is_pinned()));
         if open_file.can_write {
             session.record_read(handle, bytes, view);
         }
@@ -63,6 +67,7 @@ impl Volume {
         let is_first_readahead =
             open_file.session.is_first_page_read(open_file.node.number, caller)
                 && (offset == 0 || u64::from(length) > procfs::page_size());
+        let drop_flag = open_file.find_rewrite_drop_flag();
         let (contents, data) =
             open_file.session.read_pages((handle, caller), reader, bytes, min_size).await?;
         // The kernel may have a larger size, and ignore this short read because of a reply to another
@@ -85,6 +90,8 @@ impl Volume {
             open_file.session.wait_for_short_reads().await;
         }
         open_file.base.record_read(offset, data.len(), contents, open_file.session.get_size());
+        let drop_flag = drop_flag.or_else(|| open_file.find_rewrite_drop_flag());
+        open_file.base.record_rewrite_read(offset, drop_flag);
         self.share_page_base(&open_file, contents);
         Ok(data)
     }
@@ -123,6 +130,10 @@ impl Volume {
         open_file.end_reads();
         let (is_append, is_synchronous) =
             (has_flag(flags, OFlags::APPEND), has_flag(flags, OFlags::SYNC));
+        match is_append {
+            true => open_file.check_copy_space().await?,
+            false => open_file.check_edit().await?,
+        }
         let end = offset.saturating_add(data.len() as u64);
         node.record_extension(end);
         let request = WriteRequest {
@@ -141,7 +152,7 @@ impl Volume {
         {
             open_file.apply_change(caller, Change::Claim(Some(offset..end))).await?;
             if base.may_lack_changes(&session.get_base()) {
-                Box::pin(open_file.copy_before_save()).await?;
+                Box::pin(open_file.copy_before_save(CopyTiming::BeforeCommit)).await?;
                 base.record_copy();
             }
         }
@@ -169,6 +180,7 @@ impl Volume {
         if !FallocateFlags::all().contains(mode) {
             return Err(Errno::EOPNOTSUPP.into());
         }
+        open_file.check_edit().await?;
         let keeps_size = mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
         let min_size = if keeps_size { 0 } else { check_file_size(end)? };
         open_file.node.record_extension(min_size);

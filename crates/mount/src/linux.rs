@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use fuser::{INodeNo, Notifier};
 use futures::FutureExt;
@@ -10,12 +11,15 @@ use futures::future::BoxFuture;
 use procfs::process::StatFlags;
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::kernel::{CloseCause, InodeGuard, Kernel, ProcessId, ThreadId};
 use crate::size_probe::SizeProbe;
 
 /// The index of the thread's flags among the fields of `/proc/TID/stat` that follow its name.
 const FLAGS_FIELD_INDEX: usize = 6;
+/// The limit of a search for duplicates, which could wait for an `exec` that waits for the `close`.
+const DUPLICATE_SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct LinuxKernel {
     /// It is set before the first request is read.
@@ -51,6 +55,35 @@ fn has_terminating_signal(thread_id: u32) -> bool {
 /// Linux turns a signal that ends a process into a pending `SIGKILL` of each of its threads.
 pub(crate) fn has_fatal_signal(ThreadId(thread_id): ThreadId) -> bool {
     read_signal_mask(thread_id, "SigPnd:") & (1 << (libc::SIGKILL - 1)) != 0
+}
+
+/// Counts the writable descriptors of `thread_id` whose `st_ino` is `stat_number`.
+fn count_writable_descriptors(thread_id: u32, stat_number: INodeNo) -> io::Result<usize> {
+    let is_match = |entry: io::Result<std::fs::DirEntry>| {
+        let text = std::fs::read_to_string(entry.ok()?.path()).ok()?;
+        let find_field = |key| Some(text.lines().find_map(|line| line.strip_prefix(key))?.trim());
+        let access = i32::from_str_radix(find_field("flags:")?, 8).ok()? & libc::O_ACCMODE;
+        Some(access != libc::O_RDONLY && find_field("ino:")?.parse() == Ok(stat_number.0))
+    };
+    match std::fs::read_dir(format!("/proc/{thread_id}/fdinfo")) {
+        Ok(entries) => Ok(entries.filter_map(is_match).filter(|is_match| *is_match).count()),
+        // Only root can list the descriptors of an exiting thread, which has none left.
+        Err(_) if read_status_field(thread_id, "VmSize:").is_none() => Ok(0),
+        Err(error) => Err(error),
+    }
+}
+
+/// A process whose descriptors are hidden may have a duplicate. Such a child counts as having none.
+fn search_for_duplicate(thread_id: u32, stat_number: INodeNo, other_count: usize) -> bool {
+    let has_duplicate =
+        |id| count_writable_descriptors(id, stat_number).map(|count| count > other_count);
+    has_duplicate(thread_id).unwrap_or(true) || {
+        let children =
+            std::fs::read_to_string(format!("/proc/{thread_id}/task/{thread_id}/children"));
+        let children = children.unwrap_or_default();
+        let mut pids = children.split_whitespace().flat_map(str::parse);
+        pids.any(|pid| has_duplicate(pid).unwrap_or(false))
+    }
 }
 
 impl Kernel for LinuxKernel {
@@ -133,5 +166,18 @@ impl Kernel for LinuxKernel {
             }
             Some(_) => CloseCause::Exit,
         }
+    }
+
+    fn may_have_duplicate(
+        &self,
+        ThreadId(thread_id): ThreadId,
+        stat_number: INodeNo,
+        other_count: usize,
+    ) -> BoxFuture<'static, bool> {
+        let search =
+            spawn_blocking(move || search_for_duplicate(thread_id, stat_number, other_count));
+        timeout(DUPLICATE_SEARCH_TIMEOUT, search)
+            .map(|result| !matches!(result, Ok(Ok(false))))
+            .boxed()
     }
 }

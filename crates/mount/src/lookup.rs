@@ -168,8 +168,12 @@ impl Volume {
         if needs_lease {
             parent.record_lease_outcome();
         }
-        // A failed walk is not repeated again.
-        let fetched_entry = result.inspect_err(|_| _ = self.refused_opens.lock().pop(&caller.0))?;
+        // A failed walk is not repeated again, also if it ends with a creation or a rename.
+        let fetched_entry = result.inspect_err(|_| {
+            if self.refused_opens.lock().pop(&caller.0).is_some() {
+                self.repeated_changes.lock().put(caller.0, ());
+            }
+        })?;
         // A working directory may be in a tree that went to the trash with all its entries.
         directory.check_active().await?;
         let may_alias = self.can_repeat_open(caller, parent.number, fetched_entry.0.file_id);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use fuser::{Errno, FileHandle, LockOwner, OpenAccMode, OpenFlags};
@@ -23,7 +23,7 @@ use crate::nodes::Node;
 use crate::read_pass::PassTracker;
 use crate::read_run::RunTracker;
 use crate::session::{Change, Descriptor, EndedCalls, FlushScope, Session};
-use crate::trash_copy::CopyState;
+use crate::trash_copy::{CopyState, CopyTiming};
 use crate::volume::Volume;
 use crate::write_back::WriteBack;
 
@@ -73,14 +73,29 @@ impl OpenFile {
         self.node
             .check_name(&self.write_back.entry_changes, &self.session.get_base(), false)
             .await?;
-        let verdict = self.base.check_save(kind, &self.session.get_base())?;
+        let mut verdict = self.base.check_save(kind, &self.session.get_base(), false)?;
+        if verdict.needs_copy {
+            Box::pin(self.copy_before_save(CopyTiming::BeforeCommit)).await?;
+            verdict = self.base.check_save(kind, &self.session.get_base(), true)?;
+        }
         if verdict.is_blind {
             self.session.mark_blind_writer(self.handle);
         }
-        if verdict.may_lose_changes {
-            Box::pin(self.copy_before_save()).await?;
-        }
         Ok(())
+    }
+
+    pub(crate) fn find_rewrite_drop_flag(&self) -> Option<Arc<AtomicBool>> {
+        self.session.inspect_state(|state| state.find_rewrite_drop_flag())
+    }
+
+    /// Precedes a change at an offset, or of the size to more than 0.
+    pub(crate) async fn check_edit(&self) -> Result<()> {
+        self.check_copy_space().await?;
+        // A descriptor that has failed reports its own error.
+        match self.session.inspect_state(|state| state.has_failed(self.handle)) {
+            true => Ok(()),
+            false => self.base.check_rewrite_read(),
+        }
     }
 
     /// Takes the lease for a change of `target`, and checks the save that it begins, if any.
@@ -253,7 +268,13 @@ impl Volume {
                 self.check_unpinned(node)?;
             }
             open_file.session.refresh_pages(node.number).await;
-            if has_flag(flags, OFlags::TRUNC) {
+            let is_truncating = has_flag(flags, OFlags::TRUNC);
+            if open_file.can_write && !(is_truncating && open_file.session.get_size() > 0) {
+                self.write_back
+                    .trash_copies
+                    .continue_save(node.get_file_id(), &open_file.copy_state);
+            }
+            if is_truncating {
                 open_file.begin_rewrite(caller).await?;
             }
             Ok(open_file.handle)
@@ -336,10 +357,11 @@ impl Volume {
             ThreadId::UNMAPPED => open_file.check_unmapped_caller(Some(owner)).await,
             _ => Ok(()),
         };
-        self.prepare_close(&open_file, caller, process.is_some());
+        let preparation = self.prepare_close(&open_file, caller, process.map(|it| it.pid)).await;
+        let process = process.filter(|_| preparation.is_ok());
         let close_result =
             open_file.session.close_descriptor((handle, caller), process, owner).await;
-        result.and(close_result)
+        result.and(preparation).and(close_result)
     }
 
     /// Ends `handle`. Writes from a mapping may follow the last `flush_handle`. They are committed in

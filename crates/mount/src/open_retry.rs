@@ -1,4 +1,4 @@
-//! Uses the one repetition of a path walk that Linux makes after an `open` has failed with `ESTALE`.
+//! Uses the one repetition of a path walk that Linux makes after a call has failed with `ESTALE`.
 //!
 //! No request says whether its path was relative, or whether a lookup belongs to an `open` or to a
 //! rename. The repeated walk shows both. Unmapped threads share one ID, so their repetitions cannot be
@@ -16,9 +16,10 @@ use crate::nodes::{Location, Node};
 use crate::open_file::has_flag;
 use crate::volume::Volume;
 
-/// An `open` that Linux is repeating.
+/// An `open` or a rename that Linux is repeating.
 #[derive(Clone, Copy)]
 pub(crate) struct RefusedOpen {
+    /// The file, or the directory that gets the entry of a creation or a rename.
     file_id: FileId,
     /// The directory in which the first walk has found the file.
     parent: INodeNo,
@@ -61,6 +62,46 @@ impl Volume {
         let ancestors = self.list_ancestors(location);
         let results = join_all(ancestors.iter().map(|ancestor| ancestor.is_moved())).await;
         results.into_iter().position(|is_moved| is_moved)
+    }
+
+    /// Runs `change`, a rename from `parent` to `new_parent` or a creation in both. Below a moved directory
+    /// it first fails with `ESTALE`, so that it runs there only for a relative path.
+    pub(crate) async fn run_entry_change<T>(
+        &self,
+        [parent, new_parent]: [INodeNo; 2],
+        caller: ThreadId,
+        change: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        if caller == ThreadId::UNMAPPED {
+            return change.await;
+        }
+        let nodes = [self.get_node(parent)?, self.get_node(new_parent)?];
+        let file_id = nodes[1].get_file_id();
+        let locations = nodes.map(|node| node.locate_child(b""));
+        let distinct_locations = &locations[usize::from(parent == new_parent)..];
+        let depths =
+            join_all(distinct_locations.iter().map(|it| self.find_moved_ancestor(it))).await;
+        let can_repeat = self.repeated_changes.lock().pop(&caller.0).is_none()
+            && self.can_repeat_open(caller, parent, file_id);
+        if depths.iter().any(Option::is_some) {
+            // A repeated creation needs it too, if it opens a file that another client has just created.
+            self.refused_opens.lock().put(caller.0, RefusedOpen { file_id, parent });
+            if can_repeat {
+                return Err(Errno::ESTALE.into());
+            }
+        }
+        let process = self.kernel.get_process_id(caller);
+        for (location, depth) in distinct_locations.iter().zip(depths) {
+            match depth {
+                Some(depth) => self.moved_depths.lock().put((process, location.parent), depth),
+                None => self.moved_depths.lock().pop(&(process, location.parent)),
+            };
+        }
+        let result = change.await;
+        if !can_repeat || result.is_ok() {
+            self.refused_opens.lock().pop(&caller.0);
+        }
+        result
     }
 
     /// Returns whether `caller` must open another node instead of `node`, which lookups now return.

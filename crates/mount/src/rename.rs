@@ -31,6 +31,18 @@ impl Volume {
         flags: RenameFlags,
         caller: ThreadId,
     ) -> Result<()> {
+        let change =
+            self.rename_with_retries((parent, name), (new_parent, new_name), flags, caller);
+        self.run_entry_change([parent, new_parent], caller, Box::pin(change)).await
+    }
+
+    async fn rename_with_retries(
+        &self,
+        (parent, name): (INodeNo, &[u8]),
+        (new_parent, new_name): (INodeNo, &[u8]),
+        flags: RenameFlags,
+        caller: ThreadId,
+    ) -> Result<()> {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return Err(Errno::EINVAL.into());
         }
@@ -270,7 +282,7 @@ impl Rename<'_> {
         }
         if let Some(node) = volume.find_entry_node(parent, &source) {
             if let Some(contents) = node.get_newest_contents() {
-                let path = volume.build_base_path(&location);
+                let path = volume.build_save_path(&location, self.caller);
                 let mut table = volume.write_back.bases.lock();
                 let is_own = !self.is_backup() && table.has_saved(self.caller, &path);
                 if source_contents.is_some() {

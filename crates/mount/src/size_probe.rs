@@ -56,8 +56,16 @@ pub(crate) struct SizeProbe {
 ///
 /// A killed thread keeps waiting for a request that the mount has read. If it shared the descriptor of
 /// `/dev/fuse`, the connection would never be aborted, and the process would never end.
+///
+/// The thread also blocks all signals, because a handler reports its signal through a descriptor.
 #[expect(unsafe_code, reason = "rustix has no close_range")]
 fn detach_thread() -> io::Result<u32> {
+    // SAFETY: `signals` is initialized before its use.
+    unsafe {
+        let mut signals = std::mem::zeroed();
+        libc::sigfillset(&mut signals);
+        libc::pthread_sigmask(libc::SIG_SETMASK, &signals, std::ptr::null_mut());
+    }
     // SAFETY: the call closes no descriptor of another thread, and this one uses none afterwards.
     match unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } {
         // SAFETY: the call has no precondition.
@@ -206,6 +214,17 @@ mod tests {
     impl Wake for DescriptorWaker {
         fn wake(self: Arc<Self>) {
             _ = self.result_sender.send((&self.writer).write_all(&[1]));
+        }
+    }
+
+    #[test]
+    fn thread_without_descriptors_blocks_signals() {
+        let read_status = |_| std::fs::read_to_string("/proc/thread-self/status");
+        let status = run_detached(read_status).unwrap().unwrap();
+        let mask = status.lines().find_map(|line| line.strip_prefix("SigBlk:")).unwrap();
+        let mask = u64::from_str_radix(mask.trim(), 16).unwrap();
+        for signal in [libc::SIGHUP, libc::SIGINT, libc::SIGTERM] {
+            assert_ne!(mask & (1 << (signal - 1)), 0, "signal {signal} is not blocked");
         }
     }
 

@@ -11,10 +11,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use fuser::Errno;
 use futures::{StreamExt, TryStreamExt};
 use lru::LruCache;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use truckee_client::{ContentId, Edit, File, FileId, FileStatus, PinnedReader};
@@ -24,7 +26,7 @@ use crate::errno::Result;
 use crate::kernel::{CloseCause, ThreadId};
 use crate::nodes::{Location, Node};
 use crate::open_file::OpenFile;
-use crate::session::RELEASE_DELAY;
+use crate::session::{FlushScope, RELEASE_DELAY};
 use crate::volume::Volume;
 use crate::write_back::WriteBack;
 
@@ -37,8 +39,27 @@ const MAX_READ_FAILURE_COUNT: usize = 3;
 /// The attempts in an outage at a copy that follows the commit.
 const MAX_ATTEMPT_COUNT: usize = 64;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The attempts at a copy that precedes the first change of a save.
+const MAX_INITIAL_ATTEMPT_COUNT: usize = 3;
+/// A file up to this size may be no larger than the header of its next version.
+const MAX_HEADER_BYTES: u64 = 4096;
+/// How long a replaced version without a copy stays pinned after a release, for the save's next step.
+const REOPEN_TIMEOUT: Duration = Duration::from_secs(5);
+/// The most recently rewritten files that keep such a pin.
+const MAX_PINNED_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
+/// The later descriptors of one such file that can wait for the release of an earlier one.
+const MAX_QUEUED_STEP_COUNT: usize = 16;
+
+/// Connects later descriptors of a file to the task that pins its replaced version.
+struct PinnedVersion {
+    step_sender: mpsc::Sender<Arc<CopyState>>,
+    /// It is cancelled when another rewrite replaces data of the file.
+    next_save: CancellationToken,
+}
 
 struct FinishedCopy {
+    saver_pid: u32,
+    content_id: ContentId,
     directory: Directory,
     id: TrashId,
     /// Whether the save that replaced it is known to be unfinished. It then stays until it expires.
@@ -50,16 +71,36 @@ pub(crate) struct TrashCopies {
     tasks: TaskTracker,
     /// The finished copies of each file, the oldest first.
     by_file: Mutex<LruCache<FileId, VecDeque<FinishedCopy>>>,
+    pinned_versions: Mutex<LruCache<FileId, PinnedVersion>>,
 }
 
 impl TrashCopies {
     pub(crate) fn new() -> Self {
-        Self { tasks: TaskTracker::new(), by_file: LruCache::sparse(MAX_FILE_COUNT).into() }
+        Self {
+            tasks: TaskTracker::new(),
+            by_file: LruCache::sparse(MAX_FILE_COUNT).into(),
+            pinned_versions: LruCache::sparse(MAX_PINNED_FILE_COUNT).into(),
+        }
     }
 
     pub(crate) async fn wait_for_copies(&self) {
         self.tasks.close();
         self.tasks.wait().await;
+    }
+
+    /// Treats the descriptor of `state` as a further step of the last save of `file_id`, if that is recent.
+    pub(crate) fn continue_save(&self, file_id: FileId, state: &Arc<CopyState>) {
+        let sender = self.pinned_versions.lock().get(&file_id).map(|it| it.step_sender.clone());
+        if sender.is_some_and(|sender| sender.try_send(state.clone()).is_ok()) {
+            state.progress.lock().has_request = true;
+        }
+    }
+
+    /// Returns `has_killed_writer` of the last copy of `file_id`, if a save by process `pid` has caused it.
+    fn find_kill_flag(&self, file_id: FileId, pid: u32) -> Option<Arc<AtomicBool>> {
+        let by_file = self.by_file.lock();
+        let copy = by_file.peek(&file_id)?.back().filter(|copy| copy.saver_pid == pid)?;
+        Some(copy.has_killed_writer.clone())
     }
 
     /// Adds `copy` of `file_id`, and returns the one to purge.
@@ -68,7 +109,10 @@ impl TrashCopies {
         let copies = by_file.get_or_insert_mut(file_id, VecDeque::new);
         copies.push_back(copy);
         copies.retain(|copy| !copy.has_killed_writer.load(Ordering::Relaxed));
-        (copies.len() > MAX_COPIES_PER_FILE).then(|| copies.pop_front())?
+        // The copies of a save that keeps being refused must not displace those of other versions.
+        let last_id = copies.back()?.content_id;
+        let index = copies.iter().take(MAX_COPIES_PER_FILE).position(|it| it.content_id == last_id);
+        (copies.len() > MAX_COPIES_PER_FILE).then(|| copies.remove(index.unwrap_or(0)))?
     }
 }
 
@@ -79,10 +123,22 @@ pub(crate) enum CopyTiming {
     AfterKill,
     /// After the commit, from a pin, unless the release of the descriptor follows.
     AfterCommit,
-    /// Like `BeforeCommit`, but full servers do not stop the commit, which frees space.
+    /// Like `BeforeCommit`, but full servers or an unreadable version do not stop the commit, which
+    /// frees space.
     BeforeTruncation,
     /// The commit waits for the copy, and fails with it.
     BeforeCommit,
+}
+
+impl CopyTiming {
+    /// Returns the least that a rewrite with `data_bytes` needs over `old_size` bytes. The first step of
+    /// a save sends the requests of a whole one, but it has only a small part of the data.
+    pub(crate) fn choose_for_save(old_size: u64, data_bytes: u64) -> Self {
+        match old_size > MAX_HEADER_BYTES && data_bytes <= old_size / 2 {
+            true => Self::BeforeTruncation,
+            false => Self::AfterKill,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -93,11 +149,14 @@ struct CopyProgress {
     /// The contents of the last copy that is complete, or has begun after its commit.
     copied_id: Option<ContentId>,
     read_failure_count: usize,
+    /// Whether a `close` has left the empty rewrite unfinished, because full servers refused its copy.
+    lacks_space: bool,
 }
 
 /// One descriptor's part in the copies.
 #[derive(Default)]
 pub(crate) struct CopyState {
+    opener_pid: u32,
     progress: Mutex<CopyProgress>,
     has_killed_writer: Arc<AtomicBool>,
     /// It is cancelled at a `close` by a process that may have been killed.
@@ -106,16 +165,34 @@ pub(crate) struct CopyState {
 }
 
 impl CopyState {
-    /// Follows the end of the descriptor's rewrite of `node` by a call that requires `min_timing`.
+    pub(crate) fn new(opener_pid: u32) -> Self {
+        Self { opener_pid, ..Self::default() }
+    }
+
+    /// Follows the end of the descriptor's rewrite of `node`, at `size` bytes, by a call that requires
+    /// `min_timing`.
     pub(crate) fn request_copy(
         self: &Arc<Self>,
         node: &Arc<Node>,
+        size: u64,
         min_timing: Option<CopyTiming>,
     ) -> Option<CopyRequest> {
         let progress = &mut *self.progress.lock();
         let timing = progress.requested_timing.take().max(min_timing)?;
         progress.has_request = true;
+        // The program has only emptied the file, which frees space.
+        if std::mem::take(&mut progress.lacks_space)
+            && size == 0
+            && !self.has_killed_writer.load(Ordering::Relaxed)
+        {
+            return None;
+        }
         Some(CopyRequest { state: self.clone(), node: node.clone(), timing })
+    }
+
+    /// Makes the descriptor's next rewrite pin the version that it replaces, unless that has a copy.
+    pub(crate) fn request_pin(&self) {
+        self.progress.lock().requested_timing.get_or_insert(CopyTiming::AfterKill);
     }
 
     /// Follows the release. It cancels a copy for which nothing but a late release has given a reason.
@@ -145,6 +222,10 @@ pub(crate) struct CopyError {
 /// A failed read of the pinned version is an error of the source.
 fn is_read_failure(error: &Error) -> bool {
     matches!(error, Error::Client(truckee_client::Error::Source(_)))
+}
+
+fn is_disk_full(error: &Error) -> bool {
+    matches!(error, Error::Client(truckee_client::Error::DiskFull { .. }))
 }
 
 fn is_transient(error: &Error) -> bool {
@@ -177,6 +258,8 @@ impl CopyRequest {
         let Some(directory) = location.directory.clone().filter(|_| is_needed) else {
             return Ok(None);
         };
+        let earlier = write_back.trash_copies.pinned_versions.lock().pop(&self.node.get_file_id());
+        earlier.inspect(|version| version.next_save.cancel());
         let view = match file.get_newest_view() {
             Some(view) if view.get_status().version >= base.version => view,
             _ => {
@@ -199,9 +282,13 @@ impl CopyRequest {
                     Ok(id) => copy.record_copy(id),
                     // The file is in the trash with its directory.
                     Err(Error::Removed) => {}
-                    Err(Error::Client(truckee_client::Error::DiskFull { .. }))
-                        if timing == CopyTiming::BeforeTruncation => {}
-                    Err(error) => return Err(self.classify_error(error)),
+                    Err(error) => {
+                        let error = self.classify_error(error);
+                        if error.is_transient || timing == CopyTiming::BeforeCommit {
+                            return Err(error);
+                        }
+                        copy.log_failure(&error.cause);
+                    }
                 }
                 None
             }
@@ -259,9 +346,16 @@ impl PendingCopy {
 
     /// Counts the copy, which is stored as `id`, and starts to purge the file's oldest past the limit.
     fn record_copy(self, id: TrashId) {
+        let content_id = self.reader.get_status().content_id;
         let Self { write_back, file_id, directory, location, state, .. } = self;
         let has_killed_writer = state.has_killed_writer.clone();
-        let copy = FinishedCopy { directory, id, has_killed_writer };
+        let copy = FinishedCopy {
+            saver_pid: state.opener_pid,
+            content_id,
+            directory,
+            id,
+            has_killed_writer,
+        };
         let Some(old) = write_back.trash_copies.add_copy(file_id, copy) else { return };
         write_back.trash_copies.tasks.spawn(async move {
             if let Err(error) = Box::pin(old.directory.purge_entry(old.id)).await {
@@ -270,26 +364,59 @@ impl PendingCopy {
         });
     }
 
-    /// Starts the copy unless the release of the descriptor follows the commit that has just ended.
-    pub(crate) fn run_unless_released(self) {
-        self.write_back.clone().trash_copies.tasks.spawn(async move {
-            if self.timing == CopyTiming::AfterKill {
-                tokio::select! {
-                    biased;
-                    () = self.state.possible_kill.cancelled() => {}
-                    () = self.state.cancellation.cancelled() => return,
-                    // The program can no longer finish the file.
-                    () = self.write_back.unmounting.cancelled() => {}
-                }
+    fn log_failure(&self, error: &Error) {
+        tracing::warn!("cannot copy the old {} to the trash: {error}", self.location.path);
+    }
+
+    /// Stores the copy at its `timing`. Returns `None` if the release of the descriptor cancels it.
+    async fn store_unless_released(&self) -> Option<Result<TrashId, Error>> {
+        if self.timing == CopyTiming::AfterKill {
+            tokio::select! {
+                biased;
+                () = self.state.possible_kill.cancelled() => {}
+                () = self.state.cancellation.cancelled() => return None,
+                // The program can no longer finish the file.
+                () = self.write_back.unmounting.cancelled() => {}
             }
-            let copy = Box::pin(self.store_with_retries());
-            let result = self.state.cancellation.run_until_cancelled(copy).await;
+        }
+        self.state.cancellation.run_until_cancelled(Box::pin(self.store_with_retries())).await
+    }
+
+    /// Stores the copy if a process is killed that has one of the descriptors from `step_receiver`.
+    async fn watch_later_steps(
+        &mut self,
+        mut step_receiver: mpsc::Receiver<Arc<CopyState>>,
+    ) -> Option<Result<TrashId, Error>> {
+        self.timing = CopyTiming::AfterKill;
+        loop {
+            let step = timeout(REOPEN_TIMEOUT, step_receiver.recv());
+            self.state = tokio::select! {
+                biased;
+                state = step => state.ok()??,
+                () = self.write_back.unmounting.cancelled() => return None,
+            };
+            if let Some(result) = self.store_unless_released().await {
+                return Some(result);
+            }
+        }
+    }
+
+    /// Starts the copy unless the release of the descriptor follows the commit that has just ended, and
+    /// no later step of the save is killed.
+    pub(crate) fn run_unless_released(mut self) {
+        let (step_sender, step_receiver) = mpsc::channel(MAX_QUEUED_STEP_COUNT);
+        let (write_back, next_save) = (self.write_back.clone(), CancellationToken::new());
+        let version = PinnedVersion { step_sender, next_save: next_save.clone() };
+        write_back.trash_copies.pinned_versions.lock().put(self.file_id, version);
+        write_back.trash_copies.tasks.spawn(async move {
+            let mut result = self.store_unless_released().await;
+            if result.is_none() {
+                let copy = self.watch_later_steps(step_receiver);
+                result = next_save.run_until_cancelled(copy).await.flatten();
+            }
             match result {
                 Some(Ok(id)) => self.record_copy(id),
-                Some(Err(error)) => {
-                    let path = &self.location.path;
-                    tracing::warn!("cannot copy the old {path} to the trash: {error}");
-                }
+                Some(Err(error)) => self.log_failure(&error),
                 None => {}
             }
         });
@@ -297,13 +424,28 @@ impl PendingCopy {
 }
 
 impl OpenFile {
-    /// Copies the stored version. The session must hold the exclusive lease.
-    pub(crate) async fn copy_before_save(&self) -> Result<()> {
-        let (state, node) = (self.copy_state.clone(), self.node.clone());
-        let request = CopyRequest { state, node, timing: CopyTiming::BeforeCommit };
+    /// Makes one attempt to copy the stored version. `timing` must not defer the copy.
+    async fn copy_stored_version(&self, timing: CopyTiming) -> Result<(), CopyError> {
+        let request =
+            CopyRequest { state: self.copy_state.clone(), node: self.node.clone(), timing };
         let base = self.session.get_base();
-        let result = request.preserve_version(&self.write_back, &self.node.file, &base).await;
-        result.map(drop).map_err(|CopyError { cause, .. }| {
+        Box::pin(request.preserve_version(&self.write_back, &self.node.file, &base)).await.map(drop)
+    }
+
+    /// Copies the stored version before the first change of a save. That is the version which the save
+    /// replaces if the session holds the exclusive lease.
+    pub(crate) async fn copy_before_save(&self, timing: CopyTiming) -> Result<()> {
+        let mut result = self.copy_stored_version(timing).await;
+        for _ in 1..MAX_INITIAL_ATTEMPT_COUNT {
+            if !result.as_ref().is_err_and(|error| error.is_transient)
+                || self.write_back.unmounting.is_cancelled()
+            {
+                break;
+            }
+            sleep(RETRY_INTERVAL).await;
+            result = self.copy_stored_version(timing).await;
+        }
+        result.map_err(|CopyError { cause, .. }| {
             let path = &self.node.get_location().path;
             tracing::error!(
                 "cannot save {path}: cannot copy the old version to the trash: {cause}"
@@ -311,60 +453,113 @@ impl OpenFile {
             cause.into()
         })
     }
+
+    /// Copies the version that the descriptor's empty rewrite replaces. Returns `false` if the servers are
+    /// full. After any other failure the commit repeats the copy.
+    async fn copy_before_empty_rewrite(&self) -> bool {
+        if self.copy_state.progress.lock().lacks_space {
+            return false;
+        }
+        let lacks_space = self.session.flush_changes(FlushScope::Ready).await.is_ok()
+            && (self.copy_stored_version(CopyTiming::BeforeCommit).await)
+                .is_err_and(|error| is_disk_full(&error.cause));
+        let progress = &mut *self.copy_state.progress.lock();
+        // Another call may have ended the rewrite in the meantime.
+        progress.lacks_space = lacks_space && progress.requested_timing.is_some();
+        progress.has_request = true;
+        !progress.lacks_space
+    }
+
+    /// Precedes a change that adds data. It drops a rewrite whose copy full servers have refused, because
+    /// a shell would ignore the failure of the last `close`.
+    pub(crate) async fn check_copy_space(&self) -> Result<()> {
+        if !self.copy_state.progress.lock().lacks_space {
+            return Ok(());
+        }
+        self.session.abandon_rewrite(self.handle, Errno::ENOSPC.into()).await;
+        Err(Errno::ENOSPC.into())
+    }
 }
 
 impl Volume {
-    /// Precedes a `close` of `closed` by `caller`, which `may_be_user` of it. Records what that
-    /// shows about a rewrite of the file.
-    pub(crate) fn prepare_close(
+    /// Precedes a `close` of `closed` by `caller`. `user_pid` is its process, if that may have written the
+    /// descriptor. Records what that shows about a rewrite of the file.
+    ///
+    /// It fails if the `close` must not end the rewrite: on full servers, only the descriptor's next
+    /// request tells `: > file` from `command > file`.
+    pub(crate) async fn prepare_close(
         &self,
         closed: &Arc<OpenFile>,
         caller: ThreadId,
-        may_be_user: bool,
-    ) {
-        let session = &closed.session;
+        user_pid: Option<u32>,
+    ) -> Result<()> {
+        let (session, may_be_user) = (&closed.session, user_pid.is_some());
         let (takes_part, rewriter, has_locks) = session.inspect_state(|state| {
             (state.is_rewritten_through(closed.handle), state.find_rewriter(), state.has_locks())
         });
         let has_copy = may_be_user && closed.copy_state.progress.lock().has_request;
+        let copies = &self.write_back.trash_copies;
+        let kill_flag =
+            user_pid.and_then(|pid| copies.find_kill_flag(closed.node.get_file_id(), pid));
         // The `close` of any descriptor removes its process's `fcntl` locks, which ends the rewrite.
         let rewriter = rewriter.filter(|_| has_locks || (may_be_user && takes_part));
-        if !has_copy && rewriter.is_none() {
-            return;
+        if !has_copy && kill_flag.is_none() && rewriter.is_none() {
+            return Ok(());
         }
         let cause = match caller {
             ThreadId::UNMAPPED => CloseCause::Unknown,
             _ => self.kernel.find_close_cause(caller),
         };
+        if let Some(kill_flag) = kill_flag {
+            kill_flag.fetch_or(cause == CloseCause::Signal, Ordering::Relaxed);
+        }
         if has_copy {
             closed.copy_state.record_close(cause, None);
         }
         let Some(rewriter) = rewriter.and_then(|it| self.open_files.get_handle(it).ok()) else {
-            return;
+            return Ok(());
         };
         let pid = self.kernel.get_process_id(caller).pid;
         if matches!(cause, CloseCause::Signal | CloseCause::PossibleSignal) {
             session.record_killed_holder(pid);
         }
         if !session.inspect_state(|state| state.is_descriptor_used_by(rewriter.handle, pid)) {
-            return;
+            return Ok(());
         }
         if cause == CloseCause::Signal {
             session.record_kill(rewriter.handle, pid);
         }
         let is_empty = session.get_size() == 0;
+        let (is_from_open, is_shared, other_count) = session.inspect_state(|state| {
+            let other_count = state.count_other_writers(rewriter.handle, pid);
+            (
+                state.has_rewrite_from_open(),
+                state.is_descriptor_shared(rewriter.handle),
+                other_count,
+            )
+        });
+        let is_last = matches!(cause, CloseCause::Call | CloseCause::Exit)
+            && !self.kernel.may_have_duplicate(caller, closed.node.stat_number, other_count).await;
         // A redirection closes the original descriptor before its first write. Any other process that has
         // used the descriptor still has it, because its `close` would have ended the rewrite.
-        let may_continue = session.inspect_state(|state| {
-            state.has_rewrite_from_open()
-                && (is_empty || state.is_descriptor_shared(rewriter.handle))
-        });
-        let timing = match cause {
-            _ if may_continue => CopyTiming::BeforeCommit,
-            CloseCause::Call | CloseCause::Exit => CopyTiming::AfterCommit,
-            CloseCause::Unknown if is_empty => CopyTiming::BeforeTruncation,
-            _ => CopyTiming::BeforeCommit,
+        let timing = if is_from_open && (is_empty || is_shared) {
+            CopyTiming::BeforeCommit
+        } else if is_last {
+            CopyTiming::AfterCommit
+        } else if is_empty && !matches!(cause, CloseCause::Signal | CloseCause::PossibleSignal) {
+            CopyTiming::BeforeTruncation
+        } else {
+            CopyTiming::BeforeCommit
         };
         rewriter.copy_state.record_close(cause, Some(timing));
+        if is_from_open
+            && is_empty
+            && rewriter.handle == closed.handle
+            && !Box::pin(rewriter.copy_before_empty_rewrite()).await
+            && !is_last
+        {
+            return Err(Errno::ENOSPC.into());
+        }
+        Ok(())
     }
 }

@@ -76,6 +76,11 @@ pub struct Volume {
     pub(crate) file_lookups: Mutex<LruCache<u32, (INodeNo, Arc<Location>)>>,
     /// The `open` that each recent thread is repeating.
     pub(crate) refused_opens: Mutex<LruCache<u32, RefusedOpen>>,
+    /// The recent threads whose next creation or rename may end a repeated walk.
+    pub(crate) repeated_changes: Mutex<LruCache<u32, ()>>,
+    /// Each directory below a moved one in which a process has created or renamed by a relative path,
+    /// with the number of directories between the two.
+    pub(crate) moved_depths: Mutex<LruCache<(ProcessId, INodeNo), usize>>,
     pub(crate) kernel: Arc<dyn Kernel>,
     /// The mounting user, who appears as the owner of files that have none.
     pub(crate) user_id: u32,
@@ -111,6 +116,8 @@ impl Volume {
             recent_paths: Mutex::new(RecentPaths::new()),
             file_lookups: Mutex::new(LruCache::new(MAX_THREAD_COUNT)),
             refused_opens: Mutex::new(LruCache::new(MAX_THREAD_COUNT)),
+            repeated_changes: Mutex::new(LruCache::sparse(MAX_THREAD_COUNT)),
+            moved_depths: Mutex::new(LruCache::sparse(MAX_THREAD_COUNT)),
             kernel,
             user_id: rustix::process::geteuid().as_raw(),
             group_id: rustix::process::getegid().as_raw(),

@@ -1,4 +1,4 @@
-//! `statfs` on a grid that fills up.
+//! A mount on a grid that fills up.
 
 use std::fs::File;
 use std::io::Write;
@@ -9,6 +9,7 @@ use truckee_client::Encoding;
 
 use crate::common::{Grid, generate_data, wait_until};
 use crate::harness::{Mount, assert_errno};
+use crate::shell::run_script;
 
 #[test]
 fn full_grid_reports_its_capacity_and_no_free_space() {
@@ -42,4 +43,26 @@ fn full_grid_reports_its_capacity_and_no_free_space() {
         }
     }
     wait_for_capacity(true);
+}
+
+#[test]
+fn redirection_empties_a_file_whose_copy_does_not_fit() {
+    let grid =
+        Grid::start_with_options(&["--servers", "10", "--racks", "10", "--capacity", "90MiB"]);
+    let root = grid.run(&["mkdir"]).expect_text();
+    let mount = Mount::start_in_shared_namespace(&grid, &root);
+    let data = generate_data(8 << 20);
+    let write_file = |index: usize| {
+        let mut file = File::create(mount.get_path(&index.to_string()))?;
+        file.write_all(&data).and_then(|()| file.sync_all())?;
+        // The first file is larger than the space that a refused write leaves.
+        (0..if index == 0 { 3 } else { 0 }).try_for_each(|_| file.write_all(&data))?;
+        file.sync_all()
+    };
+    write_file(0).unwrap();
+    assert_errno((1..1000).try_for_each(write_file), Errno::NOSPC);
+    run_script(&mount.get_path(""), "! echo new > 0");
+    grid.assert_contents(&format!("{root}/0"), &data.repeat(4));
+    run_script(&mount.get_path(""), ": > 0");
+    grid.assert_contents(&format!("{root}/0"), b"");
 }

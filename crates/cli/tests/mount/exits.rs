@@ -3,13 +3,13 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::fs::PermissionsExt;
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 
 use crate::common::{Grid, send_signal, wait_until};
-use crate::harness::{Mount, start_grid};
+use crate::harness::{Mount, close_file, start_grid};
 use crate::shell::{build_script, run_script};
 
 #[test]
@@ -55,8 +55,7 @@ fn killed_child_leaves_the_rewrite_to_its_parent() {
 }
 
 /// `/proc/TID/stat` shows an exit status of 0 to a mount that may not trace the process.
-#[test]
-fn killed_save_of_another_user_keeps_the_old_contents() {
+fn assert_hidden_signal_keeps_the_old_contents(signal: Signal) {
     let (grid, root) = start_grid();
     let (mount, mut command) = if rustix::process::geteuid().is_root() {
         let mut command = Command::new("tee");
@@ -70,19 +69,19 @@ fn killed_save_of_another_user_keeps_the_old_contents() {
         assert!(install.status().unwrap().success());
         (Mount::start_in_shared_namespace(&grid, &root), Command::new(program_path))
     };
-    let path = mount.get_path("file");
-    fs::write(&path, "saved").unwrap();
-    fs::set_permissions(&path, fs::Permissions::from_mode(0o666)).unwrap();
-    let mut child = command.arg(&path).stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
-    child.stdin.as_mut().unwrap().write_all(b"partial").unwrap();
-    wait_until("the prefix is buffered", || fs::read(&path).unwrap() == b"partial");
-    let read_stored_contents = || grid.run(&["get", &format!("{root}/file"), "-"]).expect_bytes();
-    assert_eq!(read_stored_contents(), b"saved");
-    send_signal(child.id(), Signal::KILL);
-    child.wait().unwrap();
-    let contents = read_stored_contents();
-    assert_ne!(contents, b"partial", "the prefix of a killed save was published");
-    assert_eq!(contents, b"saved");
+    assert_signal_keeps_the_old_contents((&grid, &root, &mount), &mut command, signal);
+}
+
+#[test]
+fn killed_save_of_another_user_keeps_the_old_contents() {
+    assert_hidden_signal_keeps_the_old_contents(Signal::KILL);
+}
+
+/// A known bug: Linux dequeues a signal that can dump core, so the crash looks like another thread's `exit`.
+#[test]
+#[should_panic(expected = "the prefix of a killed save was published")]
+fn crashed_save_of_another_user_keeps_the_old_contents() {
+    assert_hidden_signal_keeps_the_old_contents(Signal::ABORT);
 }
 
 /// Runs `script`, which overwrites `file` and is killed, and checks that the trash has the old contents.
@@ -125,4 +124,67 @@ fn restored_tree_has_no_trash_copy() {
     }
     grid.run(&["trash", "restore", &format!("{root}/queue/job")]).expect_text();
     grid.assert_contents(&format!("{root}/queue/job"), b"1\n");
+}
+
+#[test]
+fn close_waits_for_the_trash_copy_if_its_process_or_a_child_has_a_duplicate() {
+    let (grid, root) = start_grid();
+    for name in ["own", "child"] {
+        let mut mount = Mount::start_in_shared_namespace(&grid, &root);
+        fs::write(mount.get_path(name), "saved").unwrap();
+        let mut output = fs::File::create(mount.get_path(name)).unwrap();
+        output.write_all(b"partial").unwrap();
+        let (mut child, mut _duplicate) = (None, None);
+        if name == "child" {
+            child = Some(Command::new("cat").stdin(Stdio::piped()).stdout(output).spawn().unwrap());
+        } else {
+            _duplicate = Some(output.try_clone().unwrap());
+            close_file(output).unwrap();
+        }
+        mount.stop_process(Signal::KILL);
+        if let Some(mut child) = child {
+            child.wait().unwrap();
+        }
+        grid.run(&["trash", "restore", &format!("{root}/{name}"), "--as", &format!("{name}.old")])
+            .expect_text();
+        grid.assert_contents(&format!("{root}/{name}.old"), b"saved");
+    }
+}
+
+/// Lets `command`, a `tee`, begin to overwrite a file, and ends it with `signal`.
+fn assert_signal_keeps_the_old_contents(
+    (grid, root, mount): (&Grid, &str, &Mount),
+    command: &mut Command,
+    signal: Signal,
+) {
+    let (path, target) = (mount.get_path("file"), format!("{root}/file"));
+    fs::write(&path, "saved").unwrap();
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o666)).unwrap();
+    let mut child = command.arg(&path).stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+    child.stdin.as_mut().unwrap().write_all(b"partial").unwrap();
+    wait_until("the prefix is buffered", || fs::read(&path).unwrap() == b"partial");
+    grid.assert_contents(&target, b"saved");
+    // `wait` would close the pipe, and let the program end by itself.
+    let _input = child.stdin.take();
+    send_signal(child.id(), signal);
+    assert_eq!(child.wait().unwrap().signal(), Some(signal.as_raw()));
+    if grid.run(&["get", &target, "-"]).expect_bytes() == b"partial" {
+        grid.run(&["trash", "restore", &target, "--as", "restored"]).expect_text();
+        grid.assert_contents(&format!("{root}/restored"), b"saved");
+        panic!("the prefix of a killed save was published");
+    }
+    grid.assert_contents(&target, b"saved");
+}
+
+/// A known bug: the `close` names no thread whose exit status the mount could read.
+#[test]
+#[should_panic(expected = "the prefix of a killed save was published")]
+fn killed_save_outside_the_pid_namespace_keeps_the_old_contents() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start_in_own_namespace(&grid, &root);
+    assert_signal_keeps_the_old_contents(
+        (&grid, &root, &mount),
+        &mut Command::new("tee"),
+        Signal::KILL,
+    );
 }

@@ -311,3 +311,23 @@ fn read_in_a_renamed_directory_is_no_base_for_its_old_path() {
     let result = fs::write(local.get_path("shot/f"), read_range(&file, 0, 100).unwrap());
     result.expect("a file that was never read is refused");
 }
+
+#[test]
+fn creation_and_rename_in_a_renamed_directory_are_no_base_for_its_old_path() {
+    let (grid, root) = start_grid();
+    let [local, remote] = [(); 2].map(|()| Mount::start_in_shared_namespace(&grid, &root));
+    fs::create_dir(remote.get_path("shot")).unwrap();
+    let directory = File::open(local.get_path("shot")).unwrap();
+    let script = "mv shot old; mkdir shot; printf template >> shot/f; printf template >> shot/g";
+    run_script(&remote.get_path(""), script);
+    for name in ["f", "temporary"] {
+        let file = openat(&directory, name, OFlags::WRONLY | OFlags::CREATE, Mode::RWXU).unwrap();
+        rustix::io::write(&file, b"data").unwrap();
+    }
+    rustix::fs::renameat(&directory, "temporary", &directory, "g").unwrap();
+    for name in ["f", "g"] {
+        assert_eq!(fs::read(remote.get_path(&format!("old/{name}"))).unwrap(), b"data");
+        let result = fs::write(local.get_path(&format!("shot/{name}")), "new");
+        result.expect("a file that was never read is refused");
+    }
+}

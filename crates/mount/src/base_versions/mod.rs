@@ -6,6 +6,7 @@
 mod backups;
 mod path;
 mod record;
+mod rewrite_reads;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -85,7 +86,7 @@ impl WriteBack {
 impl Volume {
     /// Returns the base of a save by `saver` at `location`.
     pub(crate) fn find_save_base(&self, location: &Location, saver: ProcessId) -> Option<SaveBase> {
-        let path = self.build_base_path(location);
+        let path = self.build_save_path(location, saver);
         self.write_back.bases.lock().find_base(saver, &path)
     }
 
@@ -97,7 +98,7 @@ impl Volume {
         saver: ProcessId,
         replaced: Option<Contents>,
     ) -> bool {
-        let path = self.build_base_path(location);
+        let path = self.build_save_path(location, saver);
         self.write_back.bases.lock().is_blind_save(saver, &path, replaced)
     }
 
@@ -110,7 +111,7 @@ impl Volume {
         contents: Contents,
         is_own: bool,
     ) {
-        let path = self.build_base_path(location);
+        let path = self.build_save_path(location, saver);
         let table = &mut self.write_back.bases.lock();
         table.record_insertion(&path, contents);
         table.record_save(saver, &path, contents, is_own);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use fuser::INodeNo;
 use truckee_client::{FileId, Version};
 
+use crate::kernel::ProcessId;
 use crate::nodes::{EntryKey, Location, Node};
 use crate::volume::Volume;
 
@@ -42,6 +43,14 @@ impl Volume {
         std::iter::successors(find_node(location.parent), find_parent)
             .take(MAX_ANCESTOR_COUNT)
             .collect()
+    }
+
+    /// Returns the path of a creation or a rename by `saver`, without the old name of a moved directory.
+    pub(crate) fn build_save_path(&self, location: &Location, saver: ProcessId) -> BasePath {
+        let mut path = self.build_base_path(location);
+        let max_depth = self.moved_depths.lock().peek(&(saver, location.parent)).copied();
+        path.ancestors.truncate(max_depth.unwrap_or(usize::MAX));
+        path
     }
 
     pub(crate) fn build_base_path(&self, location: &Location) -> BasePath {

@@ -11,6 +11,7 @@ use truckee_client::{ContentId, FileId, Version};
 use super::backups::BackupTable;
 use super::path::BasePath;
 use super::record::{Base, BaseState, Contents, Origin, Record, SaveBase};
+use super::rewrite_reads::RewriteReads;
 use crate::errno::Failure;
 use crate::kernel::ProcessId;
 use crate::nodes::EntryKey;
@@ -53,6 +54,7 @@ pub(crate) struct BaseTable {
     /// The base of each failed backup rename, by its process and destination.
     failed_backups: LruCache<(ProcessId, EntryKey), SaveBase>,
     pub(super) backups: BackupTable,
+    pub(super) rewrite_reads: RewriteReads,
     /// The process outside the mount's PID namespace that has last written each file.
     pub(crate) unmapped_writers: LruCache<FileId, ProcessId>,
     /// How often this mount has created or renamed a directory, or removed a name.
@@ -72,6 +74,7 @@ impl BaseTable {
             removals: LruCache::sparse(MAX_REMOVAL_COUNT),
             failed_backups: LruCache::sparse(MAX_PENDING_SAVE_COUNT),
             backups: BackupTable::new(),
+            rewrite_reads: RewriteReads::new(),
             unmapped_writers: LruCache::sparse(MAX_PENDING_SAVE_COUNT),
             placement_count: 0,
             placements: LruCache::sparse(MAX_PLACEMENT_COUNT),

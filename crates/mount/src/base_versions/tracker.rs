@@ -1,8 +1,9 @@
 //! Records and checks the base for one open file, on behalf of the process that opened it.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
-use fuser::LockOwner;
+use fuser::{Errno, LockOwner};
 use parking_lot::Mutex;
 use truckee_client::{ContentId, File, FileId, FileStatus, VersionView};
 
@@ -51,8 +52,9 @@ struct TrackerState {
 pub(crate) struct SaveVerdict {
     /// Whether it replaces contents that its process has not read.
     pub(crate) is_blind: bool,
-    /// Whether it overwrites another client's version that its process may not have merged.
-    pub(crate) may_lose_changes: bool,
+    /// Whether it overwrites another client's version that its process may not have merged. The check
+    /// has then recorded nothing, and must be repeated after the trash copy.
+    pub(crate) needs_copy: bool,
 }
 
 pub(crate) struct BaseTracker {
@@ -91,6 +93,25 @@ impl BaseTracker {
             let contents = self.follow_own_commits(table, contents);
             table.record_end_read(self.process, &self.path, contents);
         }
+    }
+
+    /// Records a read at `offset`. `drop_flag` is that of the uncommitted rewrite that it has seen.
+    pub(crate) fn record_rewrite_read(&self, offset: u64, drop_flag: Option<Arc<AtomicBool>>) {
+        let reads = &mut self.write_back.bases.lock().rewrite_reads;
+        reads.record_read((self.process, self.file_id), offset, drop_flag);
+    }
+
+    /// Fails with `ESTALE` if the process has read a rewrite of the file that was then dropped.
+    pub(crate) fn check_rewrite_read(&self) -> Result<()> {
+        if !self.write_back.bases.lock().rewrite_reads.refuse_edit(self.process, self.file_id) {
+            return Ok(());
+        }
+        tracing::error!(
+            "conflict: process {} has read an overwrite of {} that was then dropped; nothing was written",
+            self.process.pid,
+            self.display_path
+        );
+        Err(Errno::ESTALE.into())
     }
 
     /// Returns what this mount's commits have made of `contents` since a read has returned them.
@@ -183,8 +204,16 @@ impl BaseTracker {
     }
 
     /// Fails with `ESTALE` unless the process may begin a save of `kind` over the version `status`.
-    pub(crate) fn check_save(&self, kind: SaveKind, status: &FileStatus) -> Result<SaveVerdict> {
+    pub(crate) fn check_save(
+        &self,
+        kind: SaveKind,
+        status: &FileStatus,
+        has_copy: bool,
+    ) -> Result<SaveVerdict> {
         let (state, table) = (&mut *self.state.lock(), &mut self.write_back.bases.lock());
+        if kind == SaveKind::Replacement {
+            table.rewrite_reads.remove_read(self.process, self.file_id);
+        }
         // The base of the name says nothing about a file that this mount has moved away from it.
         if table.is_reassigned(&self.path.entry, self.file_id, self.placement_count) {
             state.is_saving = true;
@@ -196,9 +225,13 @@ impl BaseTracker {
             if self.write_back.is_save_stale((&base, path), kind, (self.file_id, status)) {
                 return Err(table.refuse_save(&base, path, "nothing was written"));
             }
-            verdict.may_lose_changes = !matches!(kind, SaveKind::Edit(_))
+            verdict.needs_copy = !has_copy
+                && !matches!(kind, SaveKind::Edit(_))
                 && base.may_lack_changes(contents)
                 && !self.write_back.is_ordered_by_lock(self.process, path, SaveKind::Edit(0));
+        }
+        if verdict.needs_copy {
+            return Ok(verdict);
         }
         if kind == EXTENSION {
             state.has_extended = true;

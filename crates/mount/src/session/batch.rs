@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use fuser::FileHandle;
 use tokio::sync::OwnedSemaphorePermit;
@@ -51,6 +52,8 @@ pub(super) struct Batch {
     pub(super) is_requested: bool,
     /// The descriptor that has truncated the file to 0 bytes, until that is acknowledged.
     pub(super) rewriter: Option<FileHandle>,
+    /// Whether the batch has left the queue without a commit. The readers of a rewrite share it.
+    pub(super) is_dropped: Arc<AtomicBool>,
     /// It is set at the end of a rewrite.
     pub(super) copy_request: Option<CopyRequest>,
     pub(super) partial_write: Option<PartialWrite>,

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::mem::take;
+use std::sync::atomic::Ordering;
 
 use fuser::{Errno, FileHandle};
 use truckee_client::{Error, Version};
@@ -110,10 +111,13 @@ impl State {
             && let Some(rewriter) = batch.rewriter.take().and_then(|it| self.descriptors.get(&it))
         {
             let timing = match pid.is_some_and(|pid| rewriter.is_used_by(pid)) {
-                true => rewriter.has_truncating_open.then_some(CopyTiming::AfterKill),
+                true => rewriter.has_truncating_open.then(|| {
+                    CopyTiming::choose_for_save(self.base.size, batch.changes.count_data_bytes())
+                }),
                 false => Some(CopyTiming::BeforeCommit),
             };
-            batch.add_copy_request(rewriter.copy_state.request_copy(&rewriter.node, timing));
+            let (state, size) = (&rewriter.copy_state, batch.changes.get_size());
+            batch.add_copy_request(state.request_copy(&rewriter.node, size, timing));
             self.descriptors.values_mut().for_each(|it| it.has_read_rewrite = false);
         }
     }
@@ -286,6 +290,7 @@ impl State {
         if batches.is_empty() {
             return;
         }
+        batches.iter().for_each(|batch| batch.is_dropped.store(true, Ordering::Relaxed));
         for (handle, descriptor) in &mut self.descriptors {
             if batches.iter().any(|batch| batch.writers.contains_key(handle)) {
                 (descriptor.failure, descriptor.holds_lease) = (Some(failure), false);

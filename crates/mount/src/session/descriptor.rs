@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use fuser::{Errno, FileHandle, INodeNo, OpenAccMode};
 use futures::stream::{self, StreamExt};
@@ -11,6 +12,7 @@ use tokio::time::Instant;
 use truckee_client::{ContentId, FileStatus, PinnedReader, Version, VersionView};
 
 use super::Session;
+use super::batch::BatchKind;
 use super::event::FlushScope;
 use super::state::State;
 use crate::errno::{Failure, Result};
@@ -116,7 +118,7 @@ impl Descriptor {
             has_locked: false,
             has_read_rewrite: false,
             killed_holder_pid: None,
-            copy_state: Arc::default(),
+            copy_state: Arc::new(CopyState::new(process.pid)),
             has_deferred_rewrite: false,
             has_truncating_open: false,
             is_blind_writer: false,
@@ -218,10 +220,29 @@ impl State {
         self.get_descriptor(handle).is_ok_and(|descriptor| descriptor.is_used_by(pid))
     }
 
+    /// Returns whether writes through `handle` were dropped.
+    pub(crate) fn has_failed(&self, handle: FileHandle) -> bool {
+        self.get_descriptor(handle).is_ok_and(|descriptor| descriptor.failure.is_some())
+    }
+
     /// Returns whether a process other than its opener has written `handle`.
     pub(crate) fn is_descriptor_shared(&self, handle: FileHandle) -> bool {
         self.get_descriptor(handle)
             .is_ok_and(|it| it.writer_pids.values().any(|pid| *pid != it.process.pid))
+    }
+
+    /// Counts the writable descriptors besides `handle` that process `pid` has opened and not closed.
+    pub(crate) fn count_other_writers(&self, handle: FileHandle, pid: u32) -> usize {
+        let others = self.descriptors.iter().filter(|(other, _)| **other != handle);
+        others
+            .filter(|(_, it)| it.can_write && it.process.pid == pid && !it.is_closed_by_opener)
+            .count()
+    }
+
+    /// Returns the flag that a drop of the last uncommitted rewrite sets.
+    pub(crate) fn find_rewrite_drop_flag(&self) -> Option<Arc<AtomicBool>> {
+        let mut batches = self.queue.batches.iter();
+        Some(batches.rfind(|batch| batch.kind == BatchKind::Replacement)?.is_dropped.clone())
     }
 
     /// Returns the descriptor that has begun the unfinished rewrite.

@@ -139,10 +139,11 @@ fn another_processs_removal_of_a_numbered_backup_keeps_remote_appends() {
     });
 }
 
-/// The last `close` of a complete overwrite must need no room for a copy.
+/// The last `close` of a complete overwrite must need no room for a copy. The mount searches only the
+/// closing process and its children for a duplicate.
 #[test]
 #[should_panic(expected = "the old version has no copy yet")]
-fn close_of_a_duplicate_descriptor_waits_for_the_trash_copy() {
+fn close_with_a_duplicate_in_an_unrelated_process_waits_for_the_trash_copy() {
     run_with_page_cache(async |mounts| {
         let file = mounts.open_file("file", O_WRONLY | O_TRUNC).await;
         file.write_bytes(0, "first").await.unwrap();

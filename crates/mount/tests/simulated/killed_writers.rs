@@ -15,8 +15,10 @@ use crate::support::EmptyKernel;
 use crate::trash::read_trash;
 
 pub const SURVIVOR_PID: u32 = 100;
+/// A process that is not killed, and has a duplicate of each descriptor that it closes.
+pub const DUPLICATING_PID: u32 = 101;
 
-/// A kernel in which each `close` is that of a killed process, unless that has [`SURVIVOR_PID`].
+/// A kernel in which each `close` is that of a killed process, unless that has one of those PIDs.
 /// The parent of each process has the next lower PID.
 pub struct KillingKernel;
 
@@ -51,7 +53,19 @@ impl Kernel for KillingKernel {
     }
 
     fn find_close_cause(&self, ThreadId(pid): ThreadId) -> CloseCause {
-        if pid == SURVIVOR_PID { CloseCause::Call } else { CloseCause::Signal }
+        match pid {
+            SURVIVOR_PID | DUPLICATING_PID => CloseCause::Call,
+            _ => CloseCause::Signal,
+        }
+    }
+
+    fn may_have_duplicate(
+        &self,
+        ThreadId(pid): ThreadId,
+        _: INodeNo,
+        _: usize,
+    ) -> BoxFuture<'static, bool> {
+        Box::pin(async move { pid == DUPLICATING_PID })
     }
 }
 

@@ -61,33 +61,64 @@ fn only_a_walk_through_the_old_name_sets_a_base_for_that_path() {
     }
 }
 
-/// A known bug: a creation does not show whether its path was relative.
-#[test]
-#[should_panic(expected = "a file that was never read is refused")]
-fn creation_in_a_renamed_directory_is_no_base_for_its_old_path() {
-    async fn save_file(Process { volume, caller }: Process<'_>, parent: INodeNo, flags: i32) {
-        let owner = Owner { uid: 0, gid: 0, supplementary_gid: None };
-        let creation = Creation { parent, name: "g".into(), mode: 0o644, owner, caller };
-        let flags = (OpenFlags(flags | O_WRONLY | O_CREAT), fuser::WriteFlags::empty());
-        let (attributes, mut handle) = volume.create_open_file(&creation, flags.0).await.unwrap();
-        // A write through a second descriptor is no blind write.
-        if flags.0.0 & libc::O_APPEND != 0 {
-            volume.release_file(handle).await;
-            handle = volume.open_file(attributes.ino, flags.0, caller).await.unwrap();
-        }
-        volume.write_file(handle, 0, "data".into(), flags, caller).await.unwrap();
-        volume.sync_file(handle).await.unwrap();
+/// Makes one attempt to create `name` in `parent`, and writes it.
+async fn save_file(
+    Process { volume, caller }: Process<'_>,
+    parent: INodeNo,
+    name: &str,
+    flags: i32,
+) -> Result {
+    let owner = Owner { uid: 0, gid: 0, supplementary_gid: None };
+    volume.look_up_entry(parent, name.as_bytes(), caller).await.unwrap_err();
+    let creation = Creation { parent, name: name.into(), mode: 0o644, owner, caller };
+    let flags = (OpenFlags(flags | O_WRONLY | O_CREAT), fuser::WriteFlags::empty());
+    let (attributes, mut handle) =
+        volume.create_open_file(&creation, flags.0).await.map_err(|it| it.0)?;
+    // A write through a second descriptor is no blind write.
+    if flags.0.0 & libc::O_APPEND != 0 {
         volume.release_file(handle).await;
+        handle = volume.open_file(attributes.ino, flags.0, caller).await.unwrap();
     }
-    run_on_two_mounts(async |local, remote| {
-        create_shot(remote).await;
-        let working_directory = look_up_shot(local).await;
-        replace_shot(remote, "old").await;
-        save_file(local, working_directory, 0).await;
-        save_file(remote, look_up_shot(remote).await, libc::O_APPEND).await;
-        let Process { volume, caller } = local;
-        let entry = volume.look_up_entry(look_up_shot(local).await, b"g", caller).await.unwrap();
-        let result = volume.open_file(entry.ino, OpenFlags(O_WRONLY | O_TRUNC), caller).await;
-        assert!(result.is_ok(), "a file that was never read is refused");
-    });
+    volume.write_file(handle, 0, "data".into(), flags, caller).await.unwrap();
+    volume.sync_file(handle).await.unwrap();
+    volume.release_file(handle).await;
+    Ok(())
+}
+
+#[test]
+fn only_a_creation_or_rename_through_the_old_name_sets_a_base_for_that_path() {
+    for (is_rename, is_relative) in [(false, true), (true, true), (false, false), (true, false)] {
+        run_on_two_mounts(async |local, remote| {
+            let Process { volume, caller } = local;
+            let try_save = async |parent| match is_rename {
+                true => {
+                    volume.look_up_entry(parent, b"g", caller).await.unwrap_err();
+                    let (source, flags) =
+                        ((INodeNo::ROOT, &b"temporary"[..]), RenameFlags::empty());
+                    volume
+                        .rename_entry(source, (parent, b"g"), flags, caller)
+                        .await
+                        .map_err(|it| it.0)
+                }
+                false => save_file(local, parent, "g", 0).await,
+            };
+            create_shot(remote).await;
+            local.write_file("temporary", "data").await.unwrap();
+            let parent = look_up_shot(local).await;
+            replace_shot(remote, "first").await;
+            // Linux repeats the walk once after `ESTALE`.
+            match try_save(parent).await {
+                Err(Errno::ESTALE) if is_relative => try_save(parent).await.unwrap(),
+                Err(Errno::ESTALE) => try_save(look_up_shot(local).await).await.unwrap(),
+                result => result.unwrap(),
+            }
+            replace_shot(remote, "second").await;
+            save_file(remote, look_up_shot(remote).await, "g", libc::O_APPEND).await.unwrap();
+            let entry =
+                volume.look_up_entry(look_up_shot(local).await, b"g", caller).await.unwrap();
+            let result = volume.open_file(entry.ino, OpenFlags(O_WRONLY | O_TRUNC), caller).await;
+            let expected = if is_relative { Ok(()) } else { Err(Errno::ESTALE) };
+            assert_eq!(result.map(drop).map_err(|it| it.0), expected, "is_rename {is_rename}");
+        });
+    }
 }

@@ -89,6 +89,16 @@ impl<'a> Process<'a> {
         self.write_at(name, O_WRONLY | O_CREAT | O_TRUNC, 0, data).await
     }
 
+    /// Serves `truncate` to 0.
+    pub async fn truncate_path(self, name: &str) -> Result {
+        let lookup = self.volume.look_up_entry(INodeNo::ROOT, name.as_bytes(), self.caller);
+        let (number, mut request) =
+            (Box::pin(lookup).await.map_err(to_errno)?.ino, SetAttr::default());
+        request.size = Some(0);
+        let change = self.volume.set_attributes(number, request, None, self.caller);
+        Box::pin(change).await.map(drop).map_err(to_errno)
+    }
+
     pub async fn rename_file(self, name: &str, new_name: &str) -> Result {
         let [source, target] = [name, new_name].map(|name| (INodeNo::ROOT, name.as_bytes()));
         for (parent, name) in [source, target] {

@@ -3,15 +3,17 @@
 
 use std::sync::Arc;
 
-use fuser::{Errno, LockOwner, LockType};
+use fuser::{Errno, FallocateFlags, LockOwner, LockType};
 use libc::{O_APPEND, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
 use tokio::time::sleep;
 use truckee_mount::{LockKind, LockRequest, ThreadId, Volume};
 
-use crate::killed_writers::{KillingKernel, SURVIVOR_PID};
+use crate::killed_writers::{DUPLICATING_PID, KillingKernel, SURVIVOR_PID};
+use crate::lost_locks::isolate_local_mount;
 use crate::page_cache::{SECOND, TwoMounts, run_with_page_cache};
 use crate::process::{File, Process};
 use crate::round_trips::count_round_trips;
+use crate::support::ROUND_TRIP;
 use crate::trash::{count_trash_entries, read_trash};
 
 async fn begin_rewrite(volume: &Volume, pid: u32) -> File<'_> {
@@ -120,11 +122,157 @@ fn synced_rewrites_make_no_copy() {
 #[test]
 fn full_servers_refuse_a_redirection_and_keep_the_old_version() {
     run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
         fill_disks(mounts);
-        let shell = Process::new(&mounts.local, 1);
+        let shell = Process::new(&volume, DUPLICATING_PID);
         let output = shell.open_file("file", O_WRONLY | O_TRUNC).await.unwrap();
+        assert_eq!(output.flush_file().await, Err(Errno::ENOSPC));
+        assert_eq!(output.write_bytes(0, "new").await, Err(Errno::ENOSPC));
         assert_eq!(output.close_file().await, Err(Errno::ENOSPC));
+        sleep(5 * SECOND).await;
         assert_eq!(mounts.read_remotely("file").await, "old");
+    });
+}
+
+#[test]
+fn redirection_without_a_write_empties_a_file_on_full_servers_unless_it_is_killed() {
+    for (pid, is_child_killed, expected) in [
+        (DUPLICATING_PID, false, ""),
+        (ThreadId::UNMAPPED.0, false, ""),
+        (DUPLICATING_PID, true, "old"),
+    ] {
+        run_with_page_cache(async |mounts| {
+            let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+            fill_disks(mounts);
+            let output =
+                Process::new(&volume, pid).open_file("file", O_WRONLY | O_TRUNC).await.unwrap();
+            // A shell ignores the result of each `close`.
+            _ = output.flush_file().await;
+            if is_child_killed {
+                _ = output.to_inherited(1).flush_file().await;
+            }
+            _ = output.close_file().await;
+            sleep(SECOND).await;
+            assert_eq!(mounts.read_remotely("file").await, expected, "pid {pid}");
+        });
+    }
+}
+
+#[test]
+fn truncation_by_path_empties_a_file_on_full_servers() {
+    run_with_page_cache(async |mounts| {
+        fill_disks(mounts);
+        Process::new(&mounts.local, 1).truncate_path("file").await.unwrap();
+        assert_eq!(mounts.read_remotely("file").await, "");
+    });
+}
+
+#[test]
+fn repeated_save_does_not_skip_a_copy_that_has_failed() {
+    run_with_page_cache(async |mounts| {
+        let (editor, grid) = (Process::new(&mounts.local, 1), &mounts.fixture.grid);
+        editor.read_file("file").await;
+        mounts.write_remotely("file", 0, "remote").await;
+        editor.read_file("file").await;
+        fill_disks(mounts);
+        assert_eq!(editor.write_file("file", "stale").await, Err(Errno::ENOSPC));
+        grid.list_servers()
+            .into_iter()
+            .for_each(|server| grid.get_disk(server).set_capacity(1 << 40));
+        sleep(60 * SECOND).await;
+        editor.write_file("file", "stale").await.unwrap();
+        assert_eq!(read_trash(mounts, "file").await, ["remote"]);
+    });
+}
+
+#[test]
+fn copy_before_a_save_is_repeated_after_an_outage() {
+    run_with_page_cache(async |mounts| {
+        let editor = Process::new(&mounts.local, 1);
+        editor.read_file("file").await;
+        mounts.write_remotely("file", 0, "remote").await;
+        editor.read_file("file").await;
+        let interrupt_copy = async {
+            sleep(6 * ROUND_TRIP).await;
+            mounts.fixture.inject_outage(8 * SECOND).await;
+        };
+        assert_eq!(tokio::join!(editor.write_file("file", "stale"), interrupt_copy).0, Ok(()));
+        assert_eq!(read_trash(mounts, "file").await, ["remote"]);
+    });
+}
+
+#[test]
+fn close_of_a_duplicate_descriptor_waits_for_the_trash_copy() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        begin_rewrite(&volume, DUPLICATING_PID).await.flush_file().await.unwrap();
+        assert_eq!(count_trash_entries(mounts).await, 1);
+    });
+}
+
+#[test]
+fn first_step_of_a_save_waits_for_the_trash_copy() {
+    for first_step in ["truncation", "header", "sparse file", "synced header"] {
+        run_with_page_cache(async |mounts| {
+            let (saver, contents) = (Process::new(&mounts.local, 1), "o".repeat(8192));
+            saver.write_file("array", &contents).await.unwrap();
+            if first_step == "truncation" {
+                saver.truncate_path("array").await.unwrap();
+            } else {
+                let output = saver.open_file("array", O_WRONLY | O_TRUNC).await.unwrap();
+                output.write_bytes(0, "header").await.unwrap();
+                match first_step {
+                    "sparse file" => output.set_size(8192).await.unwrap(),
+                    "synced header" => mounts.local.sync_file(output.handle).await.unwrap(),
+                    _ => {}
+                }
+                output.close_file().await.unwrap();
+            }
+            isolate_local_mount(mounts);
+            assert!(read_trash(mounts, "array").await == [&contents[..4096]], "{first_step}");
+        });
+    }
+}
+
+#[test]
+fn repeated_killed_second_steps_keep_the_complete_version() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        for saver in (1..6).map(|pid| Process::new(&volume, pid)) {
+            saver.truncate_path("file").await.unwrap();
+            saver.write_at("file", O_RDWR, 0, &saver.caller.0.to_string()).await.unwrap();
+        }
+        sleep(SECOND).await;
+        assert_eq!(read_trash(mounts, "file").await, ["4", "3", "2", "1", "old"]);
+    });
+}
+
+#[test]
+fn complete_save_and_edit_make_no_copy() {
+    run_with_page_cache(async |mounts| {
+        let saver = Process::new(&mounts.local, 1);
+        for size in [8192, 4097, 8192] {
+            saver.write_file("file", &"n".repeat(size)).await.unwrap();
+            saver.write_at("file", O_RDWR, 1, "X").await.unwrap();
+        }
+        sleep(10 * SECOND).await;
+        mounts.local.shut_down().await;
+        assert_eq!(count_trash_entries(mounts).await, 0);
+    });
+}
+
+#[test]
+fn refused_truncations_do_not_displace_an_earlier_copy() {
+    run_with_page_cache(async |mounts| {
+        let saver = Process::new(&mounts.local, 1);
+        saver.read_file("file").await;
+        saver.truncate_path("file").await.unwrap();
+        mounts.write_remotely("file", 0, "remote").await;
+        for _ in 0..4 {
+            assert_eq!(saver.truncate_path("file").await, Err(Errno::ESTALE));
+        }
+        sleep(SECOND).await;
+        assert_eq!(read_trash(mounts, "file").await, ["remote", "remote", "old"]);
     });
 }
 
@@ -209,24 +357,36 @@ fn overwrite_after_a_header_read_copies_the_remote_version() {
     });
 }
 
-/// A known bug: a process's base does not record that it has read an unfinished rewrite.
 #[test]
-#[should_panic(expected = "the edit is applied to other contents")]
 fn process_that_has_read_a_dropped_rewrite_cannot_edit_through_a_new_descriptor() {
-    run_with_page_cache(async |mounts| {
-        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
-        let (output, editor) =
-            (begin_rewrite(&volume, 1).await, Process::new(&volume, SURVIVOR_PID));
-        assert_eq!(editor.read_file("file").await, "prefix");
-        _ = output.close_file().await;
-        let result = editor.write_at("file", O_RDWR, 1, "X").await;
-        assert!(result.is_err(), "the edit is applied to other contents");
-    });
+    for should_reload in [true, false] {
+        run_with_page_cache(async |mounts| {
+            let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+            let (output, editor) =
+                (begin_rewrite(&volume, 1).await, Process::new(&volume, SURVIVOR_PID));
+            assert_eq!(editor.read_file("file").await, "prefix");
+            _ = output.close_file().await;
+            for offset in [0, 1, 6] {
+                assert_eq!(editor.write_at("file", O_RDWR, offset, "X").await, Err(Errno::ESTALE));
+            }
+            let file = editor.open_file("file", O_RDWR).await.unwrap();
+            assert_eq!(file.set_size(2).await, Err(Errno::ESTALE));
+            let flags = FallocateFlags::FALLOC_FL_ZERO_RANGE;
+            let result = volume.allocate_range(file.handle, 1, 1, flags, editor.caller).await;
+            assert_eq!(result.map_err(|failure| failure.0), Err(Errno::ESTALE));
+            file.close_file().await.unwrap();
+            assert_eq!(mounts.read_remotely("file").await, "old");
+            match should_reload {
+                true => assert_eq!(editor.read_file("file").await, "old"),
+                false => editor.write_file("file", "old").await.unwrap(),
+            }
+            editor.write_at("file", O_RDWR, 1, "X").await.unwrap();
+            assert_eq!(mounts.read_remotely("file").await, "oXd");
+        });
+    }
 }
 
-/// A known bug: the first step sends the requests of a complete save.
 #[test]
-#[should_panic(expected = "the old version is lost")]
 fn killed_save_that_has_reopened_its_file_leaves_the_old_version_in_the_trash() {
     run_with_page_cache(async |mounts| {
         let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
