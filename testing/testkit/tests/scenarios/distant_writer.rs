@@ -156,7 +156,7 @@ fn busy_rival_does_not_starve_a_writer_with_a_slow_uplink() {
 }
 
 #[test]
-#[should_panic(expected = "the slow writer starved")]
+#[should_panic(expected = "the slow writer starved: Contended")]
 fn busy_rival_does_not_starve_a_proposal_of_over_40_seconds() {
     assert_slow_writes_commit(250_000);
 }

@@ -65,7 +65,7 @@ async fn run_case(
     sleep(delay).await;
     kill_servers(&grid, &Vec::from_iter(failed_indexes.iter().map(|index| servers[*index])));
     let reader = reopen_file(&grid, &file).await;
-    let is_applied = reader.get_status().await.unwrap().version.0 == 2;
+    let is_applied = reader.get_status().await.expect("first read").version.0 == 2;
     let mut contents = if is_applied { new_contents } else { old_contents };
     assert_contents(&reader, &contents).await;
     reader.append("next").await.unwrap();
@@ -90,7 +90,9 @@ fn read_succeeds_if_racks_fail_after_the_stagings_have_expired() {
 }
 
 #[test]
-#[should_panic(expected = "deciding an unfinished write")]
+#[should_panic(
+    expected = "first read: Unavailable(Unavailable { operation: \"deciding an unfinished"
+)]
 fn read_succeeds_if_the_needed_shares_have_missed_the_upload() {
     run_simulation(run_case(5, &[5, 6], Duration::ZERO, 7));
 }

@@ -37,12 +37,18 @@ fn readers_fence_outlasts_a_rolling_restart() {
 fn fenced_proposal_that_a_restart_has_spread_blocks_no_read() {
     run_simulation(async {
         let fixture = Fixture::start(44).await;
-        let _lease = fence_hidden_truncation(&fixture).await;
+        let lease = fence_hidden_truncation(&fixture).await;
         fixture.set_holder_paused(false);
         start_servers(&fixture.grid, &fixture.servers);
         sleep(3 * SECOND).await;
-        match fixture.rival.get_status().await {
-            Err(Error::Unavailable(cause)) => panic!("the fence blocks the read: {cause}"),
+        let result = fixture.rival.get_status().await;
+        assert!(lease.verify_held().await.unwrap());
+        lease.release().await;
+        fixture.rival.get_status().await.unwrap();
+        match result {
+            Err(Error::Unavailable(cause)) if cause.operation == "deciding an unfinished write" => {
+                panic!("the fence blocks the read: {cause}")
+            }
             result => assert_eq!(result.unwrap().size, 12 * KIB),
         }
     });
