@@ -13,6 +13,9 @@ of the connection's last proof or before `NBD_CMD_DISC`, so it needed no [new pr
 
 **Cost.** A client that stops within a payload delays the overlapping writes of other connections by up to 4 s.
 
-**Limit.** A write whose header is itself still in the closed socket's buffers is a delayed write, and needs no proof within those 200 ms.
+**Second case.** A write behind the large one in the closed socket's send buffer also arrived within those 200 ms. At 10 MB/s it replaced the newer write in 20 of 20 runs.
+A write now needs a proof whenever it overlaps another connection's write of the past 200 ms. Two TCP connections that alternate on one block take 37 ms for each write
+instead of 1.7 ms. Three that write random 4 KiB blocks of the same 64 MiB lost 40% of their rate, in one run on a busy machine. Unix sockets never wait.
 
-**Test.** `large_write_is_ordered_by_its_header` and `incomplete_payload_delays_an_overlapping_write_only_briefly` in `delayed_writes`.
+**Test.** `large_write_is_ordered_by_its_header`, `incomplete_payload_delays_an_overlapping_write_only_briefly` and
+`briefly_delayed_write_of_a_closed_connection_does_not_replace_a_newer_one` in `delayed_writes`.

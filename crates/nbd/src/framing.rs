@@ -156,8 +156,12 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> FramedStream<'a, S> {
     }
 
     /// Like [`Liveness::find_required_time`].
-    pub(crate) fn find_required_time(&self, rival_time: Option<Instant>) -> Option<Instant> {
-        self.liveness.as_ref()?.find_required_time(rival_time?)
+    pub(crate) fn find_required_time(
+        &self,
+        rival_time: Option<Instant>,
+        overlap_time: Option<Instant>,
+    ) -> Option<Instant> {
+        self.liveness.as_ref()?.find_required_time(rival_time?, overlap_time)
     }
 
     /// Like [`Liveness::get_silence_duration`].

@@ -12,6 +12,7 @@ mod liveness;
 mod outage;
 mod peer;
 mod receive_queue;
+mod recent_writes;
 mod tcp_peer;
 mod transmission;
 pub mod wire;

@@ -13,10 +13,10 @@ use std::time::Duration;
 
 use tokio::time::{Instant, Sleep, sleep};
 
-/// Linux retransmits no sooner, so a request that follows a proof within this time was not delayed.
-const PROOF_LIFETIME: Duration = Duration::from_millis(200);
-/// Output within this time after a mark proves nothing more than that mark.
-pub(crate) const MARK_INTERVAL: Duration = Duration::from_millis(20);
+/// Linux retransmits no sooner. A write that follows a proof within this time needs a new one only if
+/// it overlaps a later write of another connection.
+pub(crate) const PROOF_LIFETIME: Duration = Duration::from_millis(200);
+const MARK_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_MARK_COUNT: usize = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// A longer time between two polls counts as this, since a stalled export has sent nothing to acknowledge.
@@ -33,6 +33,8 @@ pub(crate) struct Liveness {
     marks: VecDeque<(u64, Instant)>,
     /// The peer's socket was open at this time.
     proof_time: Instant,
+    /// The latest time from which a proof was polled.
+    required_time: Instant,
     acknowledged_bytes: u64,
     /// The total time for which proofs were polled, up to `poll_time`.
     poll_duration: Duration,
@@ -51,6 +53,7 @@ impl Liveness {
             sent_bytes: 0,
             marks,
             proof_time,
+            required_time: proof_time,
             acknowledged_bytes: 0,
             poll_duration: Duration::ZERO,
             poll_time,
@@ -61,7 +64,9 @@ impl Liveness {
 
     /// Records that `byte_count` bytes were written after `time`.
     pub(crate) fn record_output(&mut self, byte_count: usize, time: Instant) {
-        if self.marks.back().is_none_or(|(_, last_time)| time >= *last_time + MARK_INTERVAL) {
+        if self.marks.back().is_none_or(|(_, last_time)| {
+            time >= *last_time + MARK_INTERVAL || *last_time < self.required_time
+        }) {
             // The oldest mark stays, so that even a very slow link acknowledges one.
             if self.marks.len() == MAX_MARK_COUNT {
                 self.marks.pop_back();
@@ -72,10 +77,15 @@ impl Liveness {
     }
 
     /// Returns the time from which a write that arrives now needs a proof, if it lacks one.
-    /// `rival_time` is the arrival of the last write of another connection.
-    pub(crate) fn find_required_time(&self, rival_time: Instant) -> Option<Instant> {
-        let required_time = rival_time.min(Instant::now().checked_sub(PROOF_LIFETIME)?);
-        (self.proof_time < required_time).then_some(required_time)
+    /// `rival_time` is the arrival of the last write of another connection, and `overlap_time` that of
+    /// the last recent one that overlaps this write.
+    pub(crate) fn find_required_time(
+        &self,
+        rival_time: Instant,
+        overlap_time: Option<Instant>,
+    ) -> Option<Instant> {
+        let required_time = Some(rival_time).min(Instant::now().checked_sub(PROOF_LIFETIME));
+        required_time.max(overlap_time).filter(|time| self.proof_time < *time)
     }
 
     /// Returns whether only more output can give a proof from `required_time` on.
@@ -99,6 +109,7 @@ impl Liveness {
         context: &mut Context<'_>,
         required_time: Instant,
     ) -> Poll<io::Result<()>> {
+        self.required_time = self.required_time.max(required_time);
         while self.proof_time < required_time {
             ready!(self.timer.as_mut().poll(context));
             self.poll_duration += self.poll_time.elapsed().min(MAX_POLL_GAP);

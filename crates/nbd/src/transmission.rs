@@ -23,7 +23,6 @@ use tokio_util::sync::CancellationToken;
 
 use crate::export::ReadState;
 use crate::framing::{FramedStream, Input, Reply};
-use crate::liveness::MARK_INTERVAL;
 use crate::receive_queue::ReceiveQueue;
 use crate::wire::{
     Command, Errno, Failure, MAX_PAYLOAD_BYTES, REQUEST_HEADER_BYTES, Request, Response, Session,
@@ -59,7 +58,6 @@ struct ProofRequest {
 type ProofRequests = Mutex<VecDeque<ProofRequest>>;
 
 async fn request_proof(requests: &ProofRequests, required_time: Instant) -> bool {
-    sleep(MARK_INTERVAL).await;
     let (sender, receiver) = oneshot::channel();
     requests.lock().push_back(ProofRequest { required_time, deadline: None, sender });
     receiver.await.is_ok()
@@ -190,6 +188,7 @@ pub(crate) async fn serve_requests(
                         write_bytes += payload.len();
                         let rival_time =
                             reservation.as_ref().and_then(|_| order.find_rival_time(connection));
+                        let overlap_time = reservation.as_ref().and_then(|it| it.overlap_time);
                         let arrival_time = Instant::now();
                         let input = (request, command, payload, arrival_time);
                         let future = run_request(
@@ -199,7 +198,7 @@ pub(crate) async fn serve_requests(
                             &read_permits,
                             &proof_requests,
                         );
-                        match stream.find_required_time(rival_time) {
+                        match stream.find_required_time(rival_time, overlap_time) {
                             Some(required_time) => {
                                 held.push_back((Hold { required_time, arrival_time }, future))
                             }

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::receive_queue::ReceiveQueue;
+use crate::recent_writes::{RecentWrite, RecentWrites};
 
 /// A flow-controlled backlog loses its precedence after this much data, which is more than socket
 /// buffers hold. Otherwise a client that is always at a limit would starve the other connections.
@@ -45,6 +46,7 @@ struct State {
     inversion_count: u64,
     /// No range in `inversions` is longer.
     max_inversion_bytes: u64,
+    recent_writes: RecentWrites,
     counter: u64,
     /// The last two connections that have reserved a range, and when. The later one is first.
     last_writers: [Option<(ConnectionId, Instant)>; 2],
@@ -97,6 +99,8 @@ pub(crate) struct Reservation<'a> {
     /// The sequence number that the write would have without precedence.
     arrival_number: u64,
     read_time: Instant,
+    /// The result of [`RecentWrites::add_write`].
+    pub(crate) overlap_time: Option<Instant>,
 }
 
 impl State {
@@ -200,8 +204,10 @@ impl WriteOrder {
         let arrival_number = arrival_number.unwrap_or(key.1);
         let precedence_number = state.backlogs.get(&connection).and_then(|it| it.precedence_number);
         let sequence_number = arrival_number.min(precedence_number.unwrap_or(u64::MAX));
+        let write = RecentWrite { connection, range: range.clone(), sequence_number, read_time };
+        let overlap_time = state.recent_writes.add_write(write);
         state.entries.insert(key, Entry { sequence_number, range, removal: None });
-        Reservation { order: self, key, sequence_number, arrival_number, read_time }
+        Reservation { order: self, key, sequence_number, arrival_number, read_time, overlap_time }
     }
 }
 

@@ -289,3 +289,33 @@ fn stall_of_the_export_closes_no_live_connection() {
         assert_eq!(client.receive_reply(0).await.1, Ok(Vec::new()));
     });
 }
+
+/// The older write is in the closed socket's send buffer, and is not retransmitted.
+#[test]
+fn briefly_delayed_write_of_a_closed_connection_does_not_replace_a_newer_one() {
+    run_simulation(async {
+        let fixture = Fixture::start(4096).await;
+        let (mut old_client, peer) = connect_over_tcp(&fixture, false).await;
+        let (mut client, _) = connect_over_tcp(&fixture, false).await;
+        sleep(Duration::from_millis(1)).await;
+        *peer.lock() = Peer::Reset;
+        client.write_range(0, b"newer").await.unwrap();
+        old_client.send_write(0, b"older").await;
+        sleep(RETRANSMISSION_DELAY).await;
+        assert_eq!(client.read_range(0, 5).await.unwrap(), b"newer");
+    });
+}
+
+#[test]
+fn connections_alternate_on_one_block_without_pauses() {
+    run_simulation(async {
+        let fixture = Fixture::start(4096).await;
+        let mut clients =
+            [connect_over_tcp(&fixture, false).await.0, connect_over_tcp(&fixture, true).await.0];
+        for value in 0..100 {
+            let (client, data) = (&mut clients[usize::from(value % 2)], [value]);
+            timeout(Duration::from_secs(1), client.write_range(0, &data)).await.unwrap().unwrap();
+            assert_eq!(client.read_range(0, 1).await.unwrap(), data);
+        }
+    });
+}
