@@ -16,8 +16,8 @@ use super::inherited::InheritedLeases;
 use super::queue::{WaitQueues, Waiter};
 use super::record::convert_to_ms;
 use crate::{
-    ClientId, ConnectionId, LEASE_LIFETIME, LeaseClaim, LeaseMode, LeaseRecord, RecordedBreak,
-    RecordedLease, Refusal, Reply, WaitState,
+    ClientId, ConnectionId, LEASE_LIFETIME, LeaseClaim, LeaseMode, LeaseRecord,
+    MAX_RECORDED_LEASES, RecordedBreak, RecordedLease, Refusal, Reply, WaitState,
 };
 
 /// The most leases on one file that a server records. This limit and the next two apply separately
@@ -98,13 +98,8 @@ pub struct LeaseTable {
 impl LeaseTable {
     /// Returns the file's unexpired leases and its break.
     pub fn build_record(&self, file_id: FileId, now: Duration) -> LeaseRecord {
-        let granted = self.list_active_grants(file_id, now).map(|grant| RecordedLease {
-            claim: RecordedLease::normalize_claim(&grant.claim),
-            is_writer: grant.caller.is_writer,
-            is_proven: true,
-            fence_version: grant.fence_version,
-            lifetime_ms: convert_to_ms(grant.expiry - now),
-        });
+        let mut leases = self.summarize_grants(file_id, now);
+        leases.extend(self.inherited.list_leases(file_id, now));
         let last_break = self.breaks.get(&file_id).filter(|last| now < last.exclusion_end);
         let last_break = last_break.map(|last| RecordedBreak {
             claim: last.claim.clone(),
@@ -112,10 +107,40 @@ impl LeaseTable {
             exclusion_ms: convert_to_ms(last.exclusion_end - now),
             revocation_ms: convert_to_ms(last.revocation_end.saturating_sub(now)),
         });
-        LeaseRecord::new(
-            granted.chain(self.inherited.list_leases(file_id, now)).collect(),
-            last_break,
-        )
+        LeaseRecord::new(leases, last_break)
+    }
+
+    /// Returns the active grants that a record can name, and one entry that covers all others. Each
+    /// renewal calls this, so it copies no further claim.
+    fn summarize_grants(&self, file_id: FileId, now: Duration) -> Vec<RecordedLease> {
+        let mut grants = Vec::from_iter(self.list_active_grants(file_id, now).enumerate().map(
+            |(index, grant)| ((!grant.caller.is_writer, grant.claim.client_id, index), grant),
+        ));
+        let entry_count = grants.len().min(MAX_RECORDED_LEASES + 1);
+        if grants.len() > entry_count {
+            grants.select_nth_unstable_by_key(entry_count, |(key, _)| *key);
+        }
+        let (first_grants, other_grants) = grants.split_at_mut(entry_count);
+        first_grants.sort_unstable_by_key(|(key, _)| *key);
+        let mut leases = Vec::from_iter(first_grants.iter().map(|(_, grant)| RecordedLease {
+            claim: RecordedLease::normalize_claim(&grant.claim),
+            is_writer: grant.caller.is_writer,
+            is_proven: true,
+            fence_version: grant.fence_version,
+            lifetime_ms: convert_to_ms(grant.expiry - now),
+        }));
+        if let Some(summary) = leases.last_mut() {
+            let mut expiry = now;
+            for (_, grant) in other_grants {
+                if grant.claim.mode > summary.claim.mode {
+                    Arc::make_mut(&mut summary.claim).mode = grant.claim.mode;
+                }
+                summary.fence_version = summary.fence_version.min(grant.fence_version);
+                expiry = expiry.max(grant.expiry);
+            }
+            summary.lifetime_ms = summary.lifetime_ms.max(convert_to_ms(expiry - now));
+        }
+        leases
     }
 
     /// Honours the leases and the break in `record`, whose periods count from `start_time`.
@@ -627,6 +652,53 @@ impl LeaseTable {
             let is_crowded = is_table_crowded || grant_count >= MAX_FILE_LEASES / 2;
             let retention = if is_crowded { Duration::ZERO } else { EXPIRED_LEASE_RETENTION };
             self.remove_grants(file_id, |grant| now >= grant.expiry + retention);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use truckee_format::SigningKey;
+
+    use super::*;
+    use crate::{Credential, Role};
+
+    #[test]
+    fn record_of_many_grants_copies_few_claims_and_covers_all() {
+        let key = SigningKey::from_seed([1; 32]);
+        let credential =
+            Credential { key: key.get_public_key(), role: Role::Client, name: String::new() };
+        let template = LeaseClaim {
+            client_id: ClientId(0),
+            generation: 0,
+            mode: LeaseMode::Shared,
+            revision: Default::default(),
+            ranges: Default::default(),
+            ticket: LeaseClaim::FIRST_TICKET,
+            fence_version: Version(0),
+            credential: key.sign_record(credential),
+            host: String::new(),
+        };
+        let (file_id, now) = (FileId(template.credential.key), Duration::from_secs(5));
+        for grant_count in [0, 16, 17, 18, MAX_FILE_LEASES as u64] {
+            let (mut table, mut leases) = (LeaseTable::default(), Vec::new());
+            for index in 1..=grant_count {
+                let client_id = ClientId(index * 997 % 4099);
+                let claim = Arc::new(LeaseClaim { client_id, ..template.clone() });
+                let caller = LeaseCaller { key: claim.credential.key, is_writer: index % 500 == 0 };
+                let (fence_version, time) =
+                    (Version(index * 31 % 4099), Duration::from_millis(index));
+                table.acquire_lease(file_id, caller, (&claim, fence_version), time).unwrap();
+                leases.push(RecordedLease {
+                    claim: RecordedLease::normalize_claim(&claim),
+                    is_writer: caller.is_writer,
+                    is_proven: true,
+                    fence_version,
+                    lifetime_ms: convert_to_ms(time + LEASE_LIFETIME - now),
+                });
+            }
+            assert!(table.summarize_grants(file_id, now).len() <= MAX_RECORDED_LEASES + 1);
+            assert_eq!(table.build_record(file_id, now), LeaseRecord::new(leases, None));
         }
     }
 }
