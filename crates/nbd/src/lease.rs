@@ -11,6 +11,8 @@ use truckee_client::{Error, File, LEASE_LIFETIME, Lease, LeaseMode};
 
 /// How long a start waits for another holder. The lease of a killed export ends within this time.
 const ACQUISITION_TIMEOUT: Duration = LEASE_LIFETIME.saturating_add(Duration::from_secs(3));
+/// A server's restart extends a dead holder's lease, so a start waits up to this many timeouts for one.
+const MAX_WAIT_COUNT: usize = 8;
 /// How long a lost lease is left free, so that a client that has broken it can take the file.
 const REACQUISITION_DELAY: Duration = Duration::from_secs(5);
 
@@ -29,9 +31,19 @@ enum State {
 
 impl ExportLease {
     pub(crate) async fn acquire(file: &File) -> Result<Self, Error> {
-        let deadline = Instant::now() + ACQUISITION_TIMEOUT;
-        let lease = file.wait_for_lease(LeaseMode::Exclusive, Some(deadline)).await?;
-        Ok(Self(Mutex::new(State::Held(lease))))
+        let wait_for_lease = || {
+            file.wait_for_lease(LeaseMode::Exclusive, Some(Instant::now() + ACQUISITION_TIMEOUT))
+        };
+        let mut result = wait_for_lease().await;
+        for _ in 1..MAX_WAIT_COUNT {
+            if !matches!(result, Err(Error::Leased { .. }))
+                || matches!(file.has_renewed_lease().await, Ok(true))
+            {
+                break;
+            }
+            result = wait_for_lease().await;
+        }
+        Ok(Self(Mutex::new(State::Held(result?))))
     }
 
     /// Acquires the lease of `file` again if it is known to be lost.

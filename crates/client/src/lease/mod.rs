@@ -173,6 +173,14 @@ impl File {
         Ok(claims.iter().map(|claim| self.shared.identity.describe_holder(claim)).collect())
     }
 
+    /// Returns whether a lease is listed that the servers have not merely inherited from a restart or
+    /// a move. A live holder replaces an inherited lease with its next renewal.
+    pub async fn has_renewed_lease(&self) -> Result<bool> {
+        let (round, result) = run_round(&self.shared, LeaseRequest::List, None).await;
+        // The claim of an inherited lease has no fence version.
+        result.map(|()| round.list_claims().iter().any(|claim| claim.fence_version.0 != 0))
+    }
+
     /// Revokes every lease on the file. It needs a write capability.
     pub async fn break_leases(&self) -> Result<()> {
         let key = self.get_write_key()?.get_signing_key();

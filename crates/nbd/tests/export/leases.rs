@@ -90,3 +90,23 @@ fn export_takes_its_lease_back_from_a_client_that_changed_nothing() {
         assert_eq!(client.read_range(0, 5).await.unwrap(), b"late\0");
     });
 }
+
+#[test]
+fn export_outlasts_a_dead_holders_lease_that_restarted_servers_extend() {
+    for restart_count in [4, 10] {
+        run_simulation(async move {
+            let fixture = Fixture::start(8192).await;
+            let grid = &fixture.grid;
+            grid.get_network().set_paused(fixture.export_node, true);
+            let restart_servers = async {
+                sleep(Duration::from_secs(6)).await;
+                for server in &grid.list_holders(&fixture.file)[..restart_count] {
+                    grid.start_server(*server);
+                }
+            };
+            tokio::join!(open_export(grid, fixture.file.get_capability()), restart_servers)
+                .0
+                .unwrap();
+        });
+    }
+}
