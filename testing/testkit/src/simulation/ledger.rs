@@ -34,6 +34,8 @@ struct VersionRecord {
     proposal_time: Option<Instant>,
     /// The servers that have reported its blocks, which they may have fetched from their peers.
     reported_holders: BTreeSet<ServerId>,
+    /// The proposals of size 0. They have no blocks, so a hash vote stores all of one.
+    zero_size_digests: BTreeSet<Hash>,
     is_acknowledged: bool,
 }
 
@@ -96,6 +98,7 @@ impl Ledger {
         self.get_tally(subject).is_fast = proposal.body.is_fast();
         let record = self.versions.entry((subject.file_id, subject.version)).or_default();
         record.proposal_time.get_or_insert_with(Instant::now);
+        record.zero_size_digests.extend((proposal.body.size == 0).then_some(subject.digest));
         let mut keys = record.tallies.keys();
         if keys.any(|(_, rank, digest)| *rank == subject.rank && *digest != subject.digest) {
             self.record_violation(format!("one ballot proposed two bodies: {subject:?}"));
@@ -218,7 +221,10 @@ impl Ledger {
         let Some(record) = self.versions.get(&(file_id, version)) else { return };
         let roots = self.list_durable_roots(file_id).filter(|(_, root)| root.version >= version);
         let mut holders: BTreeSet<_> = roots.map(|(server, _)| server).collect();
-        holders.extend(record.tallies.values().flat_map(|tally| &tally.block_holders));
+        for ((_, _, digest), tally) in &record.tallies {
+            let has_zero_size = record.zero_size_digests.contains(digest);
+            holders.extend(if has_zero_size { &tally.acceptors } else { &tally.block_holders });
+        }
         holders.extend(&record.reported_holders);
         let is_stored = self.list_placements().any(|placement| {
             placement.file_id == file_id
