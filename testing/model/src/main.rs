@@ -1,5 +1,6 @@
 //! The long mode of the model check.
 
+use std::ops::Range;
 use std::process::ExitCode;
 use std::time::Instant;
 
@@ -33,6 +34,9 @@ enum Command {
         /// An unsafe variant to run in place of the protocol.
         #[arg(long)]
         mutation: Option<Mutation>,
+        /// Continues a family after a counterexample, so that every seed is checked.
+        #[arg(long)]
+        keep_going: bool,
     },
     /// Prints the property that catches each unsafe variant.
     Mutations {
@@ -76,6 +80,26 @@ fn report_exploration(
     result.is_ok()
 }
 
+/// Prints the results of a family's `seeds`, and returns whether every property held.
+fn report_family(
+    name: &str,
+    build_scenario: impl Fn(u64) -> Scenario + Sync,
+    mut seeds: Range<u64>,
+    keep_going: bool,
+) -> bool {
+    let mut has_passed = true;
+    while !report_exploration(name, || {
+        explore_random_runs(&build_scenario, seeds.clone())
+            .inspect_err(|found| seeds.start = found.seed.map_or(seeds.end, |seed| seed + 1))
+    }) {
+        has_passed = false;
+        if !keep_going {
+            break;
+        }
+    }
+    has_passed
+}
+
 /// Prints how `mutation` is caught, and returns whether it is.
 fn report_mutation(mutation: Mutation, seed_count: u64, prints_steps: bool) -> bool {
     let result = explore_random_runs(|_| build_mutated_scenario(mutation), 0..seed_count);
@@ -100,13 +124,13 @@ fn run_command(command: Command) -> Result<Vec<bool>, String> {
                 .map(|(name, scenario)| report_exploration(name, || explore_all_states(&scenario)))
                 .collect()
         }
-        Command::Random { names, first_seed, seed_count, mutation } => {
+        Command::Random { names, first_seed, seed_count, mutation, keep_going } => {
             let seeds = first_seed..first_seed.saturating_add(seed_count);
             let families = select_entries(RANDOM_FAMILIES.into(), &names)?.into_iter();
             families
                 .map(|(name, build_scenario)| {
                     let build_mutated = |seed| Scenario { mutation, ..build_scenario(seed) };
-                    report_exploration(name, || explore_random_runs(build_mutated, seeds.clone()))
+                    report_family(name, build_mutated, seeds.clone(), keep_going)
                 })
                 .collect()
         }
