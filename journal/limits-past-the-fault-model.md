@@ -31,6 +31,7 @@ In each row the running servers have the same state and give the same answers in
 |---|---|---|---|
 | A write without a root | Eight accept, and the writer acknowledges and dies. Three lose it, and three are silent | The writer dies after two acceptances, and the servers lose power. Three are silent | In B the seven must serve. Two blocks rebuild nothing, so they serve the parent |
 | Four old disks, three silent | Seven store a write. Four lose it, and the other three are silent | No write happened, and the seven lost power | In B they must serve the old version. Five old disks with two silent servers, and liars in place of old disks, are the same |
+| Three undetected and two detected old disks, two silent | Seven store a write. Five lose it, and the other two are silent | No write happened. The grid restarts without two racks, and two disks were restored | In B the six intact servers must serve |
 | A lost promise | Seven promise a ballot. Four lose that, and three are silent | The ballot reached only the silent three | In B the seven must accept a lower ballot, and acknowledge its write |
 | No alarm | As in the first row. A rival takes the version, and the three return | The writer died after five acceptances, three of them on the silent servers | Five votes and no confirmation remain in both, and B has no fork |
 | Reading either branch before the alarm | Six servers that answer are on one branch | No other branch exists | In B the read must return it |

@@ -193,13 +193,20 @@ impl<'a> SyncRound<'a> {
         let witnessed = self.select_by_state(SyncState::Witnessed);
         let reporters = self.select_by_state(SyncState::RolledBack);
         let rolled_back = reporters.difference(self.select_by_state(SyncState::Copied));
+        // A lost or wiped member may have held a write, just as a silent one may.
+        let lost_shares =
+            self.placement.get_all_shares().difference(reporters.union(self.silent_shares));
+        let max_lost_count = usize::from(self.placement.quorums.two_rack_shares)
+            .saturating_sub(self.silent_shares.count_shares());
         let members = self.silent_shares.iter().map(|index| self.placement.get_member(index));
         match members.map(|member| &member.rack).collect::<BTreeSet<_>>().len() {
             0 if rolled_back.count_shares() <= self.placement.encoding.tolerated_liars() => {
                 reporters
             }
             0 => reporters.difference(rolled_back),
-            1 | 2 => self.select_by_state(SyncState::Restarted),
+            1 | 2 if lost_shares.count_shares() <= max_lost_count => {
+                self.select_by_state(SyncState::Restarted)
+            }
             // Witnesses lag, so some may be old disks. W members include 2W - N of every write quorum.
             _ if self.placement.quorums.is_write_quorum(witnessed) => witnessed,
             _ => ShareSet::default(),
@@ -226,7 +233,7 @@ impl<'a> SyncRound<'a> {
         if let Some((candidate, holders)) = self.find_candidate(own) {
             return SyncStep::Adopt { candidate, holders };
         }
-        if self.needs_another_fetch(own) {
+        if self.needs_another_fetch(own) || self.awaits_confirmed_proposal(own) {
             return SyncStep::Wait;
         }
         let excluded = if self.own_state <= SyncState::Restarted {
@@ -263,6 +270,27 @@ impl<'a> SyncRound<'a> {
                 && holders.count_shares() >= needed_count
                 && non_holders.count_shares() + needed_count <= self.placement.quorums.write.into()
         })
+    }
+
+    /// Returns whether `own` lacks a confirmed fast proposal that a silent member may still supply.
+    ///
+    /// W members accepted it, so two racks and f liars leave k holders. Fewer indicate old disks.
+    fn awaits_confirmed_proposal(&self, own: &AcceptorReport) -> bool {
+        let proposals = || self.reports.values().filter_map(|(_, held)| held.as_deref());
+        !self.silent_shares.is_empty()
+            && proposals().filter(|held| held.body.is_fast()).any(|held| {
+                let votes = self.collect_votes(held);
+                let mut subjects = votes.confirmation.iter().map(|it| it.get_subject());
+                !own.covers_votes(held, &votes)
+                    && subjects.any(|subject| {
+                        subject.epoch >= self.placement.epoch
+                            && !proposals().any(|rival| {
+                                rival.body != held.body
+                                    && rival.body.version == held.body.version
+                                    && rival.ballot.content > subject.rank.ballot
+                            })
+                    })
+            })
     }
 
     /// Returns whether a vote would skip a proposal that the share may have lost, although too few

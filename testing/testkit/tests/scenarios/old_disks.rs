@@ -8,11 +8,12 @@ use tokio::time::sleep;
 use truckee_client::{Edit, Error, File};
 use truckee_format::{SigningKey, Version};
 use truckee_protocol::{
-    DurablePosition, FileRequest, Reply, Request, Role, SignedPosition, SyncStatus,
+    DurablePosition, FileRequest, Reply, Request, Role, ServerState, SignedPosition, SyncStatus,
 };
 use truckee_testkit::{DiskSnapshot, PowerLoss, SimulatedGrid, run_simulation};
 use truckee_transport::{Caller, Handler, Lane, Outcome};
 
+use crate::raw_writer::RawWriter;
 use crate::support::{
     KIB, assert_contents, assert_shares_sound, create_filled_file, drop_requests, reopen_file,
     start_grid, wait_until_current,
@@ -344,5 +345,77 @@ fn shares_only_serve_reads_while_an_unfetchable_proposal_has_no_write_quorum() {
         sleep(Duration::from_secs(5)).await;
         contents.fill(1);
         assert_contents(&reopen_file(&grid, &file).await, &contents).await;
+    });
+}
+
+/// Three holders of a write are on undetected old disks and two are down. The other two have lost it too.
+#[test]
+fn lost_or_wiped_holders_do_not_let_three_old_disks_hide_a_write() {
+    for is_wiped in [false, true] {
+        run_simulation(async {
+            let grid = start_grid(10, 0);
+            let mut empty_disks = take_snapshots(&grid, &grid.list_servers());
+            let (file, holders) = create_current_file(&grid).await;
+            hide_write(&grid, &file, &holders[..3], &holders[3..6]).await;
+            if is_wiped {
+                empty_disks.retain(|(server, _)| holders[6..8].contains(server));
+                restore_snapshots(&grid, &empty_disks);
+                start_servers(&grid, &holders[6..8]);
+            } else {
+                grid.update_roster(|roster| {
+                    for server in &holders[6..8] {
+                        roster.servers[*server].state = ServerState::Lost;
+                    }
+                });
+            }
+            assert_unavailable(&grid, &file).await;
+        });
+    }
+}
+
+/// A limit of docs/rollbacks.md: the answers equal those of a grid that restarts with two restored disks.
+#[test]
+#[should_panic(expected = "the read missed an acknowledged write")]
+fn two_detected_rollbacks_do_not_let_three_old_disks_hide_a_write() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, holders) = create_current_file(&grid).await;
+        let snapshots = take_snapshots(&grid, &holders[6..8]);
+        file.write(0, FIRST).await.unwrap();
+        sleep(PUBLICATION_TIME).await;
+        hide_write(&grid, &file, &holders[..3], &holders[3..6]).await;
+        restore_snapshots(&grid, &snapshots);
+        start_servers(&grid, &holders[6..8]);
+        sleep(Duration::from_secs(10)).await;
+        assert!(has_detected_rollback(&grid, holders[6]).await);
+        match reopen_file(&grid, &file).await.read(0, 100).await {
+            Ok(read) => assert!(read.data == ACKNOWLEDGED, "the read missed an acknowledged write"),
+            Err(error) => assert!(matches!(error, Error::Unavailable(_)), "{error}"),
+        }
+    });
+}
+
+/// Seven shares confirm a write whose writer then dies. Three of them lose it, and three are down.
+#[test]
+fn one_confirmation_keeps_three_old_disks_from_hiding_a_write_without_a_root() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let (grid, edit) = (&writer.grid, writer.build_edit(1));
+        let snapshots = take_snapshots(grid, &writer.holders[3..6]);
+        writer.propose_edit(3..10, &edit, 10).await;
+        for index in 3..10 {
+            writer.send_confirmation(index, &edit, 10).await.unwrap();
+        }
+        kill_servers(grid, &grid.list_servers());
+        restore_snapshots(grid, &snapshots);
+        let mut running_servers = grid.list_servers();
+        running_servers.retain(|server| !writer.holders[7..].contains(server));
+        start_servers(grid, &running_servers);
+        sleep(Duration::from_secs(10)).await;
+        grid.kill_server(writer.holders[6]);
+        assert_unavailable(grid, &writer.file).await;
+        grid.start_stopped_servers();
+        sleep(Duration::from_secs(60)).await;
+        writer.assert_readable_and_writable(&edit.contents).await;
     });
 }
