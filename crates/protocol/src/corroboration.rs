@@ -8,8 +8,8 @@ use std::sync::Arc;
 use truckee_format::{ShareIndex, SignedRoot};
 
 use crate::{
-    AcceptorReport, FileRequest, Placement, Refusal, Reply, Response, RootCertificate, ShareSet,
-    VerifiedRoster,
+    AcceptorReport, FileRequest, Placement, Quorums, Refusal, Reply, Response, RootCertificate,
+    ShareSet, VerifiedRoster,
 };
 
 impl VerifiedRoster {
@@ -44,6 +44,9 @@ impl VerifiedRoster {
 pub struct Corroboration {
     root_holders: ShareSet,
     body_holders: ShareSet,
+    /// The `body_holders` that also have a confirmation of the body.
+    confirmers: ShareSet,
+    non_holders: ShareSet,
 }
 
 impl Corroboration {
@@ -57,6 +60,11 @@ impl Corroboration {
             .any(|held| held.body.compute_digest() == root.proposal_digest)
         {
             self.body_holders.insert(index);
+            if report.fast_votes.confirmation.is_some() {
+                self.confirmers.insert(index);
+            }
+        } else {
+            self.non_holders.insert(index);
         }
     }
 
@@ -70,6 +78,18 @@ impl Corroboration {
         let min_holder_count = live.count_shares().min(placement.quorums.write.into());
         self.root_holders.count_shares() > liar_count
             || holders.count_shares() >= min_holder_count.max(liar_count + 1)
+    }
+
+    /// Returns whether the root may be used although liars deny it. Call it only once every member has
+    /// answered or timed out.
+    ///
+    /// Every honest voter also holds a confirmation of a certified body. R such members include an honest
+    /// voter of any decided rival, and k + f include k honest holders.
+    pub fn is_undisputed(&self, placement: &Placement) -> bool {
+        let holders = self.root_holders.union(self.confirmers);
+        self.non_holders.count_shares() <= placement.encoding.tolerated_liars()
+            && placement.quorums.is_read_quorum(holders)
+            && holders.count_shares() >= Quorums::get_block_quorum(&placement.encoding)
     }
 }
 

@@ -68,7 +68,7 @@ pub async fn corroborate_root(pool: &Pool, placement: &Placement, root: &SignedR
             &FileRequest::Commit { epoch: placement.epoch, root },
         ));
     }
-    false
+    corroboration.is_undisputed(placement)
 }
 
 /// Returns whether over f members of `placement` have each certified root of `fork` in their history,

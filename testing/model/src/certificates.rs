@@ -43,6 +43,9 @@ impl Model {
         }
         let mut corroboration = Corroboration::default();
         for &server in &self.placements[id].members {
+            if state.get_share(server).is_none() && !self.servers[server].is_liar {
+                continue;
+            }
             let mut report = state
                 .get_share(server)
                 .map_or_else(AcceptorReport::default, ShareHost::build_acceptor_report);
@@ -53,10 +56,11 @@ impl Model {
             }
             corroboration.add_report(root, self.servers[server].index, &report);
         }
-        corroboration.is_sufficient(
-            placement,
-            self.select_members(id, |server| !state.nodes[server].is_lost),
-        )
+        corroboration.is_undisputed(placement)
+            || corroboration.is_sufficient(
+                placement,
+                self.select_members(id, |server| !state.nodes[server].is_lost),
+            )
     }
 }
 

@@ -205,7 +205,6 @@ fn legacy_proposals_keep_one_winner() {
 
 /// At most f members of the new placement have the root, and liars withhold its corroboration.
 #[test]
-#[should_panic(expected = "ReadProgress is violated")]
 fn certified_root_of_an_earlier_epoch_blocks_no_read() {
     let (_, build_scenario) = RANDOM_FAMILIES.into_iter().find(|it| it.0 == "rollbacks").unwrap();
     explore_random_runs(build_scenario, 22_977..22_978).unwrap();

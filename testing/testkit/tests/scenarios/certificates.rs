@@ -9,9 +9,9 @@ use tokio::time::sleep;
 use truckee_client::Error;
 use truckee_format::{ShareIndex, SignedRoot, SigningKey, Version};
 use truckee_protocol::{
-    AcceptorReport, Epoch, FileRequest, Fork, Placement, PlacementCertificate, Refusal, Reply,
-    Request, Response, Role, RootCertificate, ServerId, ServerState, ServerVote, VoteCertificate,
-    VotePhase,
+    AcceptorReport, Epoch, FileRequest, Fork, Placement, PlacementCertificate, RecoveryRequest,
+    RecoveryStep, Refusal, Reply, Request, Response, Role, RootCertificate, ServerId, ServerState,
+    ServerVote, VoteCertificate, VotePhase,
 };
 use truckee_testkit::run_simulation;
 use truckee_transport::{Caller, Handler, Outcome};
@@ -219,6 +219,32 @@ fn certified_root_that_one_member_keeps_through_a_move_is_committed() {
         move_shares(&mut writer).await;
         assert_eq!(commit_root(&writer, 9, &root).await, Ok(Reply::Done));
         writer.holders[1..4].iter().for_each(|server| writer.grid.kill_server(*server));
+        writer.assert_readable_and_writable(&edit.contents).await;
+    });
+}
+
+#[test]
+fn liars_and_two_stopped_servers_do_not_block_a_certified_root_after_a_move() {
+    run_simulation(async {
+        let mut writer = RawWriter::start().await;
+        let edit = writer.build_edit(1);
+        let root = forge_root(&writer, 0..10, &edit).await;
+        let mut request = writer.build_recovery(&edit, 10, 10);
+        sleep(Duration::from_millis(600)).await;
+        for build_step in [RecoveryStep::Accept, RecoveryStep::Confirm] {
+            let step = build_step(writer.collect_votes(0..7, &request).await);
+            request = RecoveryRequest { step, ..request };
+        }
+        writer.collect_votes(0..7, &request).await;
+        block_recoveries(&writer);
+        move_shares(&mut writer).await;
+        for index in 6..8 {
+            assert_eq!(commit_root(&writer, index, &root).await, Ok(Reply::Done));
+        }
+        falsify_reports(&writer, |report| {
+            (report.accepted, report.fast_votes) = Default::default();
+        });
+        writer.holders[..2].iter().for_each(|server| writer.grid.kill_server(*server));
         writer.assert_readable_and_writable(&edit.contents).await;
     });
 }
