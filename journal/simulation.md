@@ -326,7 +326,15 @@ The file system simulation passed 3,000 new seeds on commit 192a8c1.
 
 ## Nine failures in 200,000 seeds
 
-This run was on commit f2c7366. Its [failures](bugs/new-failures-of-the-long-runs.md) are open.
+This run was on commit f2c7366. Its model check found [one more bug](bugs/new-certified-root-lacked-corroboration.md).
+
+| Seeds | Cause |
+|---|---|
+| 95000314 | [Lost servers lowered the bound on old disks](bugs/new-lost-servers-lowered-the-rollback-bound.md) |
+| 94000023 | [A sync skipped a confirmed proposal](bugs/new-sync-skipped-a-confirmed-proposal.md) |
+| 92089464, 92115907, 92158502 | [A dead client's fences](bugs/new-dead-clients-fences-left-a-write-indeterminate.md) |
+| 92079030, 93001598 | [A liar blocks a shared holder's write](bugs/new-liar-blocks-a-shared-holders-write.md) |
+| 92084041, 92159416 | Harness: both acknowledged a version of size 0 after hash votes. It has no blocks, but the ledger demanded W holders of blocks. For such a body it now demands W acceptors |
 
 | Mode | First seed | Seeds | Failed |
 |---|---|---|---|

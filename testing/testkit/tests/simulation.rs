@@ -81,32 +81,27 @@ fn syncing_share_receives_the_fork_proof_from_its_peers() {
     assert!(report.coverage.list_counts().any(|entry| entry == (Event::ForkAlarm, 1)));
 }
 
-// Open failures. journal/bugs/new-failures-of-the-long-runs.md describes each.
-
 #[test]
-#[should_panic(expected = "StaleRead")]
 fn rootless_write_survives_three_old_disks() {
     run_old_disk_seed(94_000_023).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "StaleRead")]
 fn write_survives_three_old_disks_and_a_lost_server() {
     run_managed_old_disk_seed(95_000_314).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "is acknowledged with blocks only on")]
-fn write_amid_full_disks_is_stored_on_a_write_quorum() {
+fn hash_votes_store_a_truncation_amid_full_disks() {
     run_seed(92_084_041).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "is acknowledged with blocks only on")]
-fn acknowledged_write_is_stored_on_a_write_quorum() {
+fn hash_votes_store_a_version_of_size_zero() {
     run_seed(92_159_416).unwrap();
 }
 
+/// Open: journal/bugs/new-liar-blocks-a-shared-holders-write.md.
 #[test]
 #[should_panic(expected = "settling an earlier write")]
 fn takeover_finishes_with_all_reports() {
@@ -114,25 +109,23 @@ fn takeover_finishes_with_all_reports() {
 }
 
 #[test]
-#[should_panic(expected = "settling an earlier write")]
 fn takeover_finishes_with_a_silent_server_and_a_missing_share() {
     run_seed(92_089_464).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "settling an earlier write")]
 fn takeover_finishes_with_two_silent_servers() {
     run_seed(92_158_502).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "has leased the file")]
 fn write_that_meets_a_lease_has_a_definite_outcome() {
     run_seed(92_115_907).unwrap();
 }
 
+/// Open: journal/bugs/new-liar-blocks-a-shared-holders-write.md.
 #[test]
-#[should_panic(expected = "failed under tolerable faults")]
+#[should_panic(expected = "settling an earlier write")]
 fn managed_write_finishes_under_tolerable_faults() {
     run_managed_seed(93_001_598).unwrap();
 }

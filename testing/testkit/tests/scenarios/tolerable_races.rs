@@ -12,7 +12,7 @@ use truckee_testkit::run_simulation;
 use truckee_transport::{Caller, Handler, Outcome};
 
 use crate::raw_writer::RawWriter;
-use crate::support::{map_response, reopen_file};
+use crate::support::{drop_requests, map_response, reopen_file};
 
 /// Makes the promises of four shares show `version` as applied, for one second.
 fn report_lagging_shares(writer: &RawWriter, version: Version) {
@@ -114,5 +114,24 @@ fn write_that_recovers_a_deletion_beside_lagging_shares_reports_the_deletion() {
         report_lagging_shares(&writer, Version(0));
         let result = writer.file.write(0, vec![1; 4096]).await;
         assert!(matches!(result, Err(Error::Deleted)), "{result:?}");
+    });
+}
+
+#[test]
+fn write_outlasts_the_fences_of_a_dead_client_while_two_servers_are_down() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let (grid, client) = (&writer.grid, writer.grid.create_client());
+        writer.file.write(0, vec![1; 4096]).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        drop_requests(grid, &writer.holders[3..], |it| matches!(it, FileRequest::Lease { .. }));
+        let file = client.open_file(&writer.capability).await.unwrap();
+        client.process.spawn_task(async move { drop(file.acquire_lease(LeaseMode::Shared).await) });
+        sleep(Duration::from_millis(100)).await;
+        client.process.kill_process();
+        writer.holders[8..].iter().for_each(|server| grid.kill_server(*server));
+        let contents = vec![2; writer.old_contents.len()];
+        writer.file.write(0, contents.clone()).await.unwrap();
+        writer.assert_readable_and_writable(&contents).await;
     });
 }

@@ -91,8 +91,12 @@ impl Driver {
     fn extend_deadline_for_lease(&mut self) -> bool {
         let OperationState { exchange, deadline, has_awaited_lease, .. } = &mut self.operation;
         let round = &mut get_exchange(exchange).round;
+        let placement = round.get_placement();
+        let reachable_shares = self.host.context.remote.get_reachable_shares(&placement);
+        let is_fenced = self.machine.is_write_blocked_by_fence()
+            && placement.quorums.is_write_quorum(reachable_shares);
         let is_extended = self.host.context.remote.get_pool().is_past_deadline(*deadline)
-            && self.machine.get_lease_refusals().is_blocked_by_minority(&round.get_placement())
+            && (self.machine.get_lease_refusals().is_blocked_by_minority(&placement) || is_fenced)
             && !std::mem::replace(has_awaited_lease, true);
         if is_extended {
             *deadline = self.host.context.remote.get_pool().postpone_deadline(*deadline)
@@ -344,7 +348,11 @@ impl Driver {
                 if self.host.contention.observe_progress(&context.remote) && !is_outage {
                     operation.deadline = Instant::now() + context.timeout;
                 }
-                match context.remote.get_pool().is_past_deadline(operation.deadline) {
+                let is_expired = context.remote.get_pool().is_past_deadline(operation.deadline);
+                match is_expired
+                    && !(self.machine.is_write_blocked_by_fence()
+                        && self.extend_deadline_for_lease())
+                {
                     true => Event::Abort,
                     false => Event::BackoffEnded,
                 }

@@ -82,6 +82,8 @@ struct Operation {
     must_fetch_records: bool,
     /// Whether an earlier writer's proposal could still win the session's open version.
     needs_fence: bool,
+    /// Whether over f shares have refused a proposal under an exempt ballot because of a lease's fence.
+    has_met_fence: bool,
 }
 
 impl WriterMachine {
@@ -108,6 +110,11 @@ impl WriterMachine {
     /// Returns whether the running operation has proposed a write, so that it cannot fail definitely.
     pub fn has_undecided_write(&self) -> bool {
         self.operation.write.is_some()
+    }
+
+    /// Returns whether the operation's write is undecided, and a fence has blocked the closing of its version.
+    pub fn is_write_blocked_by_fence(&self) -> bool {
+        self.has_undecided_write() && self.operation.has_met_fence
     }
 
     /// Returns whether a root still waits for a timer or for its write-back.

@@ -240,6 +240,8 @@ impl<H: WriterHost> Transition<'_, H> {
         // Only a fence refuses an exempt ballot. The driver waits for that of a dead client to expire.
         if round.session.rival_lease.is_some() {
             self.machine.lease_refusals.record_refusal(index, refusal);
+            self.machine.operation.has_met_fence |=
+                self.machine.lease_refusals.is_credible(&round.placement.encoding);
         }
         let mut is_preempted = false;
         match refusal {
