@@ -267,6 +267,7 @@ impl OpenFile {
         if size > 0 {
             self.check_edit().await?;
         }
+        self.prepare_overwrite(size..u64::MAX).await?;
         let (old_size, has_locks) =
             (self.session.get_size(), self.session.inspect_state(|state| state.has_locks()));
         self.begin_save(caller, 0..0, self.base.classify_resize(old_size, size, has_locks)).await?;

@@ -11,7 +11,6 @@ use crate::errno::Result;
 use crate::kernel::ThreadId;
 use crate::open_file::{OpenFile, has_flag};
 use crate::session::{Change, FlushScope, WriteRequest};
-use crate::trash_copy::CopyTiming;
 use crate::volume::Volume;
 
 impl Volume {
@@ -34,6 +33,7 @@ impl Volume {
         };
         let needs_base = self.options.pins_open_files && open_file.can_write;
         session.inspect_state(|state| state.check_reader(handle, needs_base))?;
+        open_file.check_read_offset(offset)?;
         let contents = Contents::new(open_file.node.get_file_id(), view.get_status());
         base.record_read(offset, data.len(), contents, session.get_size());
         let drop_flag = drop_flag.or_else(|| open_file.find_rewrite_drop_flag());
@@ -70,6 +70,7 @@ impl Volume {
         let drop_flag = open_file.find_rewrite_drop_flag();
         let (contents, data) =
             open_file.session.read_pages((handle, caller), reader, bytes, min_size).await?;
+        open_file.check_read_offset(offset)?;
         // The kernel may have a larger size, and ignore this short read because of a reply to another
         // thread. It repeats a failed readahead silently, and such replies then wait.
         if is_first_readahead
@@ -147,14 +148,16 @@ impl Volume {
         open_file.begin_save(caller, offset..end, kind).await?;
         if offset == 0
             && !is_append
-            && !session.inspect_state(|state| state.has_locks())
+            && !session.inspect_state(|state| state.is_locked_by(base.process.pid))
             && base.may_begin_unchecked_save()
         {
             open_file.apply_change(caller, Change::Claim(Some(offset..end))).await?;
             if base.may_lack_changes(&session.get_base()) {
-                Box::pin(open_file.copy_before_save(CopyTiming::BeforeCommit)).await?;
-                base.record_copy();
+                Box::pin(open_file.pin_before_overwrite()).await?;
             }
+        }
+        if !is_append {
+            open_file.prepare_overwrite(offset..end).await?;
         }
         if caller == ThreadId::UNMAPPED {
             open_file.check_unmapped_caller(None).await?;
@@ -194,6 +197,9 @@ impl Volume {
             false => base.classify_write(offset, end, size),
         };
         open_file.begin_save(caller, zeros.clone(), kind).await?;
+        if !zeros.is_empty() {
+            open_file.prepare_overwrite(zeros.clone()).await?;
+        }
         let result = open_file.apply_change(caller, Change::Allocate { min_size, zeros }).await;
         open_file.session.invalidate_overwrites().await;
         result
@@ -208,6 +214,7 @@ impl Volume {
     ) -> Result<u64> {
         let open_file = self.open_files.get_handle(handle)?;
         let OpenFile { session, reader, extents, .. } = &*open_file;
+        open_file.check_read_offset(offset)?;
         let is_data = whence == Whence::Data;
         if !reader.is_pinned() {
             session.write_back_mappings().await;

@@ -23,7 +23,7 @@ use crate::nodes::Node;
 use crate::read_pass::PassTracker;
 use crate::read_run::RunTracker;
 use crate::session::{Change, Descriptor, EndedCalls, FlushScope, Session};
-use crate::trash_copy::{CopyState, CopyTiming};
+use crate::trash_copy::{CopyState, CopyTiming, OverwrittenVersion};
 use crate::volume::Volume;
 use crate::write_back::WriteBack;
 
@@ -44,6 +44,7 @@ pub(crate) struct OpenFile {
     pub(crate) passes: PassTracker,
     pub(crate) base: BaseTracker,
     pub(crate) copy_state: Arc<CopyState>,
+    pub(crate) overwritten_version: tokio::sync::Mutex<Option<OverwrittenVersion>>,
     pub(crate) can_write: bool,
     /// The lock owners of the unmapped processes that have written it since their last `close`.
     unmapped_writers: Mutex<BTreeSet<LockOwner>>,
@@ -86,6 +87,20 @@ impl OpenFile {
 
     pub(crate) fn find_rewrite_drop_flag(&self) -> Option<Arc<AtomicBool>> {
         self.session.inspect_state(|state| state.find_rewrite_drop_flag())
+    }
+
+    /// Fails with `ESTALE` if a read or seek at `offset` would continue the reads of a dropped rewrite.
+    pub(crate) fn check_read_offset(&self, offset: u64) -> Result<()> {
+        // The writer of dropped data has its own error, and may read what is stored instead.
+        if offset == 0
+            || !self.base.has_read_dropped_rewrite()
+            || self.session.inspect_state(|state| state.has_failed(self.handle))
+        {
+            return Ok(());
+        }
+        let (pid, path) = (self.base.process.pid, &self.node.get_location().path);
+        tracing::warn!("process {pid} must read {path} again: it has read a dropped overwrite");
+        Err(Errno::ESTALE.into())
     }
 
     /// Precedes a change at an offset, or of the size to more than 0.
@@ -202,6 +217,7 @@ impl Volume {
             base,
             write_back: self.write_back.clone(),
             copy_state,
+            overwritten_version: Default::default(),
             can_write,
             unmapped_writers: Mutex::default(),
         });
@@ -307,6 +323,7 @@ impl Volume {
             }
         }
         open_file.base.record_script();
+        open_file.base.forget_rewrite_read();
         Ok(())
     }
 

@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 use std::num::NonZeroUsize;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -43,6 +44,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_INITIAL_ATTEMPT_COUNT: usize = 3;
 /// A file up to this size may be no larger than the header of its next version.
 const MAX_HEADER_BYTES: u64 = 4096;
+/// A descriptor that overwrites more than the file's size divided by this does not just edit a header.
+const MIN_SIZE_PER_EDITED_BYTE: u64 = 16;
 /// How long a replaced version without a copy stays pinned after a release, for the save's next step.
 const REOPEN_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most recently rewritten files that keep such a pin.
@@ -423,35 +426,104 @@ impl PendingCopy {
     }
 }
 
+/// Another client's version, which a descriptor has begun to overwrite after a read.
+pub(crate) struct OverwrittenVersion {
+    copy: PendingCopy,
+    /// The bytes of it that the descriptor has overwritten since its last write at offset 0.
+    overwritten_bytes: u64,
+}
+
 impl OpenFile {
-    /// Makes one attempt to copy the stored version. `timing` must not defer the copy.
-    async fn copy_stored_version(&self, timing: CopyTiming) -> Result<(), CopyError> {
-        let request =
-            CopyRequest { state: self.copy_state.clone(), node: self.node.clone(), timing };
-        let base = self.session.get_base();
-        Box::pin(request.preserve_version(&self.write_back, &self.node.file, &base)).await.map(drop)
+    fn build_copy_request(&self, timing: CopyTiming) -> CopyRequest {
+        CopyRequest { state: self.copy_state.clone(), node: self.node.clone(), timing }
+    }
+
+    /// Makes one attempt to copy the stored version, or only pins it if `timing` defers the copy.
+    async fn copy_stored_version(
+        &self,
+        timing: CopyTiming,
+    ) -> Result<Option<PendingCopy>, CopyError> {
+        let (request, base) = (self.build_copy_request(timing), self.session.get_base());
+        Box::pin(request.preserve_version(&self.write_back, &self.node.file, &base)).await
+    }
+
+    /// Runs `try_copy`, and again after a transient failure.
+    async fn retry_copy<T, F>(&self, try_copy: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T, CopyError>>,
+    {
+        for attempt_count in 1.. {
+            let CopyError { cause, is_transient } = match try_copy().await {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
+            if !is_transient
+                || attempt_count == MAX_INITIAL_ATTEMPT_COUNT
+                || self.write_back.unmounting.is_cancelled()
+            {
+                let path = &self.node.get_location().path;
+                tracing::error!(
+                    "cannot save {path}: cannot copy the old version to the trash: {cause}"
+                );
+                return Err(cause.into());
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+        unreachable!("the loop returns at MAX_INITIAL_ATTEMPT_COUNT")
     }
 
     /// Copies the stored version before the first change of a save. That is the version which the save
     /// replaces if the session holds the exclusive lease.
     pub(crate) async fn copy_before_save(&self, timing: CopyTiming) -> Result<()> {
-        let mut result = self.copy_stored_version(timing).await;
-        for _ in 1..MAX_INITIAL_ATTEMPT_COUNT {
-            if !result.as_ref().is_err_and(|error| error.is_transient)
-                || self.write_back.unmounting.is_cancelled()
-            {
-                break;
+        self.retry_copy(|| self.copy_stored_version(timing)).await.map(drop)
+    }
+
+    /// Pins the stored version for [`Self::prepare_overwrite`]. The session must hold the exclusive lease.
+    pub(crate) async fn pin_before_overwrite(&self) -> Result<()> {
+        let mut version = self.overwritten_version.lock().await;
+        if !version.as_ref().is_some_and(|it| self.session.is_current(it.copy.reader.get_status()))
+        {
+            let copy =
+                self.retry_copy(|| self.copy_stored_version(CopyTiming::AfterCommit)).await?;
+            *version = copy.map(|copy| OverwrittenVersion { copy, overwritten_bytes: 0 });
+            if version.is_none() {
+                self.base.record_copy(&self.session.get_base());
             }
-            sleep(RETRY_INTERVAL).await;
-            result = self.copy_stored_version(timing).await;
         }
-        result.map_err(|CopyError { cause, .. }| {
-            let path = &self.node.get_location().path;
-            tracing::error!(
-                "cannot save {path}: cannot copy the old version to the trash: {cause}"
-            );
-            cause.into()
-        })
+        Ok(())
+    }
+
+    /// Precedes a change of `bytes`. Copies any pinned version, unless the changes still look like the edit
+    /// of a header: they cover a small part of the file, and no more than the descriptor has read.
+    pub(crate) async fn prepare_overwrite(&self, bytes: Range<u64>) -> Result<()> {
+        let mut version = self.overwritten_version.lock().await;
+        let Some(OverwrittenVersion { copy, overwritten_bytes }) = &mut *version else {
+            return Ok(());
+        };
+        let (copy, size) = (&*copy, copy.reader.get_status().size);
+        let earlier_bytes = if bytes.start == 0 { 0 } else { *overwritten_bytes };
+        *overwritten_bytes =
+            earlier_bytes.saturating_add(bytes.end.min(size).saturating_sub(bytes.start));
+        let is_truncation = bytes.end == u64::MAX && bytes.start < size;
+        if !is_truncation
+            && *overwritten_bytes <= self.base.get_read_bytes().min(size / MIN_SIZE_PER_EDITED_BYTE)
+        {
+            return Ok(());
+        }
+        let request = &self.build_copy_request(CopyTiming::BeforeCommit);
+        let try_copy = || async {
+            match copy.store_copy().await {
+                // The file is in the trash with its directory.
+                Err(Error::Removed) => Ok(None),
+                result => result.map(Some).map_err(|error| request.classify_error(error)),
+            }
+        };
+        let id = Box::pin(self.retry_copy(try_copy)).await?;
+        if let Some((version, id)) = version.take().zip(id) {
+            version.copy.record_copy(id);
+        }
+        self.base.record_copy(&self.session.get_base());
+        Ok(())
     }
 
     /// Copies the version that the descriptor's empty rewrite replaces. Returns `false` if the servers are

@@ -81,6 +81,8 @@ pub(super) struct Record {
     /// Whether a read has replaced a whole base with another client's version, and no refusal has
     /// preceded it. The process may have read it only to copy it.
     pub(super) is_reloaded: bool,
+    /// The contents of the trash copy that the process's last overwrite has made.
+    pub(super) copied_base: Option<Arc<Base>>,
     /// The table's count when the process opened the file.
     pub(super) placement_count: u64,
 }
@@ -114,9 +116,10 @@ impl SaveBase {
     }
 
     /// Returns whether the saver's document may lack another client's changes in `current`, although
-    /// its save is not stale.
+    /// its save is not stale, and whether those changes have no trash copy yet.
     pub(super) fn may_lack_changes(&self, current: Contents) -> bool {
-        self.record.is_reloaded || self.get_contents() != current
+        (self.record.is_reloaded || self.get_contents() != current)
+            && self.record.copied_base.as_ref().is_none_or(|base| base.get_contents() != current)
     }
 
     /// Returns the version of the directory of `entry` from which on a backup is newer than the base.

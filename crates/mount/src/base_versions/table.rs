@@ -159,6 +159,7 @@ impl BaseTable {
         base.state.lock().has_new_reader = true;
         let (contents, origin) = (base.get_contents(), Origin::Read);
         let old = self.find_base(reader, path).map(|old| old.record);
+        let copied_base = old.as_ref().and_then(|old| old.copied_base.clone());
         let is_loaded = |old: &Record| old.is_whole && old.base.get_contents().size > 0;
         let record = match old.filter(|old| is_loaded(old) || old.is_frozen) {
             Some(old) if old.is_frozen => return,
@@ -175,6 +176,7 @@ impl BaseTable {
                     is_whole,
                     partial_base: None,
                     is_frozen: false,
+                    copied_base,
                     is_reloaded,
                     placement_count,
                 }
@@ -212,10 +214,19 @@ impl BaseTable {
                 is_whole,
                 partial_base,
                 is_frozen,
+                copied_base: None,
                 is_reloaded,
                 placement_count,
             };
             self.insert_record(saver, path, record);
+        }
+    }
+
+    /// Records that the other clients' changes in `contents` have a trash copy for the saves of `saver`.
+    pub(super) fn record_copy(&mut self, saver: ProcessId, path: &BasePath, contents: Contents) {
+        let copied_base = self.share_base(path, contents);
+        if let Some(record) = self.find_base(saver, path).and_then(|base| self.find_record(&base)) {
+            record.copied_base = Some(copied_base);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Records and checks the base for one open file, on behalf of the process that opened it.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use fuser::{Errno, LockOwner};
 use parking_lot::Mutex;
@@ -24,11 +24,14 @@ struct ReadPass {
     content_id: ContentId,
     /// The bytes that remain until it has read as many as those contents have.
     missing_bytes: u64,
+    read_bytes: u64,
 }
 
 #[derive(Default)]
 struct TrackerState {
     read_pass: Option<ReadPass>,
+    /// The flag of the uncommitted rewrite that its last read has seen.
+    drop_flag: Option<Arc<AtomicBool>>,
     /// Whether it has created the file, or has passed the check of a save.
     is_saving: bool,
     /// Whether it has passed the check of an extension, which covers no overwrite from offset 0.
@@ -79,10 +82,15 @@ impl BaseTracker {
         let (state, content_id) = (&mut *self.state.lock(), contents.content_id);
         state.read_pass.take_if(|_| offset == 0);
         let is_first = state.read_pass.is_none();
-        let pass = state.read_pass.get_or_insert(ReadPass { content_id, missing_bytes: size });
+        let pass = state.read_pass.get_or_insert(ReadPass {
+            content_id,
+            missing_bytes: size,
+            read_bytes: 0,
+        });
         let is_whole =
             pass.content_id == content_id && (1..=length as u64).contains(&pass.missing_bytes);
         pass.missing_bytes = pass.missing_bytes.saturating_sub(length as u64);
+        pass.read_bytes += length as u64;
         if is_first || is_whole {
             for reader in [Some(self.process), state.unmapped_caller].into_iter().flatten() {
                 self.record_contents(reader, contents, is_whole || size == 0);
@@ -97,8 +105,24 @@ impl BaseTracker {
 
     /// Records a read at `offset`. `drop_flag` is that of the uncommitted rewrite that it has seen.
     pub(crate) fn record_rewrite_read(&self, offset: u64, drop_flag: Option<Arc<AtomicBool>>) {
+        self.state.lock().drop_flag.clone_from(&drop_flag);
         let reads = &mut self.write_back.bases.lock().rewrite_reads;
         reads.record_read((self.process, self.file_id), offset, drop_flag);
+    }
+
+    /// Returns whether the descriptor's last read has seen a rewrite that was then dropped.
+    pub(crate) fn has_read_dropped_rewrite(&self) -> bool {
+        self.state.lock().drop_flag.as_ref().is_some_and(|flag| flag.load(Ordering::Relaxed))
+    }
+
+    /// Follows a lock, after which the descriptor's reads continue no earlier ones.
+    pub(crate) fn forget_rewrite_read(&self) {
+        self.state.lock().drop_flag = None;
+    }
+
+    /// Returns the bytes that the descriptor has read since its last read at offset 0 began.
+    pub(crate) fn get_read_bytes(&self) -> u64 {
+        self.state.lock().read_pass.as_ref().map_or(0, |pass| pass.read_bytes)
     }
 
     /// Fails with `ESTALE` if the process has read a rewrite of the file that was then dropped.
@@ -181,9 +205,12 @@ impl BaseTracker {
                 .is_some_and(|base| base.may_lack_changes(Contents::new(self.file_id, status)))
     }
 
-    /// Limits the descriptor to one such copy.
-    pub(crate) fn record_copy(&self) {
+    /// Follows such a copy, after which only this mount's changes have led to the version `status`.
+    pub(crate) fn record_copy(&self, status: &FileStatus) {
         self.state.lock().has_requested_copy = true;
+        let table = &mut self.write_back.bases.lock();
+        let contents = self.follow_own_commits(table, Contents::new(self.file_id, status));
+        table.record_copy(self.process, &self.path, contents);
     }
 
     /// Returns the kind of save that a change of the size from `size` to `new_size` begins.

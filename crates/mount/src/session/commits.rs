@@ -10,7 +10,7 @@ use truckee_client::{Error, Version};
 
 use super::admission::WaitingChange;
 use super::attempt::{Attempt, AttemptError, Commit, PendingAttempt, to_source_error};
-use super::batch::Batch;
+use super::batch::{Batch, BatchKind};
 use super::descriptor::{Descriptor, Revision};
 use super::event::{Change, ChangeOutcome, FlushScope, Reply};
 use super::job::{Job, Save};
@@ -291,9 +291,13 @@ impl State {
             return;
         }
         batches.iter().for_each(|batch| batch.is_dropped.store(true, Ordering::Relaxed));
+        let has_rewrite = batches.iter().any(|batch| batch.kind == BatchKind::Replacement);
         for (handle, descriptor) in &mut self.descriptors {
             if batches.iter().any(|batch| batch.writers.contains_key(handle)) {
                 (descriptor.failure, descriptor.holds_lease) = (Some(failure), false);
+            } else if has_rewrite && descriptor.has_writable_mapping() {
+                // Its stores may derive from the dropped contents.
+                descriptor.failure.get_or_insert(Errno::ESTALE.into());
             }
         }
         let reason = match self.commits.pending.take_if(|_| start_index == 0) {

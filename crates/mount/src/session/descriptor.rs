@@ -220,6 +220,14 @@ impl State {
         self.get_descriptor(handle).is_ok_and(|descriptor| descriptor.is_used_by(pid))
     }
 
+    /// Returns whether process `pid` has set a lock on the file, or has opened the descriptor of one.
+    pub(crate) fn is_locked_by(&self, pid: u32) -> bool {
+        self.locks.list_locks().any(|held| {
+            held.lock.pid == pid
+                || self.get_descriptor(held.handle).is_ok_and(|it| it.process.pid == pid)
+        })
+    }
+
     /// Returns whether writes through `handle` were dropped.
     pub(crate) fn has_failed(&self, handle: FileHandle) -> bool {
         self.get_descriptor(handle).is_ok_and(|descriptor| descriptor.failure.is_some())

@@ -21,7 +21,8 @@ fn close_of_a_duplicate_descriptor_keeps_the_old_contents_in_place() {
         file.close_file().await;
         file.write_bytes(5, "second").await.unwrap();
         let contents = mounts.read_remotely("file").await;
-        assert!(contents == "old", "the rewrite is published before its end");
+        assert!(!contents.starts_with(b"first"), "the rewrite is published before its end");
+        assert_eq!(contents, "old");
     });
 }
 
@@ -33,7 +34,8 @@ fn child_outside_the_pid_namespace_keeps_the_old_contents_in_place() {
         let saver = Process { volume: &mounts.local, caller: ThreadId::UNMAPPED };
         saver.open_file("file", O_WRONLY | O_TRUNC).await.unwrap().flush_file().await.unwrap();
         let contents = mounts.read_remotely("file").await;
-        assert!(contents == "old", "the truncation is published by a child");
+        assert!(!contents.is_empty(), "the truncation is published by a child");
+        assert_eq!(contents, "old");
     });
 }
 
@@ -43,9 +45,10 @@ fn child_outside_the_pid_namespace_keeps_the_old_contents_in_place() {
 fn save_by_a_process_that_never_opened_the_file_keeps_a_remote_version() {
     run_with_page_cache(async |mounts| {
         _ = Process::new(&mounts.local, 1).write_file("file", "new").await;
-        let is_kept = mounts.read_remotely("file").await == "old"
-            || read_trash(mounts, "file").await == ["old"];
-        assert!(is_kept, "the remote version is lost");
+        let (contents, copies) =
+            (mounts.read_remotely("file").await, read_trash(mounts, "file").await);
+        assert!(contents != "new" || !copies.is_empty(), "the remote version is lost");
+        assert!(contents == "old" || copies == ["old"]);
     });
 }
 
@@ -57,7 +60,9 @@ fn export_succeeds_after_an_unrelated_read_and_a_new_exporters_save() {
         local.write_file("status", "local").await.unwrap();
         Process::new(remote.volume, 3).read_file("status").await;
         remote.write_file("status", "remote").await.unwrap();
-        local.write_file("status", "local").await.expect("an unrelated read has caused ESTALE");
+        let result = local.write_file("status", "local").await;
+        assert!(result != Err(Errno::ESTALE), "an unrelated read has caused ESTALE");
+        result.unwrap();
     });
 }
 
@@ -83,7 +88,8 @@ fn unmapped_read_in_a_renamed_directory_is_no_base_for_its_old_path() {
         replace_shot(remote, "old").await;
         open_file(local, parent, O_RDONLY).await.unwrap();
         let result = open_file(local, look_up_shot(local).await, O_WRONLY | O_TRUNC).await;
-        result.expect("a file that was never read is refused");
+        assert!(result != Err(Errno::ESTALE), "a file that was never read is refused");
+        result.unwrap();
     });
 }
 
@@ -149,6 +155,8 @@ fn close_with_a_duplicate_in_an_unrelated_process_waits_for_the_trash_copy() {
         file.write_bytes(0, "first").await.unwrap();
         file.close_file().await;
         isolate_local_mount(mounts);
-        assert!(read_trash(mounts, "file").await == ["old"], "the old version has no copy yet");
+        let copies = read_trash(mounts, "file").await;
+        assert!(!copies.is_empty(), "the old version has no copy yet");
+        assert_eq!(copies, ["old"]);
     });
 }

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use fuser::{Errno, FallocateFlags, LockOwner, LockType};
+use fuser::{Errno, FallocateFlags, LockOwner, LockType, OpenFlags, WriteFlags};
 use libc::{O_APPEND, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
 use tokio::time::sleep;
 use truckee_mount::{LockKind, LockRequest, ThreadId, Volume};
@@ -345,6 +345,48 @@ fn descriptor_that_has_read_a_dropped_rewrite_is_stale() {
 }
 
 #[test]
+fn read_of_a_dropped_rewrite_does_not_continue_in_the_old_contents() {
+    for (flags, is_page_read) in [(O_RDONLY, false), (O_RDWR, false), (O_RDONLY, true)] {
+        run_with_page_cache(async |mounts| {
+            let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+            let (output, reader) =
+                (begin_rewrite(&volume, 1).await, Process::new(&volume, SURVIVOR_PID));
+            let file = reader.open_file("file", flags).await.unwrap();
+            let read_byte = async |offset| match is_page_read {
+                true => volume
+                    .read_pages(file.handle, offset, 1, reader.caller)
+                    .await
+                    .map_err(|it| it.0),
+                false => file.read_bytes(offset, 1).await,
+            };
+            assert_eq!(read_byte(0).await.unwrap(), "p");
+            _ = output.close_file().await;
+            for _ in 0..2 {
+                assert_eq!(read_byte(1).await, Err(Errno::ESTALE));
+            }
+            assert_eq!([read_byte(0).await.unwrap(), read_byte(1).await.unwrap()], ["o", "l"]);
+        });
+    }
+}
+
+#[test]
+fn store_into_a_mapping_of_a_dropped_rewrite_is_refused() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        let (output, editor) =
+            (begin_rewrite(&volume, 1).await, Process::new(&volume, SURVIVOR_PID));
+        let file = editor.open_file("file", O_RDWR).await.unwrap();
+        let page = volume.read_pages(file.handle, 0, 2, editor.caller).await.unwrap();
+        _ = output.close_file().await;
+        let flags = (OpenFlags(0), WriteFlags::FUSE_WRITE_CACHE);
+        let result = volume.write_file(file.handle, 0, page, flags, ThreadId::UNMAPPED).await;
+        assert_eq!(result.map_err(|failure| failure.0), Err(Errno::ESTALE));
+        assert_eq!(file.close_file().await, Err(Errno::ESTALE));
+        assert_eq!(mounts.read_remotely("file").await, "old");
+    });
+}
+
+#[test]
 fn overwrite_after_a_header_read_copies_the_remote_version() {
     run_with_page_cache(async |mounts| {
         let editor = Process::new(&mounts.local, 1);
@@ -406,6 +448,48 @@ fn killed_save_that_begins_with_ftruncate_keeps_the_old_contents_in_place() {
         let file = Process::new(&volume, 1).open_file("file", O_RDWR).await.unwrap();
         file.set_size(0).await.and(file.write_bytes(0, "prefix").await).unwrap();
         _ = file.close_file().await;
-        assert!(mounts.read_remotely("file").await == "old", "the prefix is published");
+        let contents = mounts.read_remotely("file").await;
+        assert!(contents != "prefix", "the prefix is published");
+        assert_eq!(contents, "old");
+    });
+}
+
+/// A known bug: the first step sends the requests of a complete save, and has the size of one.
+#[test]
+#[should_panic(expected = "the old version is lost")]
+fn killed_save_that_reopens_a_small_file_late_leaves_the_old_version_in_the_trash() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        Process::new(&volume, SURVIVOR_PID).write_file("file", "header").await.unwrap();
+        sleep(6 * SECOND).await;
+        Process::new(&volume, 1).write_at("file", O_RDWR, 6, "prefix").await.unwrap();
+        sleep(SECOND).await;
+        let copies = read_trash(mounts, "file").await;
+        assert!(!copies.is_empty(), "the old version is lost");
+        assert_eq!(copies, ["old"]);
+    });
+}
+
+/// A known bug: the `open` has taken the lease, and the copy must precede the commit.
+#[test]
+#[should_panic(expected = "the copy has made an append fail")]
+fn remote_append_succeeds_during_the_slow_copy_of_a_redirection() {
+    run_with_page_cache(async |mounts| {
+        let log =
+            Process::new(&mounts.remote, 2).open_file("file", O_WRONLY | O_APPEND).await.unwrap();
+        let output =
+            Process::new(&mounts.local, 1).open_file("file", O_WRONLY | O_TRUNC).await.unwrap();
+        // The partition stands in for the transfer of a large file.
+        let delay_copy = async {
+            sleep(2 * ROUND_TRIP).await;
+            isolate_local_mount(mounts);
+            sleep(SECOND * 11 / 2).await;
+            mounts.fixture.grid.get_network().heal_partitions();
+        };
+        let (close, (), append) =
+            tokio::join!(output.close_file(), delay_copy, log.write_bytes(0, "!"));
+        close.unwrap();
+        assert!(append != Err(Errno::EBUSY), "the copy has made an append fail");
+        append.unwrap();
     });
 }

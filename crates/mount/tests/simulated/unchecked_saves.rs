@@ -1,9 +1,11 @@
 //! Saves whose requests are those of a legitimate save, so that the mount cannot refuse them. The
 //! other client's version goes to the trash.
 
-use libc::{O_CREAT, O_RDWR};
+use fuser::LockType;
+use libc::{O_CREAT, O_RDONLY, O_RDWR};
+use tokio::time::sleep;
 
-use crate::page_cache::run_with_page_cache;
+use crate::page_cache::{SECOND, run_with_page_cache};
 use crate::process::{Process, run_on_two_mounts};
 use crate::trash::{count_trash_entries, read_trash};
 
@@ -62,4 +64,60 @@ fn export_succeeds_after_an_unrelated_read() {
         local.write_file("status", "local").await.unwrap();
         assert_eq!(remote.write_file("status", "remote").await, Ok(()));
     });
+}
+
+#[test]
+fn repeated_saves_after_reads_through_their_descriptors_copy_only_the_remote_version() {
+    run_with_page_cache(async |mounts| {
+        let editor = Process::new(&mounts.local, 2);
+        editor.read_file("file").await;
+        mounts.write_remotely("file", 0, "remote").await;
+        for contents in ["save 1", "save 2", "save 3", "save 4"] {
+            let file = editor.open_file("file", O_RDWR).await.unwrap();
+            file.read_bytes(0, 100).await.unwrap();
+            file.write_bytes(0, contents).await.and(file.close_file().await).unwrap();
+            assert_eq!(read_trash(mounts, "file").await, ["remote"]);
+        }
+        Process::new(&mounts.remote, 3).write_file("file", "second").await.unwrap();
+        editor.read_file("file").await;
+        editor.write_file("file", "save 5").await.unwrap();
+        assert_eq!(read_trash(mounts, "file").await, ["second", "remote"]);
+    });
+}
+
+#[test]
+fn another_processs_lock_does_not_prevent_the_copy() {
+    run_with_page_cache(async |mounts| {
+        let editor = Process::new(&mounts.local, 2);
+        editor.read_file("file").await;
+        mounts.write_remotely("file", 0, "remote").await;
+        mounts.open_file("file", O_RDONLY).await.set_lock(1, LockType::Read).await.unwrap();
+        let file = editor.open_file("file", O_RDWR).await.unwrap();
+        file.read_bytes(0, 100).await.unwrap();
+        file.write_bytes(0, "stale!").await.and(file.close_file().await).unwrap();
+        assert_eq!(read_trash(mounts, "file").await, ["remote"]);
+    });
+}
+
+#[test]
+fn header_edit_makes_a_copy_only_if_it_continues_as_a_save() {
+    for next_call in ["close", "write", "truncate"] {
+        run_with_page_cache(async |mounts| {
+            let editor = Process::new(&mounts.local, 2);
+            editor.write_file("f", &"o".repeat(1000)).await.unwrap();
+            mounts.write_remotely("f", 500, "remote").await;
+            let mut expected = vec![format!("{}remote{}", "o".repeat(500), "o".repeat(494))];
+            let file = editor.open_file("f", O_RDWR).await.unwrap();
+            file.read_bytes(0, 6).await.unwrap();
+            file.write_bytes(0, "header").await.unwrap();
+            sleep(60 * SECOND).await;
+            match next_call {
+                "write" => file.write_bytes(6, "body").await.unwrap(),
+                "truncate" => file.set_size(6).await.unwrap(),
+                _ => expected.clear(),
+            }
+            file.close_file().await.unwrap();
+            assert_eq!(read_trash(mounts, "f").await, expected, "{next_call}");
+        });
+    }
 }
