@@ -77,6 +77,7 @@ impl OpenFile {
         let mut verdict = self.base.check_save(kind, &self.session.get_base(), false)?;
         if verdict.needs_copy {
             Box::pin(self.copy_before_save(CopyTiming::BeforeCommit)).await?;
+            self.base.record_copy(&self.session.get_base());
             verdict = self.base.check_save(kind, &self.session.get_base(), true)?;
         }
         if verdict.is_blind {

@@ -104,13 +104,13 @@ fn unmapped_neighbor_of_a_stale_reader_saves() {
 }
 
 #[test]
-#[should_panic(expected = "called `Result::unwrap()` on an `Err` value: Os { code: 116")]
+#[should_panic(expected = "a process that never read the file is refused")]
 fn unmapped_exporter_saves_after_another_process_has_read() {
     assert_passes_in_another_pid_namespace("saves::saves_by_a_process_that_never_read");
 }
 
 #[test]
-#[should_panic(expected = "left: Some(Os { code: 2, kind: NotFound")]
+#[should_panic(expected = "the stale save has left only the backup")]
 fn unmapped_refused_backup_save_leaves_the_name() {
     assert_passes_in_another_pid_namespace("saves::second_save");
 }

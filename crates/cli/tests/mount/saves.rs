@@ -76,6 +76,7 @@ fn second_save_of_one_version_conflicts_until_the_saver_reads_again() {
         for _ in 0..2 {
             let result =
                 std::thread::scope(|scope| scope.spawn(|| save_second(&loser, "second")).join());
+            assert!(fs::exists(&loser).unwrap(), "the stale save has left only the backup");
             assert_errno(result.unwrap(), Errno::STALE);
         }
         assert_eq!(fs::read(&loser).unwrap(), b"first");
@@ -90,7 +91,10 @@ fn saves_by_a_process_that_never_read_the_file_all_succeed() {
     fs::write(first.get_path("layer"), "base").unwrap();
     for save in SAVES {
         for (index, mount) in [&first, &second, &first, &first].into_iter().enumerate() {
-            save(&mount.get_path("layer"), &index.to_string()).unwrap();
+            let result = save(&mount.get_path("layer"), &index.to_string());
+            let errno = result.as_ref().err().and_then(Errno::from_io_error);
+            assert!(errno != Some(Errno::STALE), "a process that never read the file is refused");
+            result.unwrap();
             assert_eq!(run_script(&mount.get_path(""), "cat layer"), index.to_string());
         }
     }

@@ -37,8 +37,6 @@ struct TrackerState {
     /// Whether it has passed the check of an extension, which covers no overwrite from offset 0.
     has_extended: bool,
     has_written: bool,
-    /// Whether an overwrite after a read has requested a trash copy.
-    has_requested_copy: bool,
     /// Whether a write has needed no check. Refusing a later resize would leave half of a save.
     has_unchecked_write: bool,
     /// Whether it is a shell's redirection or has locked the file, so that its save is no base.
@@ -189,7 +187,6 @@ impl BaseTracker {
     pub(crate) fn may_begin_unchecked_save(&self) -> bool {
         let state = self.state.lock();
         state.read_pass.is_some()
-            && !(state.is_saving || state.has_requested_copy)
             && !self.write_back.is_ordered_by_lock(
                 self.process,
                 &self.display_path,
@@ -205,9 +202,8 @@ impl BaseTracker {
                 .is_some_and(|base| base.may_lack_changes(Contents::new(self.file_id, status)))
     }
 
-    /// Follows such a copy, after which only this mount's changes have led to the version `status`.
+    /// Follows a trash copy, after which only this mount's changes have led to the version `status`.
     pub(crate) fn record_copy(&self, status: &FileStatus) {
-        self.state.lock().has_requested_copy = true;
         let table = &mut self.write_back.bases.lock();
         let contents = self.follow_own_commits(table, Contents::new(self.file_id, status));
         table.record_copy(self.process, &self.path, contents);

@@ -1,7 +1,7 @@
 //! Saves whose requests are those of a legitimate save, so that the mount cannot refuse them. The
 //! other client's version goes to the trash.
 
-use fuser::LockType;
+use fuser::{Errno, LockType};
 use libc::{O_CREAT, O_RDONLY, O_RDWR};
 use tokio::time::sleep;
 
@@ -120,4 +120,41 @@ fn header_edit_makes_a_copy_only_if_it_continues_as_a_save() {
             assert_eq!(read_trash(mounts, "f").await, expected, "{next_call}");
         });
     }
+}
+
+#[test]
+fn repeated_partial_overwrites_copy_only_the_remote_version() {
+    run_with_page_cache(async |mounts| {
+        let editor = Process::new(&mounts.local, 2);
+        editor.read_file("file").await;
+        mounts.write_remotely("file", 0, "remote").await;
+        editor.read_file("file").await;
+        for contents in ["1", "2", "3", "4"] {
+            editor.write_at("file", O_RDWR, 0, contents).await.unwrap();
+            assert_eq!(read_trash(mounts, "file").await, ["remote"]);
+        }
+    });
+}
+
+#[test]
+fn one_descriptor_copies_each_remote_version_that_it_overwrites() {
+    run_with_page_cache(async |mounts| {
+        let editor = Process::new(&mounts.local, 2);
+        editor.read_file("file").await;
+        let file = editor.open_file("file", O_RDWR).await.unwrap();
+        for (pid, contents) in [(3, "first"), (4, "second")] {
+            Process::new(&mounts.remote, pid).write_file("file", contents).await.unwrap();
+            // The lease ends with the lock of this other process.
+            let holder = Process::new(&mounts.local, 1).open_file("file", O_RDWR).await.unwrap();
+            holder.lock_file().await;
+            file.read_bytes(0, 100).await.unwrap();
+            if pid == 4 {
+                assert_eq!(file.write_bytes(0, "stale!").await, Err(Errno::ESTALE));
+                file.read_bytes(0, 100).await.unwrap();
+            }
+            file.write_bytes(0, "stale!").await.unwrap();
+            holder.close_file().await.unwrap();
+        }
+        assert_eq!(read_trash(mounts, "file").await, ["second", "first"]);
+    });
 }
