@@ -20,17 +20,15 @@ and "write, close the last descriptor, crash of the mount" send the same request
 contents and the second the new ones. Outside the PID namespace an `open` names no caller, so a child's `close` before the first write likewise equals that of `: > file`.
 An earlier release looked for duplicates among the caller's descriptors (see `mount-atomic-writes.md`), which made a successful `close` acknowledge nothing.
 
-A save in two steps has no copy. Its `truncate` by path equals one that frees space, and its first `close` and release equal those of a complete save.
-
 A first version dropped the rewrite when any writer was killed, which failed a living parent's log. The opener now decides.
 A tester found three faults in the first copies. The release of a redirection cancelled a large one. Repeated killed saves purged the only complete version.
 And `trash restore` of a tree took copies for removed entries, so their records now carry a flag.
 
 A commit now [waits for its copy and fails with it](new-killed-lock-holder-publishes-rewrite.md). Only a copy that follows the commit is still lost if the mount crashes or the servers are full.
-Copying before every `close` was tried and undone. It closed that gap, and also kept the old version of a save in two steps and of a `cp` over a colleague's save. But every overwrite then left a copy, and `ftruncate` could not empty a file on full servers.
+[Saves in steps and visible duplicates](new-saves-in-steps.md) get a copy before the commit too.
 
 **Cost.** A shell's `> file` over a file with data, and every overwrite from outside the PID namespace, first downloads and uploads the old version.
 Up to three copies of a file stay in the trash for each mount. Every other overwrite sends a pin and its release, and waits for neither.
 A log that a program has opened with `O_TRUNC` and never synced goes to the recovery directory when a signal ends the program.
 
-**Test.** `exits` in `crates/cli/tests/mount`, and `unfinished_rewrites` in `crates/mount/tests/simulated`.
+**Test.** `exits` in `crates/cli/tests/mount`, with expected failures for a kill outside the PID namespace and for a hidden crash, and `unfinished_rewrites` in `crates/mount/tests/simulated`.

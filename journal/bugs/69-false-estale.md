@@ -22,9 +22,9 @@ switch the check off for editors that keep any file locked. Letting all appends 
 A read in a working directory that another client had renamed counted for the old path too. No request says whether a path was relative, and dropping that record
 would lose the base of an absolute walk that the rename has overtaken. So such an `open` fails once with `ESTALE`, and Linux repeats the walk: only a relative one reaches the same
 directory again. Callers outside the PID namespace keep the false refusal, because two of their opens cannot be told from one that is repeated.
-A creation or rename there still counts for the old path. No fix has been tried for that, and `moved_directories` has an expected failure.
+A creation or a rename there repeats its walk too. A first version of that passed the `ESTALE` on to the program, because the lookup of the missing name cleared the record of the first walk.
 
-**Cost:** An `open` also looks up its ancestors in its round, from cache leases where it has them. Undoing a backup rename takes one more commit. Each append after a rotation by a reader looks up the name and lists its extensions.
+**Cost:** An `open` also looks up its ancestors in its round, from cache leases where it has them. Without those leases, a creation or rename takes one more round trip. Undoing a backup rename takes one more commit. Each append after a rotation by a reader looks up the name and lists its extensions.
 
 **Test:** `stale_saves` in `crates/mount/tests/simulated`.
 `saves::read_in_a_renamed_directory_is_no_base_for_its_old_path` in `crates/cli/tests/mount` and `moved_directories` in the simulated tests cover the working directory.

@@ -2,12 +2,16 @@
 
 **Found by.** A model tester.
 
-**Symptom.** A process read another's unfinished rewrite, and that one was killed. The reader's next write succeeded on the old contents.
+**Symptom.** A process read another's unfinished rewrite, and that one was killed. The reader's next write or mapped store succeeded on the old contents.
+Its next read continued in them, so a copy had parts of both.
 
 **Cause.** A drop failed only the descriptors that had written.
 
-**Fix.** It also makes those stale that have read the rewrite with `read`.
+**Fix.** Each read of an uncommitted rewrite keeps a flag that a drop sets, for its descriptor and for its process. The descriptor's reads then fail with `ESTALE`
+until one starts at offset 0. The process's edits fail through every descriptor, until it reads the file again or replaces it. Writable mappings fail for good.
 
-**Still open.** An edit through another descriptor than the reading one succeeds. The process's base would have to record the rewrite, which has not been tried.
+**What failed.** A first fix marked only the writable descriptor that had read, and any read cleared that.
 
-**Test.** `rewrite_ends::descriptor_that_has_read_a_dropped_rewrite_is_stale` in `crates/mount/tests/simulated`, and an expected failure beside it.
+**Cost.** A program that follows such a file, as `tail -f` does, gets an error. A mapping can raise `SIGBUS`.
+
+**Test.** The tests of `rewrite_ends` in `crates/mount/tests/simulated` that have `dropped_rewrite` in their names.

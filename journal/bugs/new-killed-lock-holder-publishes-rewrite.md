@@ -12,7 +12,7 @@ goes on after `--busy-timeout` or a failed copy, so neither a crash of the mount
 
 **What failed.** A first version copied after the writer's own `fsync` whenever the release took over 0.1 s. That copied complete saves, and `lease_adds_no_round_trip_to_an_edit` failed.
 
-**Cost.** `> file` waits for the whole copy, which is 7 or 8 round trips for a small file and 14 for a mount's first. On full servers it fails with `ENOSPC`; `truncate -s 0` and `rm` still free space.
+**Cost.** `> file` waits for the whole copy, which is 7 or 8 round trips for a small file and 14 for a mount's first. On full servers its writes fail with `ENOSPC`.
 A descriptor that was opened with `O_TRUNC` and synced pins the old version until it is closed.
 
 **Test.** `rewrite_ends` in `crates/mount/tests/simulated`.
