@@ -361,21 +361,21 @@ fn write_back_of_an_earlier_store_keeps_an_explicit_modification_time() {
     assert_eq!(file.metadata().unwrap().modified().unwrap(), time);
 }
 
+/// Kills a mount during an unlock, with a cached page at `cached_offset` and a read at `pending_offset`.
+///
 /// A thread that waits in a notification keeps the connection to the kernel open, unless that wait is
 /// killable, as in Linux 7.3.
-#[test]
-fn mount_that_is_killed_during_an_invalidation_exits() {
+fn assert_killed_mount_exits(cached_offset: usize, pending_offset: usize) {
     const DELAY: Duration = Duration::from_secs(2);
     let (grid, _, mut mount) = start_mount(&[]);
     let (file, servers) = (open_read_write(&mount.get_path("f")), grid.list_servers());
     let mount_point = CString::new(mount.get_path("").to_str().unwrap()).unwrap();
     let mapping = map_for_writing(&file);
     file.lock().unwrap();
-    // The last page starts no prefetch that could serve the first.
-    assert_eq!(mapping[SIZE - 1], 1);
+    assert_eq!(mapping[cached_offset], 1);
     grid.signal_servers(&servers, Signal::STOP);
     // This starts the read of a page, for which the invalidation of the unlock then waits.
-    fadvise(&file, 0, 4096.try_into().ok(), Advice::WillNeed).unwrap();
+    fadvise(&file, pending_offset as u64, 4096.try_into().ok(), Advice::WillNeed).unwrap();
     let has_exited = std::thread::scope(|scope| {
         scope.spawn(|| file.unlock());
         std::thread::sleep(DELAY);
@@ -393,16 +393,30 @@ fn mount_that_is_killed_during_an_invalidation_exits() {
     assert!(has_exited, "the killed mount has not exited");
 }
 
+#[test]
+fn mount_that_is_killed_during_an_invalidation_exits() {
+    assert_killed_mount_exits(0, SIZE - 4096);
+}
+
+/// The last page starts no prefetch that could serve the first.
+#[test]
+fn mount_that_is_killed_during_an_invalidation_without_a_prefetch_exits() {
+    assert_killed_mount_exits(SIZE - 1, 0);
+}
+
+/// Returns the major and minor version of Linux.
+fn read_kernel_version() -> [u32; 2] {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let mut numbers = release.split(|character: char| !character.is_ascii_digit());
+    [(); 2].map(|()| numbers.next().unwrap().parse().unwrap())
+}
+
 /// A thread that is stopped at its exit keeps the connection open in every version of Linux.
 #[test]
 fn requests_fail_while_a_thread_of_a_killed_mount_remains() {
     const TIMEOUT: Duration = Duration::from_secs(20);
     let (grid, _, mut mount) = start_mount(&[]);
     let (file, servers) = (File::open(mount.get_path("f")).unwrap(), grid.list_servers());
-    // Before Linux 6.9 the mount has no watchdog.
-    if mount.read_log().contains("needs Linux 6.9: Invalid argument") {
-        return;
-    }
     let (pid, (sender, receiver)) = (mount.get_pid(), std::sync::mpsc::channel());
     // SAFETY: these requests take no pointer.
     let trace_mount =
@@ -422,7 +436,12 @@ fn requests_fail_while_a_thread_of_a_killed_mount_remains() {
     });
     grid.signal_servers(&servers, Signal::CONT);
     mount.wait_for_exit();
-    assert_eq!(result, Ok(Err(Some(libc::ENOTCONN))));
+    if read_kernel_version() < [6, 9] && mount.read_log().contains("cannot start the watchdog") {
+        // A known bug: without the watchdog, the read blocks for as long as the thread remains.
+        assert_eq!(result, Err(std::sync::mpsc::RecvTimeoutError::Timeout));
+    } else {
+        assert_eq!(result, Ok(Err(Some(libc::ENOTCONN))));
+    }
 }
 
 /// Linux gives the error of a write-back to the call that has started it.
