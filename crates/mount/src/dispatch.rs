@@ -349,7 +349,7 @@ impl Filesystem for Dispatcher {
         let writers = self.parallel_writers.clone();
         self.run_interruptible(request, async move |volume, interrupt| {
             match volume.open_file_until(number, flags, caller, interrupt).await {
-                Ok(handle) => reply.opened(handle, writers.add_descriptor(number, handle, flags)),
+                Ok(handle) => reply.opened(handle, writers.add_descriptor(handle, flags)),
                 Err(Failure(errno)) => reply.error(errno),
             }
         });
@@ -373,7 +373,7 @@ impl Filesystem for Dispatcher {
         self.run_request(async move |volume| {
             match volume.create_open_file(&creation, flags).await {
                 Ok((file_attr, handle)) => {
-                    let flags = writers.add_descriptor(file_attr.ino, handle, flags);
+                    let flags = writers.add_descriptor(handle, flags);
                     reply.created(&Duration::ZERO, &file_attr, GENERATION, handle, flags);
                 }
                 Err(Failure(errno)) => reply.error(errno),
@@ -423,7 +423,7 @@ impl Filesystem for Dispatcher {
             self.volume.record_unmapped_writer(handle, owner);
         }
         let (length, data) = (data.len() as u32, Bytes::copy_from_slice(data));
-        let is_parallel = self.parallel_writers.has_descriptor(number, handle);
+        let is_parallel = self.parallel_writers.has_descriptor(handle);
         self.run_interruptible(request, async move |volume, _| {
             let write = pin!(volume.write_file(handle, offset, data, (flags, write_flags), caller));
             let result = if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
@@ -465,14 +465,14 @@ impl Filesystem for Dispatcher {
     fn release(
         &self,
         _: &Request,
-        number: INodeNo,
+        _: INodeNo,
         handle: FileHandle,
         _: OpenFlags,
         _: Option<LockOwner>,
         _: bool,
         reply: ReplyEmpty,
     ) {
-        self.parallel_writers.remove_descriptor(number, handle);
+        self.parallel_writers.remove_descriptor(handle);
         // No call waits for this reply. Until it is sent, the request occupies one of the
         // `MAX_BACKGROUND_REQUESTS`, which the write-back of the file's pages needs too.
         reply.ok();

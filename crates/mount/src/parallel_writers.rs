@@ -1,50 +1,39 @@
 //! Decides which descriptors' writes share the kernel's lock of their inode.
 //!
-//! An `fsync` holds that lock. Parallel writes share it, so all that have waited for one commit enter the
-//! next together. But a synchronous write that shares it with a buffered call can neither wait for the end
-//! of that call nor commit without its start. So only descriptors of one of these two kinds share it.
+//! Synchronous writes that share it also share commits. But one that shared it with a buffered call could
+//! neither wait for the end of that call nor commit without its start. `RWF_SYNC` makes a synchronous
+//! write through any descriptor, so only descriptors that make no buffered call share the lock.
 
 use std::collections::BTreeSet;
 
-use fuser::{FileHandle, FopenFlags, INodeNo, OpenFlags};
+use fuser::{FileHandle, FopenFlags, OpenFlags};
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 
 use crate::open_file::has_flag;
 
-/// The inode of each descriptor with parallel writes, whether it is synchronous, and its handle.
+/// The descriptors with parallel writes.
 #[derive(Default)]
-pub(crate) struct ParallelWriters(Mutex<BTreeSet<(INodeNo, bool, FileHandle)>>);
+pub(crate) struct ParallelWriters(Mutex<BTreeSet<FileHandle>>);
 
 impl ParallelWriters {
-    /// Records the `open` of inode `number` with `flags`, and returns the flags of its reply.
-    pub(crate) fn add_descriptor(
-        &self,
-        number: INodeNo,
-        handle: FileHandle,
-        flags: OpenFlags,
-    ) -> FopenFlags {
-        let (writers, is_synchronous) = (&mut *self.0.lock(), has_flag(flags, OFlags::SYNC));
-        let [first, last] = [0, u64::MAX].map(|it| (number, !is_synchronous, FileHandle(it)));
+    /// Records the `open` of `handle` with `flags`, and returns the flags of its reply.
+    pub(crate) fn add_descriptor(&self, handle: FileHandle, flags: OpenFlags) -> FopenFlags {
         // Every `read` and `write` reaches the mount, whatever the page cache and the cached size say.
         let mut reply_flags = FopenFlags::FOPEN_DIRECT_IO;
-        if has_flag(flags, OFlags::WRONLY | OFlags::RDWR)
-            && writers.range(first..=last).next().is_none()
-        {
-            writers.insert((number, is_synchronous, handle));
+        // `O_SYNC` includes the bit of `O_DSYNC`, and `F_SETFL` changes neither.
+        if has_flag(flags, OFlags::SYNC) {
+            self.0.lock().insert(handle);
             reply_flags |= FopenFlags::FOPEN_PARALLEL_DIRECT_WRITES;
         }
         reply_flags
     }
 
-    pub(crate) fn has_descriptor(&self, number: INodeNo, handle: FileHandle) -> bool {
-        let writers = self.0.lock();
-        writers.contains(&(number, false, handle)) || writers.contains(&(number, true, handle))
+    pub(crate) fn has_descriptor(&self, handle: FileHandle) -> bool {
+        self.0.lock().contains(&handle)
     }
 
-    pub(crate) fn remove_descriptor(&self, number: INodeNo, handle: FileHandle) {
-        for is_synchronous in [false, true] {
-            self.0.lock().remove(&(number, is_synchronous, handle));
-        }
+    pub(crate) fn remove_descriptor(&self, handle: FileHandle) {
+        self.0.lock().remove(&handle);
     }
 }

@@ -1,11 +1,12 @@
 //! What other clients see of a rewrite or a large write, and what survives the mount's death.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{IoSlice, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::thread::sleep;
 use std::time::Duration;
 
+use rustix::io::{ReadWriteFlags, pwritev2};
 use rustix::process::Signal;
 
 use crate::common::{Grid, generate_data, wait_until};
@@ -96,6 +97,54 @@ fn other_threads_commit_no_part_of_a_large_write() {
             }
         });
     }
+}
+
+#[test]
+fn write_with_rwf_sync_commits_no_part_of_a_large_write() {
+    let (grid, root) = start_grid();
+    let [mount, observer] =
+        [&[][..], &["--pin"]].map(|options| Mount::start(&grid, &root, options));
+    let (file, size) = (mount.open_or_create("image"), LARGE_BYTES as u64);
+    file.set_len(2 * size).and_then(|()| file.sync_all()).unwrap();
+    for (value, flags) in [(1, ReadWriteFlags::SYNC), (2, ReadWriteFlags::DSYNC)] {
+        let data = vec![value; size as usize];
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| file.write_all_at(&data, 0).unwrap());
+            // A read takes no lock of the inode, so it returns the first request's data during the call.
+            while !writer.is_finished() && read_range(&file, 0, 1).unwrap() != [value] {}
+            assert_eq!(pwritev2(&file, &[IoSlice::new(&[value])], size, flags), Ok(1));
+            let version = File::open(observer.get_path("image")).unwrap();
+            let bytes = [0, size - 1, size].map(|it| read_range(&version, it, 1).unwrap()[0]);
+            assert_eq!(bytes, [value; 3], "part of the call is committed with {flags:?}");
+        });
+    }
+}
+
+#[test]
+fn appends_of_hundreds_of_tiny_buffers_do_not_interleave() {
+    const BUFFER_COUNT: usize = 1000;
+    const RECORD_COUNT: usize = 20;
+    let (grid, root) = start_grid();
+    let mounts = [(); 2].map(|()| Mount::start_in_shared_namespace(&grid, &root));
+    // Yama would otherwise hide this process's system calls from a mount without `CAP_SYS_PTRACE`.
+    _ = rustix::process::set_ptracer(rustix::process::PTracer::Any);
+    fs::write(mounts[0].get_path("log"), "").unwrap();
+    std::thread::scope(|scope| {
+        for (value, mount) in (1..).zip(&mounts) {
+            let mut log = File::options().append(true).open(mount.get_path("log")).unwrap();
+            scope.spawn(move || {
+                let byte = [value];
+                let buffers = [IoSlice::new(&byte); BUFFER_COUNT];
+                for _ in 0..RECORD_COUNT {
+                    assert_eq!(log.write_vectored(&buffers).unwrap(), BUFFER_COUNT);
+                }
+            });
+        }
+    });
+    let data = fs::read(mounts[0].get_path("log")).unwrap();
+    assert_eq!(data.len(), 2 * RECORD_COUNT * BUFFER_COUNT);
+    let is_whole = |run: &[u8]| run.len().is_multiple_of(BUFFER_COUNT);
+    assert!(data.chunk_by(u8::eq).all(is_whole), "the appends are interleaved");
 }
 
 #[test]

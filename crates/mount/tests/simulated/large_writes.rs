@@ -293,21 +293,6 @@ fn other_threads_calls_commit_no_part_of_a_large_write() {
     }
 }
 
-/// A known bug: a write with `RWF_SYNC` shares the inode's lock, so it cannot wait for the other call.
-#[test]
-#[should_panic(expected = "part of the call is committed")]
-fn write_with_rwf_sync_commits_no_part_of_a_large_write() {
-    run_with_page_cache(async |mounts| {
-        mounts.create_file("image", "").await;
-        let file = mounts.open_file("image", O_WRONLY).await;
-        let _guard = mounts.pages.inode_lock.lock().await;
-        file.write_bytes(1, vec![1; MAX_REQUEST_BYTES]).await.unwrap();
-        let flags = (OpenFlags(O_WRONLY | O_SYNC), WriteFlags::empty());
-        mounts.local.write_file(file.handle, 0, vec![2].into(), flags, ThreadId(2)).await.unwrap();
-        assert_eq!(list_runs(mounts, "image").await, [(2, 1)], "part of the call is committed");
-    });
-}
-
 /// A known bug: the pages cannot wait, and one version cannot hold them all.
 #[test]
 #[should_panic(expected = "part of the call is committed")]
