@@ -68,6 +68,16 @@ impl Chunk {
     }
 }
 
+fn select_chunks(extents: &Extents, bytes: Range<u64>) -> impl Iterator<Item = Chunk> + Send {
+    extents.overlapping(bytes.clone()).flat_map(move |(extent, data)| {
+        let (start, end) = (extent.start.max(bytes.start), extent.end.min(bytes.end));
+        let step = if let Data::Spilled(_) = data { SPILLED_CHUNK_BYTES } else { extent.end };
+        (start..end)
+            .step_by(step as usize)
+            .map(move |first| Chunk { range: first..(first + step).min(end), data: data.clone() })
+    })
+}
+
 /// Returns an upper bound on the aligned power-of-two runs of segments that change with `bytes`.
 fn estimate_node_count(bytes: &Range<u64>) -> u32 {
     match bytes.end.div_ceil(MIN_SEGMENT_BYTES) - bytes.start / MIN_SEGMENT_BYTES {
@@ -80,6 +90,9 @@ fn estimate_node_count(bytes: &Range<u64>) -> u32 {
 #[derive(Clone, Default)]
 pub(crate) struct ChangeSet {
     extents: Extents,
+    /// Mapped pages that are newer than `extents`, and that [`Self::split_off_pages`] distributes before
+    /// a commit or a save. They count toward no version's tree nodes until then.
+    deferred_pages: Extents,
     size: u64,
     /// The data in memory. It includes overwritten data, whose allocation a slice may keep.
     byte_count: usize,
@@ -170,14 +183,49 @@ impl ChangeSet {
     ) -> io::Result<Self> {
         let file = self.spill_file.clone().map_or_else(|| create_file().map(Arc::new), Ok)?;
         let mut spilled = Self { spill_file: Some(file.clone()), ..Self::new(self.size) };
-        for (bytes, mut data) in self.extents.clone() {
-            if let Data::Memory(origin, buffer) = &data {
-                file.write_all_at(&buffer[to_indexes(&bytes, *origin)], bytes.start)?;
-                data = Data::Spilled(file.clone());
-            }
-            spilled.insert_extent(bytes, data);
+        let spill_extent = |bytes: &Range<u64>, data: &Data| match data {
+            Data::Memory(origin, buffer) => file
+                .write_all_at(&buffer[to_indexes(bytes, *origin)], bytes.start)
+                .map(|()| Data::Spilled(file.clone())),
+            _ => Ok(data.clone()),
+        };
+        for (bytes, data) in self.extents.iter() {
+            spilled.insert_extent(bytes.clone(), spill_extent(bytes, data)?);
+        }
+        for (bytes, data) in self.deferred_pages.iter() {
+            spilled.deferred_pages.insert(bytes.clone(), spill_extent(bytes, data)?);
         }
         Ok(spilled)
+    }
+
+    pub(crate) fn has_deferred_pages(&self) -> bool {
+        !self.deferred_pages.is_empty()
+    }
+
+    /// Like [`Self::write_bytes`], for mapped pages that may go into a later version than the rest.
+    pub(crate) fn defer_pages(&mut self, offset: u64, data: Bytes) {
+        if !data.is_empty() {
+            let end = offset + data.len() as u64;
+            (self.byte_count, self.size) = (self.byte_count + data.len(), self.size.max(end));
+            self.deferred_pages.insert(offset..end, Data::Memory(offset, data));
+        }
+    }
+
+    /// Removes the deferred pages, and returns the sets that write them after this one.
+    pub(crate) fn split_off_pages(&mut self) -> Vec<Self> {
+        let mut sets: Vec<Self> = Vec::new();
+        for (bytes, data) in std::mem::take(&mut self.deferred_pages) {
+            let mut set = sets
+                .pop_if(|last| last.node_count < MAX_NODE_COUNT && !last.is_memory_full())
+                .unwrap_or_else(|| Self::new(self.size));
+            match &data {
+                Data::Spilled(file) => set.spill_file = Some(file.clone()),
+                _ => set.byte_count += (bytes.end - bytes.start) as usize,
+            }
+            set.insert_extent(bytes, data);
+            sets.push(set);
+        }
+        sets
     }
 
     pub(crate) fn write_bytes(&mut self, mut offset: u64, mut data: Bytes) {
@@ -186,6 +234,7 @@ impl ChangeSet {
         }
         let end = offset + data.len() as u64;
         (self.byte_count, self.size) = (self.byte_count + data.len(), self.size.max(end));
+        self.deferred_pages.remove(offset..end);
         if let Some((bytes, Data::Memory(origin, buffer))) =
             offset.checked_sub(1).and_then(|last| self.extents.get_key_value(&last))
             && end - bytes.start <= MAX_JOINED_BYTES as u64
@@ -205,6 +254,7 @@ impl ChangeSet {
     pub(crate) fn zero_range(&mut self, bytes: Range<u64>) {
         let end = bytes.end.min(self.size);
         if bytes.start < end {
+            self.deferred_pages.remove(bytes.start..end);
             self.insert_extent(bytes.start..end, Data::Zeros);
         }
     }
@@ -232,30 +282,22 @@ impl ChangeSet {
 
     /// Iterates over the replaced ranges in ascending order.
     pub(crate) fn list_chunks(&self) -> impl Iterator<Item = Chunk> + Send {
-        self.select_chunks(0..u64::MAX)
-    }
-
-    fn select_chunks(&self, bytes: Range<u64>) -> impl Iterator<Item = Chunk> + Send {
-        self.extents.overlapping(bytes.clone()).flat_map(move |(extent, data)| {
-            let (start, end) = (extent.start.max(bytes.start), extent.end.min(bytes.end));
-            let step = if let Data::Spilled(_) = data { SPILLED_CHUNK_BYTES } else { extent.end };
-            (start..end).step_by(step as usize).map(move |first| Chunk {
-                range: first..(first + step).min(end),
-                data: data.clone(),
-            })
-        })
+        debug_assert!(!self.has_deferred_pages(), "deferred_pages must be split off first");
+        select_chunks(&self.extents, 0..u64::MAX)
     }
 
     /// Returns the first chunk of `bytes`, whose start must be replaced.
     pub(crate) fn select_chunk(&self, bytes: Range<u64>) -> Chunk {
-        self.select_chunks(bytes).next().expect("bytes.start is replaced")
+        select_chunks(&self.extents, bytes).next().expect("bytes.start is replaced")
     }
 
     /// Returns the changes inside `bytes`. It reads spilled data, and copies no other.
     pub(crate) fn select_range(&self, bytes: Range<u64>) -> io::Result<Overlay> {
         let (start, end) = (bytes.start, self.size.clamp(bytes.start, bytes.end));
         let load_piece = |chunk: Chunk| Ok((to_indexes(&chunk.range, start), chunk.load_data()?));
-        let pieces = self.select_chunks(start..end).map(load_piece).collect::<io::Result<_>>()?;
+        let chunks = select_chunks(&self.extents, start..end)
+            .chain(select_chunks(&self.deferred_pages, start..end));
+        let pieces = chunks.map(load_piece).collect::<io::Result<_>>()?;
         Ok(Overlay { pieces, length: (end - start) as usize })
     }
 
@@ -356,6 +398,32 @@ mod tests {
                 file.resize(file.len().max(offset as usize + data.len()), 0);
                 file[offset as usize..][..data.len()].copy_from_slice(&data);
                 prop_assert_eq!(file, model);
+            }
+        }
+
+        #[test]
+        fn deferred_pages_match_a_byte_vector_before_and_after_the_split(
+            operations in prop::collection::vec((0..6u8, 0..250usize, 1..80usize, 1..=255u8), 0..30),
+        ) {
+            let (mut model, mut changes) = (vec![7; 200], ChangeSet::new(200));
+            for (kind, start, length, value) in operations {
+                if kind == 0 {
+                    model.resize(start, 0);
+                    changes.set_size(start as u64);
+                } else if kind == 1 {
+                    changes = changes.spill_data(tempfile::tempfile).unwrap();
+                } else {
+                    model.resize(model.len().max(start + length), 0);
+                    model[start..][..length].fill(value);
+                    let add_data = if kind < 4 { ChangeSet::write_bytes } else { ChangeSet::defer_pages };
+                    add_data(&mut changes, start as u64, vec![value; length].into());
+                }
+            }
+            let (unsplit, later) = (changes.clone(), changes.split_off_pages());
+            for sets in [vec![unsplit], [vec![changes], later].concat()] {
+                let mut buffer = vec![7; 200];
+                sets.iter().for_each(|set| set.select_range(0..400).unwrap().patch_buffer(&mut buffer));
+                prop_assert_eq!(&buffer, &model);
             }
         }
     }

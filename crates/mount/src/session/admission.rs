@@ -314,7 +314,7 @@ impl State {
                 let bytes = *offset..offset + data.len() as u64;
                 for Range { start, end } in self.overwrites.list_current_ranges(inode, bytes) {
                     let part = data.slice((start - offset) as usize..(end - offset) as usize);
-                    batch.edit_changes().write_bytes(start, part);
+                    batch.write_pages(start, part);
                 }
                 let mapped =
                     self.descriptors.iter().filter(|(_, other)| other.has_writable_mapping());

@@ -103,6 +103,28 @@ impl Batch {
         self.copy_request = requests.max_by_key(|request| request.timing);
     }
 
+    /// Returns the batch, followed by those that take its deferred pages. The last has its waiters.
+    pub(super) fn split_off_pages(mut self) -> Vec<Self> {
+        let mut batches = Vec::new();
+        if self.changes.has_deferred_pages() {
+            for changes in self.edit_changes().split_off_pages() {
+                let later = Self {
+                    kind: BatchKind::Positional,
+                    attributes: self.attributes,
+                    writers: self.writers.clone(),
+                    pids: self.pids.clone(),
+                    is_requested: self.is_requested,
+                    memory: self.memory.take(),
+                    waiters: std::mem::take(&mut self.waiters),
+                    ..Self::from_changes(changes)
+                };
+                batches.push(std::mem::replace(&mut self, later));
+            }
+        }
+        batches.push(self);
+        batches
+    }
+
     fn merge_batch(&mut self, mut later: Self) {
         self.add_copy_request(later.copy_request);
         self.kind = self.kind.max(later.kind);
@@ -179,12 +201,20 @@ impl BatchQueue {
             && batches.next().is_some_and(|previous| !previous.is_sealed)
     }
 
+    /// Returns whether [`Self::end_partial_write`] may split the last batch.
+    pub(super) fn may_split(&self) -> bool {
+        self.batches.back().is_some_and(|last| last.changes.has_deferred_pages())
+    }
+
     /// Declares the partial write complete, and adds it to the previous batch if it fits.
     pub(super) fn end_partial_write(&mut self) {
         let Some(mut last) = self.batches.pop_back_if(|last| last.partial_write.is_some()) else {
             return;
         };
         (last.partial_write, last.is_requested) = (None, !last.waiters.is_empty());
+        if last.changes.has_deferred_pages() {
+            return self.batches.extend(last.split_off_pages());
+        }
         match self.batches.back_mut() {
             Some(previous)
                 if last.kind != BatchKind::Replacement

@@ -62,7 +62,8 @@ pub(super) async fn run_disk_operation<T: Send + 'static>(
 
 impl Save {
     async fn write_files(self, parent: PathBuf) -> Option<RecoveryFiles> {
-        let Self { origin, files, mut batches, failure, reason } = self;
+        let Self { origin, files, batches, failure, reason } = self;
+        let mut batches = Vec::from_iter(batches.into_iter().flat_map(Batch::split_off_pages));
         let (path, parent_name) = (origin.path.clone(), parent.display().to_string());
         let list_changes =
             |batch: &Batch| (batch.changes.clone(), batch.kind == BatchKind::Replacement);

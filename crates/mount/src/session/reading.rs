@@ -39,9 +39,9 @@ impl Session {
         let select_all = |state: &State| -> Vec<S> {
             state.queue.batches.iter().map(|batch| select(state, batch)).collect()
         };
-        let (base, drop_count, may_merge, mut selections) = self.inspect_state(|state| {
-            let may_merge = state.queue.may_merge();
-            (Revision::from(&state.base), state.queue.drop_count, may_merge, select_all(state))
+        let (base, drop_count, may_regroup, mut selections) = self.inspect_state(|state| {
+            let may_regroup = state.queue.may_merge() || state.queue.may_split();
+            (Revision::from(&state.base), state.queue.drop_count, may_regroup, select_all(state))
         });
         let (view, value) = fetch().await?;
         let status = view.get_status();
@@ -55,7 +55,7 @@ impl Session {
             state.commits.count_batches(base.version, status.version).filter(|_| is_own)
         };
         // The version has the first batches, which this mount has committed during the round.
-        if let Some(batch_count) = self.inspect_state(count_committed).filter(|_| !may_merge) {
+        if let Some(batch_count) = self.inspect_state(count_committed).filter(|_| !may_regroup) {
             selections.drain(..batch_count.min(selections.len()));
             return Ok((view, value, selections));
         }

@@ -8,13 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use fuser::{FileHandle, INodeNo};
 use tokio::time::{Instant, sleep};
 use truckee_client::LeaseMode;
 
 use super::Session;
 use super::admission::WaitingChange;
-use super::batch::{Batch, COMMIT_THRESHOLD_BYTES};
+use super::batch::{Batch, BatchKind, COMMIT_THRESHOLD_BYTES};
 use super::event::{Change, Event, WriteRequest};
 use super::job::Job;
 use super::state::State;
@@ -30,6 +31,8 @@ const PARTIAL_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_UNLEASED_APPEND_BYTES: usize = 4096;
 /// The tree nodes of a partial write at which the mount asks for the end of its calls.
 const SOFT_NODE_LIMIT: u32 = 1200;
+/// The tree nodes at which a partial write is cut. A call that joins a nearly full batch stays below it.
+const HARD_NODE_LIMIT: u32 = MAX_NODE_COUNT + 100;
 /// Past [`SOFT_NODE_LIMIT`] each write waits this long, so that the request for the inode's lock
 /// blocks new calls before they fill the version.
 const THROTTLE_DELAY: Duration = Duration::from_millis(10);
@@ -71,6 +74,20 @@ impl WriteRequest {
     /// Returns whether its batch stays incomplete until its call has ended.
     pub(super) fn is_partial(&self) -> bool {
         !self.is_synchronous && may_have_successor(self.data.len())
+    }
+}
+
+impl Batch {
+    /// Buffers mapped pages. They cannot wait for the end of a call, because Linux makes the next call
+    /// wait for them under the inode's lock. So those that would fill its version are deferred.
+    pub(super) fn write_pages(&mut self, offset: u64, data: Bytes) {
+        let is_deferred = self.partial_write.is_some()
+            && self.kind != BatchKind::Replacement
+            && self.changes.needs_node_count(SOFT_NODE_LIMIT);
+        match self.changes.has_deferred_pages() || is_deferred {
+            true => self.edit_changes().defer_pages(offset, data),
+            false => self.edit_changes().write_bytes(offset, data),
+        }
     }
 }
 
@@ -167,6 +184,7 @@ impl State {
         let Some(Batch {
             partial_write: Some(partial_write),
             rewriter: None,
+            kind,
             changes,
             waiters,
             ..
@@ -179,7 +197,9 @@ impl State {
             && self.waiting_changes.is_empty()
             && !self.write_back.is_memory_exhausted()
             && partial_write.last_request_time.elapsed() > STALL_TIMEOUT;
-        if is_deadlocked || changes.needs_node_count(MAX_NODE_COUNT) {
+        // A replacement is staged as one range, however many extents it has.
+        let is_full = *kind != BatchKind::Replacement && changes.needs_node_count(HARD_NODE_LIMIT);
+        if is_deadlocked || is_full {
             self.queue.end_partial_write();
             return false;
         }

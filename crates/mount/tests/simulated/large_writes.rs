@@ -293,25 +293,82 @@ fn other_threads_calls_commit_no_part_of_a_large_write() {
     }
 }
 
-/// A known bug: the pages cannot wait, and one version cannot hold them all.
+/// Writes back one byte of value 2 in each of `page_count` separate pages, from 4 MiB on. Returns the runs
+/// from that offset on.
+async fn write_back_pages(file: &Descriptor<'_>, page_count: u64) -> Vec<(u8, u64)> {
+    let (flags, caller) = ((OpenFlags(0), WriteFlags::FUSE_WRITE_CACHE), ThreadId::UNMAPPED);
+    for offset in (0..page_count).map(|index| 4 * MIB + index * 8192) {
+        file.volume.write_file(file.handle, offset, vec![2].into(), flags, caller).await.unwrap();
+    }
+    [(2, 1), (0, 8191)].into_iter().cycle().take(2 * page_count as usize - 1).collect()
+}
+
+/// One version cannot hold all of these pages.
 #[test]
-#[should_panic(expected = "part of the call is committed")]
 fn write_back_of_many_pages_commits_no_part_of_a_large_write() {
+    for page_count in [1800, 5000] {
+        run_with_page_cache(async |mounts| {
+            let file = mounts.open_file("file", O_WRONLY).await;
+            let guard = mounts.pages.inode_lock.lock().await;
+            file.write_bytes(0, vec![1; MAX_REQUEST_BYTES]).await.unwrap();
+            let page_runs = write_back_pages(&file, page_count).await;
+            sleep(5 * SECOND).await;
+            assert!(mounts.read_remotely("file").await == "old", "part of the call is committed");
+            file.write_bytes(MIB, vec![1; MAX_REQUEST_BYTES]).await.unwrap();
+            drop(guard);
+
+            // Local reads have the last page before, during and after each commit.
+            let reader = mounts.open_file("file", O_RDONLY).await;
+            let read_last_page = async |index| {
+                sleep(index * SECOND / 200).await;
+                assert_eq!(reader.read_bytes(4 * MIB + (page_count - 1) * 8192, 2).await[..], [2]);
+            };
+            let close_and_check = async {
+                file.close_file().await;
+                let expected = [vec![(1, 2 * MIB), (0, 2 * MIB)], page_runs].concat();
+                let observer = mounts.open_with_library("file").await;
+                let data = observer.read(0, 64 * MIB).await.unwrap().data;
+                assert!(data.chunk_by(u8::eq).map(|run| (run[0], run.len() as u64)).eq(expected));
+            };
+            join!(close_and_check, join_all((0..100).map(read_last_page)));
+        });
+    }
+}
+
+#[test]
+fn vectored_write_into_a_nearly_full_version_is_committed_whole() {
+    run_with_page_cache(async |mounts| {
+        let file = mounts.open_file("file", O_WRONLY).await;
+        let page_runs = write_back_pages(&file, 1695).await;
+        let guard = mounts.pages.inode_lock.lock().await;
+        file.write_bytes(0, vec![1; MAX_REQUEST_BYTES / 2]).await.unwrap();
+        sleep(5 * SECOND).await;
+        let contents = mounts.read_remotely("file").await;
+        assert!(contents.starts_with(b"old"), "part of the call is committed");
+        drop(guard);
+        file.close_file().await;
+        let expected = [vec![(1, MIB / 2), (0, 7 * MIB / 2)], page_runs].concat();
+        assert!(list_runs(mounts, "file").await == expected);
+    });
+}
+
+#[test]
+fn recovery_directory_has_the_pages_that_were_written_back_during_a_large_write() {
     run_with_page_cache(async |mounts| {
         let file = mounts.open_file("file", O_WRONLY).await;
         let _guard = mounts.pages.inode_lock.lock().await;
         file.write_bytes(0, vec![1; MAX_REQUEST_BYTES]).await.unwrap();
-        for offset in (0..1800).map(|index| 2 * MIB + index * 8192) {
-            let (flags, caller) =
-                ((OpenFlags(0), WriteFlags::FUSE_WRITE_CACHE), ThreadId::UNMAPPED);
-            mounts
-                .local
-                .write_file(file.handle, offset, vec![2].into(), flags, caller)
-                .await
-                .unwrap();
-        }
-        sleep(5 * SECOND).await;
-        assert!(mounts.read_remotely("file").await == "old", "part of the call is committed");
+        write_back_pages(&file, 5000).await;
+        mounts.open_with_library("file").await.break_leases().await.unwrap();
+        mounts.write_remotely("file", 0, "new").await;
+        sleep(15 * SECOND).await;
+        assert_eq!(file.write_bytes(MIB, vec![1]).await, Err(Errno::ESTALE));
+        let [directory] = &mounts.list_recovery_directories()[..] else {
+            panic!("expected one recovery directory")
+        };
+        let data = std::fs::read(directory.join("data")).unwrap();
+        let counts = [1, 2].map(|value| data.iter().filter(|byte| **byte == value).count());
+        assert_eq!(counts, [MAX_REQUEST_BYTES, 5000]);
     });
 }
 
