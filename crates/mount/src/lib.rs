@@ -45,6 +45,7 @@ mod unsaved;
 mod volume;
 mod watchdog;
 mod write_back;
+mod write_buffers;
 
 use std::io;
 use std::os::fd::AsFd;

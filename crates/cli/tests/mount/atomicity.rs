@@ -147,6 +147,28 @@ fn appends_of_hundreds_of_tiny_buffers_do_not_interleave() {
     assert!(data.chunk_by(u8::eq).all(is_whole), "the appends are interleaved");
 }
 
+/// A lease would fail the other mounts' appends after a crash of this one.
+#[test]
+fn small_appends_of_few_buffers_take_no_lease() {
+    let (grid, root) = start_grid();
+    let (mount, target) = (Mount::start(&grid, &root, &[]), format!("{root}/log"));
+    grid.run_with_input(&["put", "-", &target], b"").expect_text();
+    let mut log = File::options().append(true).open(mount.get_path("log")).unwrap();
+    std::thread::scope(|scope| {
+        let observer = scope.spawn(|| {
+            for _ in 0..20 {
+                let leases: serde_json::Value =
+                    grid.run(&["lock", "list", "--json", &target]).expect_json();
+                assert_eq!(leases["holders"], serde_json::json!([]));
+            }
+        });
+        while !observer.is_finished() {
+            log.write_all(&[1; 4096]).unwrap();
+            assert_eq!(log.write_vectored(&[IoSlice::new(&[2; 30]); 100]).unwrap(), 3000);
+        }
+    });
+}
+
 #[test]
 fn appends_from_page_aligned_buffers_do_not_interleave() {
     const RECORD_BYTES: usize = 3 << 20;
