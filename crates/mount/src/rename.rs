@@ -215,6 +215,10 @@ impl Rename<'_> {
         volume.write_back.flush_for_rename(source.file_id, self.caller.pid).await?;
         // Replacing a link to the same file is no save.
         if target.as_ref().is_some_and(|target| target.file_id == source.file_id) {
+            // The two lookups may have seen one entry, before and after another client's rename.
+            if cached[0].get_entry(name).await?.file_id != source.file_id {
+                return Ok(false);
+            }
             let precondition = match self.may_replace {
                 true => Precondition::File(source.file_id),
                 false => Precondition::Absent,

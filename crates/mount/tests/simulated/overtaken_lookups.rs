@@ -1,14 +1,15 @@
-//! A lookup that runs at the same time as the mount's own rename of its name.
+//! A lookup that runs at the same time as a rename of its name.
 
 use std::time::Duration;
 
-use fuser::{Errno, INodeNo, OpenFlags, WriteFlags};
+use fuser::{Errno, INodeNo, OpenFlags, RenameFlags, WriteFlags};
 use libc::{O_APPEND, O_WRONLY};
-use tokio::time::timeout;
+use tokio::join;
+use tokio::time::{sleep, timeout};
 use truckee_mount::Failure;
 use truckee_testkit::run_simulation;
 
-use crate::process::Process;
+use crate::process::{Process, run_on_two_mounts};
 use crate::support::{Fixture, ROUND_TRIP};
 
 /// Suspends a lookup after `delay` for the duration of a rename, and then appends through its result.
@@ -45,4 +46,43 @@ fn lookup_that_a_local_backup_rename_overtakes_causes_no_conflict() {
     let is_overtaken =
         |step: &u32| run_simulation(append_after_overtaken_lookup(ROUND_TRIP / 2 * *step));
     assert!((0..).take_while(is_overtaken).count() > 2);
+}
+
+/// The rename's two lookups can find the file under both names, before and after the other mount's rename.
+#[test]
+fn backup_rename_that_an_equal_remote_one_overtakes_keeps_the_remote_save() {
+    run_on_two_mounts(async |local, remote| {
+        let mut refusal_count = 0;
+        for step in 0..240 {
+            let [start_delay, suspension_delay] =
+                [step / 8, step % 8].map(|it| ROUND_TRIP / 2 * it);
+            let (name, backup_name) = (&format!("{step}.txt"), &format!("{step}.txt~"));
+            remote.write_file(name, "old").await.unwrap();
+            for process in [local, remote] {
+                process.read_file(name).await;
+            }
+            let [source, target] = [name, backup_name].map(|it| (INodeNo::ROOT, it.as_bytes()));
+            let rename =
+                local.volume.rename_entry(source, target, RenameFlags::empty(), local.caller);
+            let mut rename = Box::pin(rename);
+            let start_rename = async {
+                sleep(start_delay).await;
+                timeout(suspension_delay, &mut rename).await
+            };
+            let (remote_result, early_result) =
+                join!(biased; remote.rename_file(name, backup_name), start_rename);
+            if remote_result.is_ok() && early_result.is_err() {
+                remote.write_file(name, "new").await.unwrap();
+                let result = rename.await.map_err(|Failure(errno)| errno);
+                // The name was missing for a part of the call.
+                assert!(
+                    matches!(result, Err(Errno::ESTALE | Errno::ENOENT)),
+                    "step {step}: {result:?}"
+                );
+                assert_eq!(remote.read_file(name).await, "new");
+                refusal_count += 1;
+            }
+        }
+        assert!(refusal_count > 20, "only {refusal_count} renames were overtaken");
+    });
 }
