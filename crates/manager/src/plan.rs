@@ -230,9 +230,9 @@ impl<'a> Planner<'a> {
         (min_limit..=max_limit).find_map(|limit| self.plan_limited_repair(trusted, limit))
     }
 
-    /// Like [`Self::plan_repair`], and moves no trusted share.
-    pub(crate) fn plan_untrusted_moves(&self) -> Option<Plan> {
-        self.plan_limited_repair(self.file.select_trusted(self.servers), 0)
+    /// Like [`Self::plan_repair`], and moves at most `limit` trusted shares.
+    pub(crate) fn plan_partial_repair(&self, limit: usize) -> Option<Plan> {
+        self.plan_limited_repair(self.file.select_trusted(self.servers), limit)
     }
 
     /// Like [`Self::plan_repair`], and moves at most `sound_move_limit` of the `trusted` shares.

@@ -238,18 +238,21 @@ impl Manager {
         }
         let overdue_shares = self.record_faults(roster, file);
         let candidates = rank_servers(roster, &file.placement.file_id);
-        let run_planner = |build_plan: fn(&Planner) -> Option<Plan>| {
+        let run_planner = |build_plan: &dyn Fn(&Planner) -> Option<Plan>| {
             let state = self.state.lock();
             let mut planner = Planner::new(roster, &state.servers, file, &candidates);
             planner.overdue_shares = overdue_shares;
             build_plan(&planner)
         };
-        let plan = match run_planner(|planner| planner.plan_repair()) {
-            None if goal == Goal::Rebalance => run_planner(|planner| planner.plan_rebalance())?,
+        let mut plan = match run_planner(&|planner| planner.plan_repair()) {
+            None if goal == Goal::Rebalance => run_planner(&|planner| planner.plan_rebalance())?,
             plan => plan?,
         };
-        if self.breaks_upload_quorum(file, &plan).await {
-            return run_planner(|planner| planner.plan_untrusted_moves());
+        let trusted_shares = file.select_trusted(&self.state.lock().servers);
+        let mut limit = plan.iter().filter(|it| trusted_shares.contains(it.index)).count();
+        while limit > 0 && self.breaks_upload_quorum(file, &plan).await {
+            limit -= 1;
+            plan = run_planner(&|planner| planner.plan_partial_repair(limit))?;
         }
         Some(plan)
     }

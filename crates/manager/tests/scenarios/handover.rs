@@ -7,9 +7,10 @@ use std::time::Duration;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep};
 use truckee_client::{Edit, StreamPosition};
-use truckee_protocol::{FileRequest, Request, ServerState};
+use truckee_manager::MoveReason;
+use truckee_protocol::{FileRequest, Refusal, Request, ServerState};
 use truckee_testkit::{PowerLoss, SimulatedGrid, run_simulation};
-use truckee_transport::{Caller, Handler};
+use truckee_transport::{Caller, Handler, Outcome};
 
 use crate::support::*;
 
@@ -152,6 +153,58 @@ fn drain_of_all_members_waits_for_the_refills_of_an_upload() {
         sleep(Duration::from_secs(20)).await;
         modeled.assert_intact(&grid).await;
     });
+}
+
+/// Drains three members during an upload that `refusing_count` others refuse after `impair_server`.
+async fn drain_during_upload(refusing_count: usize, impair_server: fn(&SimulatedGrid, usize)) {
+    let grid = start_grid(20, 20, 0);
+    let mut modeled = ModeledFile::create(&grid, 4 * KIB).await;
+    let (manager, holders) = (SimulatedManager::start(&grid), grid.list_holders(&modeled.file));
+    holders[3..][..refusing_count].iter().for_each(|server| impair_server(&grid, *server));
+    modeled.contents = grid.fork_generator().generate_bytes(16 << 20);
+    let (mut sender, receiver) = tokio::io::duplex(1 << 20);
+    let is_drained = async || manager.count_moves(MoveReason::Draining) == 3;
+    let send_contents = async {
+        sender.write_all(&modeled.contents).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        set_server_states(&grid, &holders[..3], ServerState::Draining).await;
+        match refusing_count {
+            // The upload has exactly W members, so the drain may wait for its end.
+            3 => sleep(Duration::from_secs(120)).await,
+            _ => wait_until("the drain has ended during the upload", is_drained).await,
+        }
+        drop(sender);
+    };
+    let upload = modeled.file.write_stream(StreamPosition::Replace, receiver, Edit::new());
+    tokio::join!(upload, send_contents).0.unwrap();
+    wait_until("the drain has ended", is_drained).await;
+    let file = modeled.reopen_file(&grid).await;
+    assert!(file.read(0, 16 << 20).await.unwrap().data == modeled.contents);
+}
+
+#[test]
+fn drain_ends_despite_an_upload_that_full_members_refuse() {
+    for refusing_count in 1..=3 {
+        run_simulation(drain_during_upload(refusing_count, |grid, server| {
+            let disk = grid.get_disk(server);
+            disk.set_capacity(disk.get_allocated_bytes() + (4 << 20));
+        }));
+    }
+}
+
+#[test]
+fn drain_ends_despite_an_upload_that_members_have_never_begun() {
+    for refusing_count in 1..=3 {
+        run_simulation(drain_during_upload(refusing_count, |grid, server| {
+            let refuse_stagings = |handler: &dyn Handler, caller: &Caller, request| match request {
+                Request::File(_, FileRequest::Stage { .. }) => {
+                    Outcome::Ready(Err(Refusal::Overloaded("uploads".into())))
+                }
+                _ => handler.handle_request(caller, request),
+            };
+            grid.set_interceptor(server, Some(Arc::new(refuse_stagings)));
+        }));
+    }
 }
 
 #[test]
