@@ -67,6 +67,8 @@ fn invalid_inventory_creates_no_file() {
         ("x,127.0.0.1:99,R-1", "differ only in case or separators"),
         ("x,127.0.0.1:99,r\u{2013}01", "line 13: racks \"r1\" and \"r\\u{2013}01\""),
         ("../x,127.0.0.1:99,r1", "contains '/'"),
+        ("../x,127.0.0.1:99,r1", "line 13: "),
+        ("x\u{7},127.0.0.1:99,r1", "line 13: "),
     ] {
         run_init(&directory, &(build_inventory(12, 12) + row)).expect_failure(1, expected);
         assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
@@ -103,6 +105,24 @@ fn later_commands_refuse_second_spellings() {
         .expect_failure(0, "Rack \"rack-1\" is new");
     run_admin(&grid, &["set", "server-02", "--weight", "9"]).expect_text();
     add_server(format!("new,{},rack-03", find_free_address())).expect_failure(1, "no weights");
+}
+
+#[test]
+fn add_names_the_line_of_the_first_invalid_row() {
+    let grid = Grid::start_with_options(&["--servers", "2", "--no-manager"]);
+    let [first, second, third] = [(); 3].map(|()| find_free_address());
+    for row in [
+        format!("../new,{second},rack-03"),
+        format!("{},{second},rack-03", "n".repeat(65)),
+        format!("new,{second},{}", "r".repeat(65)),
+        format!("server-01,{second},rack-03"),
+        format!("new,{},rack-03", grid.list_servers()[0].address),
+        format!("new,{second},rack-1"),
+    ] {
+        let text = format!("name,address,rack\n\na,{first},rack-04\n{row}\nb,{third},rack-05\n");
+        grid.run_with_input(&["admin", "add", "-"], text.as_bytes()).expect_failure(1, "line 4: ");
+    }
+    assert_eq!(get_listing(&grid)["serial"], 1);
 }
 
 #[test]

@@ -24,13 +24,33 @@ pub struct Inventory {
     pub has_weights: bool,
     /// A description of each part of the file that has data and was not used.
     pub omissions: Vec<String>,
+    /// The line number of each of `servers`.
+    line_numbers: Vec<usize>,
+}
+
+impl Inventory {
+    /// Returns the result of `check` for all servers. An error names the line of the first server
+    /// with which `check` fails, so it must also fail for every longer prefix.
+    pub fn check_servers<T>(&self, check: impl Fn(&[ServerSpec]) -> Result<T>) -> Result<T> {
+        check(&self.servers).map_err(|error| {
+            let indexes = Vec::from_iter(0..self.servers.len() - 1);
+            let index = indexes.partition_point(|index| check(&self.servers[..=*index]).is_ok());
+            let error = check(&self.servers[..=index]).err().unwrap_or(error);
+            error.context(format!("line {}", self.line_numbers[index]))
+        })
+    }
 }
 
 /// Parses a file's `bytes`. An error names the line and the value.
 pub fn parse_inventory(bytes: &[u8]) -> Result<Inventory> {
     let (text, _, is_malformed) = encoding_rs::UTF_8.decode(bytes);
-    ensure!(!is_malformed && !text.contains('\0'), "not UTF-8 text; save it as \"CSV UTF-8\"");
     let text = text.replace("\r\n", "\n").replace('\r', "\n");
+    if let Some(offset) =
+        text.find(|it| it == '\0' || (is_malformed && it == char::REPLACEMENT_CHARACTER))
+    {
+        let line_number = text[..offset].split('\n').count();
+        bail!("line {line_number}: not UTF-8 text; save it as \"CSV UTF-8\"");
+    }
     let table = Table::parse_text(&text)?;
     let (mut servers, mut racks) = (Vec::new(), RackLabels::default());
     let (mut name_lines, mut address_lines) = (BTreeMap::new(), BTreeMap::new());
@@ -64,7 +84,9 @@ pub fn parse_inventory(bytes: &[u8]) -> Result<Inventory> {
     }
     ensure!(!servers.is_empty(), "no servers; expected rows of name,address,rack[,weight]");
     let has_weights = !table.rows.iter().all(lacks_weight);
-    Ok(Inventory { servers, has_weights, omissions: describe_omissions(&table, has_weights) })
+    let omissions = describe_omissions(&table, has_weights);
+    let line_numbers = table.rows.iter().map(|row| row.line).collect();
+    Ok(Inventory { servers, has_weights, omissions, line_numbers })
 }
 
 fn describe_omissions(table: &Table, has_weights: bool) -> Vec<String> {

@@ -64,7 +64,8 @@ fn errors_name_the_line_and_the_value() {
         (b"x,name,address,rack\n\",a,h:1,r\n\",b,h:2,r", "line 2: a quote is not closed"),
         (b"a,h:1,r\n# old,\"x\nb,h:2,r", "line 2: a quote is not closed"),
         (b"name,address,rack,weight,Old weight\na,h:1,r,1,2", "\"weight\" appears twice"),
-        (b"a,h:1,S\xfcd", "not UTF-8"),
+        (b"a,h:1,S\xfcd", "line 1: not UTF-8"),
+        (b"a,h:1,r\r\nb\0,h:2,r", "line 2: not UTF-8"),
     ] {
         let message = format!("{:#}", parse_inventory(text).unwrap_err());
         assert!(message.contains(expected), "{message}");

@@ -107,7 +107,8 @@ fn is_valid_text(text: &str, max_bytes: usize) -> bool {
 }
 
 impl ServerEntry {
-    fn find_invalid_field(&self) -> Option<&'static str> {
+    /// Returns what is expected of the first field whose value is invalid.
+    pub fn find_invalid_field(&self) -> Option<&'static str> {
         let port = self
             .address
             .rsplit_once(':')

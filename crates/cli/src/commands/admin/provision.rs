@@ -3,11 +3,11 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use truckee_config::{Authority, GridDirectory, ServerSpec, ServerTemplate, load_roster};
 use truckee_format::Entropy;
 use truckee_inventory::{Inventory, check_new_labels};
-use truckee_protocol::{Roster, ServerEntry, ServerState};
+use truckee_protocol::{Roster, RosterError, ServerEntry, ServerState};
 
 use super::inventory::load_inventory;
 use super::racks::print_rack_report;
@@ -43,6 +43,21 @@ impl InventoryArguments {
         Ok(template)
     }
 
+    /// Loads the inventory, and checks that a roster and `layout` can hold each of its servers.
+    fn load_valid_inventory(&self, layout: &GridDirectory) -> Result<Inventory> {
+        let (inventory, entropy) = (load_inventory(&self.inventory)?, Entropy::from_system());
+        inventory.check_servers(|servers| {
+            for server in servers {
+                layout.check_server_name(&server.name)?;
+                if let Some(expectation) = server.generate_entry(&entropy).1.find_invalid_field() {
+                    bail!(RosterError::InvalidField { server: server.name.clone(), expectation });
+                }
+            }
+            Ok(())
+        })?;
+        Ok(inventory)
+    }
+
     pub fn create_grid(&self, directory: &Path) -> Result<()> {
         let (template, layout) = (self.build_template()?, GridDirectory::new(directory));
         let authority_path = layout.get_authority_path();
@@ -51,7 +66,7 @@ impl InventoryArguments {
             "{} already holds a grid; add servers with `truckee admin add`",
             directory.display()
         );
-        let servers = load_inventory(&self.inventory)?.servers;
+        let servers = self.load_valid_inventory(&layout)?.servers;
         layout.create_files(&servers, &template, &Entropy::from_system())?;
         print_message(format_args!(
             "Created a grid of {} servers. Back up {}, which cannot be replaced.",
@@ -66,22 +81,25 @@ impl InventoryArguments {
 
     pub async fn add_servers(&self, session: &AdminSession) -> Result<()> {
         let template = self.build_template()?;
-        let Inventory { servers, has_weights, .. } = load_inventory(&self.inventory)?;
+        let inventory = self.load_valid_inventory(&session.layout)?;
         let base = session.fetch_roster().await?;
-        let (mut changed, mut new_keys) = (Roster::clone(&base), Vec::new());
-        for server in &servers {
-            session.layout.check_server_name(&server.name)?;
-            match base.servers.iter().find(|entry| entry.name.eq_ignore_ascii_case(&server.name)) {
-                Some(entry) => check_unchanged(entry, server)?,
-                None => {
-                    let (key, entry) = server.generate_entry(&session.entropy);
-                    changed.servers.push(entry);
-                    new_keys.push(key);
+        let (changed, new_keys) = inventory.check_servers(|servers| {
+            let (mut changed, mut new_keys) = (Roster::clone(&base), Vec::new());
+            for server in servers {
+                match base.servers.iter().find(|it| it.name.eq_ignore_ascii_case(&server.name)) {
+                    Some(entry) => check_unchanged(entry, server)?,
+                    None => {
+                        let (key, entry) = server.generate_entry(&session.entropy);
+                        changed.servers.push(entry);
+                        new_keys.push(key);
+                    }
                 }
             }
-        }
-        changed.validate()?;
-        check_new_labels(&base, &changed)?;
+            changed.validate()?;
+            check_new_labels(&base, &changed)?;
+            Ok((changed, new_keys))
+        })?;
+        let Inventory { servers, has_weights, .. } = inventory;
         // Beside a weight such as 12, the default of 1 would leave a server almost empty.
         ensure!(
             has_weights
