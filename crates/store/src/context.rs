@@ -210,8 +210,17 @@ impl Context {
             self.reserve_file.get_allocated_bytes() + free_bytes.saturating_sub(step_bytes / 2);
         let length = max_bytes.min(step_bytes + self.get_reservation_bytes());
         let length = length.checked_div(step_bytes).unwrap_or(0) * step_bytes;
-        let extended_length = length + self.options.removal_reserve_bytes.min(step_bytes / 4);
-        if length > 0 && extended_length <= max_bytes { extended_length } else { length }
+        let removal_bytes = self.options.removal_reserve_bytes.min(step_bytes / 4);
+        let is_extended = length > 0 && length + removal_bytes <= max_bytes;
+        let min_length = self.reserve_file.get_allocated_bytes().min(step_bytes + removal_bytes);
+        min_length.max(if is_extended { length + removal_bytes } else { length })
+    }
+
+    /// Returns the length for the reserve file after a checkpoint for which it has released
+    /// `released_bytes`. That leaves 1/64 of the headroom for the server's state files.
+    pub fn compute_restored_reserve_length(&self, released_bytes: u64) -> u64 {
+        let free_bytes = self.disk.get_space().map_or(0, |space| space.free_bytes);
+        released_bytes.min(free_bytes.saturating_sub(self.options.headroom_bytes / 64))
     }
 
     /// Fails unless `byte_count` more bytes fit.

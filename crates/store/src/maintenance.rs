@@ -206,12 +206,19 @@ impl Maintenance {
         Ok(())
     }
 
-    /// Writes a checkpoint, and repeats it without the reserve file if the disk is full.
+    /// Writes a checkpoint, and repeats it without the reserve file if the disk is full. It then
+    /// allocates that file again, before another program takes the space.
     async fn write_checkpoint_using_reserve(&self) -> Result<()> {
         let _checkpoint_lock = self.checkpoint_lock.lock().await;
+        let (context, mut released_bytes) = (&self.registry.context, 0);
         loop {
             let result =
                 Box::pin(self.write_checkpoint(IoMode::Async(IoPriority::Background))).await;
+            if result.is_ok() && released_bytes > 0 {
+                let length = context.compute_restored_reserve_length(released_bytes);
+                self.resize_reserve_file(length).await?;
+            }
+            released_bytes += context.reserve_file.get_allocated_bytes();
             let is_disk_full = matches!(result, Err(StoreError::DiskFull));
             self.is_reserve_released.store(is_disk_full, Ordering::Relaxed);
             if !is_disk_full || !self.resize_reserve_file(0).await? {

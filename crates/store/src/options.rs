@@ -112,7 +112,6 @@ impl StoreOptions {
             share_cache_bytes: 16 << 10,
             free_extent_count: 16,
             headroom_bytes: MIB / 4,
-            removal_reserve_bytes: 0,
             checkpoint_interval: Duration::from_secs(5),
             ..Self::default()
         }

@@ -129,21 +129,45 @@ fn files_can_be_removed_and_purged_after_another_program_has_filled_the_disks() 
     });
 }
 
-#[test]
-fn removal_reports_disks_that_another_program_has_filled() {
-    run_simulation(async {
-        let mut options = GridOptions { server: Default::default(), ..GridOptions::default() };
-        options.server.store.removal_reserve_bytes = 0;
-        let Fixture { grid, root } = &Fixture::from_options(options).await;
-        create_file(root, "file").await;
+/// Fills eight disks before each of `removal_count` removals. Returns the index of the first that fails,
+/// after it has checked that failure.
+async fn remove_files_between_fills(removal_count: usize) -> Option<usize> {
+    let options = GridOptions { server: Default::default(), ..GridOptions::default() };
+    let Fixture { grid, root } = &Fixture::from_options(options).await;
+    let names: Vec<_> = (0..removal_count).map(|index| format!("file-{index}")).collect();
+    for name in &names {
+        create_file(root, name).await;
+    }
+    for (index, name) in names.iter().enumerate() {
         sleep(Duration::from_secs(60)).await;
         for disk in (0..8).map(|server| grid.get_disk(server)) {
             disk.set_capacity(disk.get_allocated_bytes());
         }
-        let removal = timeout(Duration::from_secs(30), root.remove_file(b"file", Any));
+        let removal = timeout(Duration::from_secs(30), root.remove_file(name.as_bytes(), Any));
         let result = removal.await.expect("the removal did not return within 30 s");
-        assert_error!(result, Error::Client(ClientError::DiskFull { .. }));
-        root.get_entry(b"file").await.unwrap();
+        if result.is_err() {
+            assert_error!(result, Error::Client(ClientError::DiskFull { .. }));
+            root.get_entry(name.as_bytes()).await.unwrap();
+            return Some(index);
+        }
+    }
+    None
+}
+
+#[test]
+fn removal_reports_disks_that_another_program_has_filled() {
+    run_simulation(async {
+        let index = remove_files_between_fills(20).await.expect("the reserve has run out");
+        assert!(index >= 5, "removal {index} has failed");
+    });
+}
+
+#[test]
+#[should_panic(expected = "repeated fills have taken the space for removal")]
+fn files_can_be_removed_while_another_program_keeps_filling_the_disks() {
+    run_simulation(async {
+        let index = remove_files_between_fills(20).await;
+        assert!(index.is_none(), "repeated fills have taken the space for removal {index:?}");
     });
 }
 

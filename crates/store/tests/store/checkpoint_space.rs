@@ -32,11 +32,16 @@ fn open_store(disk: &MemoryDisk) -> RunningStore {
     RunningStore::open(Arc::new(disk.clone()), build_options()).unwrap()
 }
 
-/// Leaves the store only its headroom, half of which is in the reserve file.
+fn get_reserve_file_bytes(disk: &MemoryDisk) -> u64 {
+    truckee_store::Disk::open_file(disk, "reserve").unwrap().get_allocated_bytes().unwrap()
+}
+
+/// Leaves the store only its headroom, five eighths of which are in the reserve file.
 async fn fill_disk(disk: &MemoryDisk, running: &RunningStore) {
     running.checkpoint_all().await;
     sleep(Duration::from_secs(2)).await;
-    disk.set_capacity(disk.get_allocated_bytes() + HEADROOM_BYTES / 2);
+    assert_eq!(get_reserve_file_bytes(disk), HEADROOM_BYTES / 8 * 5);
+    disk.set_capacity(disk.get_allocated_bytes() + HEADROOM_BYTES / 8 * 3);
     assert_eq!(running.store.get_usage().free_bytes, 0);
 }
 
@@ -175,7 +180,8 @@ async fn history_does_not_grow_into_the_headroom() {
         }
         running.checkpoint_all().await;
         let free_bytes = truckee_store::Disk::get_space(&disk).unwrap().free_bytes;
-        assert!(free_bytes > HEADROOM_BYTES / 3, "{free_bytes}");
+        let available_bytes = free_bytes + get_reserve_file_bytes(&disk);
+        assert!(available_bytes > HEADROOM_BYTES / 2 + HEADROOM_BYTES / 3, "{available_bytes}");
         let recent_version = truckee_format::Version(content.get_version().0 - 64);
         assert!(share.lock().get_historic_root(recent_version).unwrap().is_some());
     }

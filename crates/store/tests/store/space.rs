@@ -240,12 +240,23 @@ async fn removal_frees_space_after_another_program_has_filled_the_disk() {
     let append_records = |content: Content, index: u64| {
         apply_candidate(&share, content.build_write(index * 32, index * 32 + 32))
     };
-    let content = (0..4).fold(Content::default(), append_records);
+    let mut content = (0..4).fold(Content::default(), append_records);
     tokio::time::sleep(Duration::from_secs(2)).await;
     disk.set_capacity(disk.get_allocated_bytes());
-    let refused = content.build_write(0, 1);
-    let result = share.lock().accept_using_reserve(refused.proposal.clone(), &refused.payload);
-    assert!(matches!(result, Err(StoreError::DiskFull)));
+    // Overwrites use up the 32 KiB of `removal_reserve_bytes`, and get no other space.
+    let mut accepted_count = 0;
+    let refused = loop {
+        let write = content.build_write(0, 1);
+        let result = share.lock().accept_using_reserve(write.proposal.clone(), &write.payload);
+        if matches!(result, Err(StoreError::DiskFull)) {
+            break write;
+        }
+        result.unwrap();
+        share.lock().record_root(write.get_root()).unwrap();
+        (content, accepted_count) = (write.content, accepted_count + 1);
+    };
+    assert!((1..=(32 << 10) / SLOT_BYTES).contains(&accepted_count), "{accepted_count}");
+    running.sync_share(&share).await;
     let running = running.cycle_power(&disk).await;
     running.store.remove_share(removed_id).unwrap();
     running.checkpoint_all().await;

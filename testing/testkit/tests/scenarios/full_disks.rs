@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use truckee_client::{Edit, Error, File};
-use truckee_protocol::Reply;
+use truckee_protocol::{FileRequest, Reply};
 use truckee_testkit::{GridOptions, PowerLoss, SimulatedGrid, run_simulation};
 use truckee_transport::{Caller, Handler};
 
 use crate::support::{
-    KIB, MIB, assert_contents, assert_shares_sound, create_filled_file, map_response, reopen_file,
-    start_grid, write_random_bytes,
+    KIB, MIB, assert_contents, assert_shares_sound, create_filled_file, drop_requests,
+    map_response, reopen_file, start_grid, wait_until_current, write_random_bytes,
 };
 
 /// Each share has 12 MiB.
@@ -349,4 +349,100 @@ fn directory_stays_writable_after_writes_that_needed_full_servers() {
         assert!(append_count > 0 && data == vec![1; (append_count << 18) as usize]);
         file.delete().await.unwrap();
     });
+}
+
+/// Three full servers miss `missed_count` changes of 256 KiB to a directory. Three others then stop.
+async fn change_directory_after_missed_changes(missed_count: usize) -> Result<(), Error> {
+    let (grid, directory, _) = start_grid_with_full_servers(3, 0).await;
+    (0..3).for_each(|server| grid.kill_server(server));
+    for _ in 0..missed_count {
+        change_directory(&directory).await;
+    }
+    sleep(Duration::from_secs(30)).await;
+    grid.start_stopped_servers();
+    sleep(Duration::from_secs(120)).await;
+    (3..6).for_each(|server| grid.kill_server(server));
+    let edit = Edit::new().write(0, vec![2; 4096]).use_reserve();
+    reopen_file(&grid, &directory).await.commit(edit).await.map(drop)
+}
+
+#[test]
+fn directory_stays_writable_after_full_servers_have_missed_under_1_mib() {
+    run_simulation(change_directory_after_missed_changes(8)).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the full servers have not caught up")]
+fn directory_stays_writable_after_full_servers_have_missed_over_1_mib() {
+    if let Err(error) = run_simulation(change_directory_after_missed_changes(12)) {
+        assert!(!error.to_string().contains("catching up"), "the full servers have not caught up");
+        panic!("{error}");
+    }
+}
+
+/// Kills the writer of a classic proposal that `holder_count` shares have accepted, and fills the
+/// other disks. Returns a new handle of the file, and the full servers.
+async fn leave_classic_proposal(grid: &SimulatedGrid, holder_count: usize) -> (File, Vec<usize>) {
+    let (file, old_contents) = create_filled_file(grid, 256 * KIB).await;
+    sleep(Duration::from_secs(20)).await;
+    let (servers, writer) = (grid.list_holders(&file), grid.create_client());
+    let (holders, full_servers) = servers.split_at(holder_count);
+    let handle = writer.open_file(file.get_capability()).await.unwrap();
+    handle.force_classic_proposals(true);
+    drop_requests(grid, holders, |it| {
+        matches!(it, FileRequest::Commit { .. } | FileRequest::Confirm(_))
+    });
+    drop_requests(grid, full_servers, |it| {
+        matches!(
+            it,
+            FileRequest::Propose { .. } | FileRequest::Commit { .. } | FileRequest::Confirm(_)
+        )
+    });
+    writer.process.spawn_task(async move { handle.write(0, vec![2; 256 << 10]).await });
+    sleep(Duration::from_millis(100)).await;
+    writer.process.kill_process();
+    servers.iter().for_each(|server| grid.set_interceptor(*server, None));
+    for disk in full_servers.iter().map(|server| grid.get_disk(*server)) {
+        disk.set_capacity(disk.get_allocated_bytes());
+    }
+    sleep(Duration::from_secs(60)).await;
+    let file = reopen_file(grid, &file).await;
+    assert_contents(&file, &old_contents).await;
+    (file, full_servers.to_vec())
+}
+
+#[test]
+fn file_can_be_emptied_after_a_classic_proposal_has_missed_full_disks() {
+    for (rack_count, holder_count) in (1..10).flat_map(|count| [(5, count), (10, count)]) {
+        run_simulation(async {
+            let grid = start_grid(rack_count, 0);
+            let (file, _) = leave_classic_proposal(&grid, holder_count).await;
+            file.set_size(0).await.unwrap();
+            assert_contents(&reopen_file(&grid, &file).await, &[]).await;
+            file.delete().await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn next_writer_decides_a_classic_proposal_that_has_missed_full_disks() {
+    for (rack_count, holder_count) in (1..10).flat_map(|count| [(5, count), (10, count)]) {
+        run_simulation(async {
+            let grid = start_grid(rack_count, 0);
+            let (file, full_servers) = leave_classic_proposal(&grid, holder_count).await;
+            let old_contents = file.read(0, MIB).await.unwrap().data;
+            let suffix: &[u8] = match file.append("next").await {
+                Err(Error::DiskFull { .. }) => b"",
+                result => result.map(|_| b"next").unwrap(),
+            };
+            let contents = reopen_file(&grid, &file).await.read(0, MIB).await.unwrap().data;
+            let prefix = contents.strip_suffix(suffix).unwrap();
+            assert!(prefix == old_contents || prefix == vec![2; 256 << 10]);
+            full_servers.iter().for_each(|server| grid.get_disk(*server).set_capacity(1 << 30));
+            sleep(Duration::from_secs(10)).await;
+            file.append("last").await.unwrap();
+            assert_shares_sound(&file).await;
+            assert_contents(&file, &[&contents[..], b"last"].concat()).await;
+        });
+    }
 }
