@@ -43,7 +43,8 @@ pub struct FileCounts {
     pub most_endangered: Vec<EndangeredFile>,
     /// The deleted files, of which only a last version or a tombstone remains.
     pub deleted: u64,
-    /// The repairable ones that some two racks would leave with fewer than W shares.
+    /// The repairable ones that some two racks would leave with fewer than W shares, and with
+    /// fewer than if all shares were present.
     pub deleted_unrepairable_after_two_racks: u64,
     /// The repairable ones that some two racks would leave with at most f shares.
     pub deleted_lost_after_two_racks: u64,
@@ -123,8 +124,11 @@ impl FileCounts {
         self.degraded += u64::from(trusted != placement.get_all_shares());
         if file.kind == FileKind::Deleted {
             let remaining_count = count_remaining(trusted);
+            // Nobody can give a deleted file another encoding, so it counts only if it lacks shares.
+            let expected_count =
+                count_remaining(placement.get_all_shares()).min(quorums.write.into());
             self.deleted_unrepairable_after_two_racks +=
-                u64::from(remaining_count < quorums.write.into());
+                u64::from(remaining_count < expected_count);
             self.deleted_lost_after_two_racks +=
                 u64::from(remaining_count <= encoding.tolerated_liars());
             return;

@@ -46,6 +46,23 @@ fn status_counts_a_deleted_file_while_it_can_be_repaired() {
     });
 }
 
+/// Two racks would leave four shares even if the file had all six, and W is five.
+#[test]
+fn deleted_file_of_a_small_encoding_affects_the_answer_only_while_it_lacks_a_share() {
+    run_simulation(async {
+        let (grid, encoding) = (start_grid(12, 12, 0), Encoding::new(3, 6, 0, 4096).unwrap());
+        let file = grid.create_client().create_file(encoding, 0).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        assert!(!survey_grid(&grid).await.can_lose_two_racks);
+        file.delete().await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        let status = survey_grid(&grid).await;
+        assert!(status.can_lose_two_racks, "{}", status.describe_answer());
+        wipe_server(&grid, grid.list_holders(&file)[0]);
+        assert!(!survey_grid(&grid).await.can_lose_two_racks);
+    });
+}
+
 #[test]
 fn deleted_files_keep_all_shares_while_disks_are_replaced_in_turn() {
     run_simulation(async {

@@ -197,3 +197,26 @@ fn shares_of_an_abandoned_creation_do_not_count_as_waiting() {
         }
     });
 }
+
+#[test]
+fn shares_of_a_creation_on_removed_servers_do_not_count_as_waiting() {
+    run_simulation(async {
+        let grid = start_grid(16, 0);
+        let client = grid.create_client();
+        let holders =
+            grid.list_holders(&client.allocate_file(Encoding::THREE_OF_TEN).await.unwrap());
+        sleep(Duration::from_secs(5)).await;
+        client.process.kill_process();
+        let removed_ids = Vec::from_iter(holders[..6].iter().map(|it| grid.get_server_id(*it)));
+        grid.update_roster(|roster| roster.servers.retain(|it| !removed_ids.contains(&it.id)));
+        kill_servers(&grid, &holders);
+        start_servers(&grid, &holders[6..]);
+        sleep(Duration::from_secs(30)).await;
+        for server in &holders[6..] {
+            assert_eq!(grid.get_store_usage(*server).share_count, 1);
+            assert_eq!(fetch_sync_status(&grid, *server, None).await.waiting_share_count, 0);
+        }
+        sleep(Duration::from_secs(2 * 3600)).await;
+        assert!(holders[6..].iter().all(|server| grid.get_store_usage(*server).share_count == 0));
+    });
+}

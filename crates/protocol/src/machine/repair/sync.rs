@@ -84,10 +84,11 @@ impl SyncMachine {
         Self { boot_id: host.get_boot_id(), inspection, phase: Phase::Inspecting }
     }
 
-    /// Returns whether no member has a version, and so many have no share that the creation has failed.
+    /// Returns whether no member has a version, and so many are lost or have no share that the
+    /// creation has failed.
     pub fn is_creation_abandoned(&self, host: &impl ShareHost) -> bool {
         let (round, acceptor) = (self.inspection.get_round(), host.get_acceptor());
-        let possible_shares = round.placement.get_all_shares().difference(round.absent_shares);
+        let possible_shares = round.live_shares.difference(round.absent_shares);
         acceptor.latest_root.is_none()
             && acceptor.accepted.is_none()
             && round.select_shares(|report| report.acceptor.accepted.is_some()).is_empty()
