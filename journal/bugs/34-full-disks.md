@@ -39,3 +39,4 @@ copy would decide that, and no running server has space for one. So the read can
 
 **Truncation to another size.** Its version contains the blocks of P below that size. An acknowledgement needs them on W servers, and only six have space.
 A cut below all of P's changes would need none, and is refused too; that case was not built.
+`full_disks::file_can_be_shortened_after_four_disks_have_filled_during_a_write` is the expected failure.

@@ -11,6 +11,6 @@ quorum either, the purge asks every server for a root instead.
 
 **What failed.** The read alone still failed with five or more servers replaced.
 
-**Cost.** If only unreachable servers have a root of such a file, the purge does not free it.
+**Cost.** If only unreachable servers have a root of such a file, the purge does not free it. That loses no data: the check only skips a deletion, of a file that no entry names.
 
 **Test.** The two tests `creations::the_record_of_a_file_without_a_version_*` in `truckee-directory`.

@@ -446,3 +446,16 @@ fn next_writer_decides_a_classic_proposal_that_has_missed_full_disks() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "the version that full disks lack blocks the truncation")]
+fn file_can_be_shortened_after_four_disks_have_filled_during_a_write() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, _) = leave_classic_proposal(&grid, 6).await;
+        let result = file.set_size(128 * KIB).await;
+        let is_full = matches!(result, Err(Error::DiskFull { .. }));
+        assert!(!is_full, "the version that full disks lack blocks the truncation");
+        result.unwrap();
+    });
+}

@@ -10,7 +10,7 @@ use truckee_format::{SegmentRange, Version, View};
 use truckee_protocol::{
     FileRequest, HeadRequest, RecoveryRequest, RecoveryStep, Refusal, Reply, Request, Response,
 };
-use truckee_testkit::{PowerLoss, SimulatedGrid, run_simulation};
+use truckee_testkit::{GridOptions, PowerLoss, SimulatedGrid, run_simulation};
 use truckee_transport::{Caller, Handler};
 
 use crate::raw_writer::RawWriter;
@@ -22,6 +22,19 @@ use crate::support::{
 /// The store's reserve file still has space for metadata.
 const FULL_DISK_FREE_BYTES: u64 = 0;
 const EMPTY_DISK_FREE_BYTES: u64 = 1024 * MIB;
+/// Each share of such an edit exceeds the 32 KiB that a small store keeps for removals.
+pub const OVERSIZED_EDIT_BYTES: usize = 128 << 10;
+
+/// Whether the full stores still have their space for removals, and the length of an edit that they refuse.
+const FULL_DISK_CASES: [(bool, usize); 2] = [(true, OVERSIZED_EDIT_BYTES), (false, 4096)];
+
+async fn start_writer(has_reserve: bool) -> RawWriter {
+    let mut options = GridOptions::from_rack_count(16);
+    if !has_reserve {
+        options.server.store.removal_reserve_bytes = 0;
+    }
+    RawWriter::from_grid(SimulatedGrid::start(options)).await
+}
 
 fn set_free_bytes(grid: &SimulatedGrid, servers: &[usize], free_bytes: u64) {
     for disk in servers.iter().map(|server| grid.get_disk(*server)) {
@@ -35,8 +48,8 @@ fn build_reserve_edit() -> Edit {
 }
 
 /// Returns a writer whose shares 6 to 9 are on full disks.
-async fn start_with_full_disks() -> RawWriter {
-    let writer = RawWriter::start().await;
+async fn start_with_full_disks(has_reserve: bool) -> RawWriter {
+    let writer = start_writer(has_reserve).await;
     set_free_bytes(&writer.grid, &writer.holders[6..], FULL_DISK_FREE_BYTES);
     writer
 }
@@ -182,132 +195,149 @@ fn write_is_readable_at_once_and_acknowledged_only_on_a_write_quorum() {
 
 #[test]
 fn servers_finish_a_dead_writers_proposal_and_retain_its_parent() {
-    run_simulation(async {
-        let writer = start_with_full_disks().await;
-        let (grid, edit) = (&writer.grid, writer.build_edit(1));
-        writer.propose_edit(0..6, &edit, 1).await;
-        assert_contents(&reopen_file(grid, &writer.file).await, &edit.contents).await;
-        writer.send_request(0, FileRequest::Unpin { pin_id: u128::MAX }).await.unwrap();
-        sleep(Duration::from_secs(100)).await;
-        writer.holders.iter().for_each(|server| grid.cut_power(*server, PowerLoss::DropUnsynced));
-        grid.start_stopped_servers();
-        sleep(Duration::from_secs(100)).await;
-        assert_contents(&reopen_file(grid, &writer.file).await, &edit.contents).await;
-        for index in 0..10 {
-            read_first_version(&writer, index).await.unwrap();
-        }
+    for (has_reserve, edit_bytes) in FULL_DISK_CASES {
+        run_simulation(async {
+            let writer = start_with_full_disks(has_reserve).await;
+            let (grid, edit) = (&writer.grid, writer.build_long_edit(1, edit_bytes));
+            writer.propose_edit(0..6, &edit, 1).await;
+            assert_contents(&reopen_file(grid, &writer.file).await, &edit.contents).await;
+            writer.send_request(0, FileRequest::Unpin { pin_id: u128::MAX }).await.unwrap();
+            sleep(Duration::from_secs(100)).await;
+            writer
+                .holders
+                .iter()
+                .for_each(|server| grid.cut_power(*server, PowerLoss::DropUnsynced));
+            grid.start_stopped_servers();
+            sleep(Duration::from_secs(100)).await;
+            assert_contents(&reopen_file(grid, &writer.file).await, &edit.contents).await;
+            for index in 0..10 {
+                read_first_version(&writer, index).await.unwrap();
+            }
 
-        set_free_bytes(grid, &writer.holders[6..], EMPTY_DISK_FREE_BYTES);
-        sleep(Duration::from_secs(400)).await;
-        for index in 0..10 {
-            let response = read_first_version(&writer, index).await;
-            assert!(matches!(response, Err(Refusal::ViewUnavailable(_))), "share {index}");
-        }
-        writer.assert_readable_and_writable(&edit.contents).await;
-    });
+            set_free_bytes(grid, &writer.holders[6..], EMPTY_DISK_FREE_BYTES);
+            sleep(Duration::from_secs(400)).await;
+            for index in 0..10 {
+                let response = read_first_version(&writer, index).await;
+                assert!(matches!(response, Err(Refusal::ViewUnavailable(_))), "share {index}");
+            }
+            writer.assert_readable_and_writable(&edit.contents).await;
+        });
+    }
 }
 
 #[test]
 fn deletion_finishes_an_inline_or_staged_proposal_without_recovery() {
-    for is_staged in [false, true] {
-        run_simulation(async {
-            let writer = start_with_full_disks().await;
-            drop_requests(&writer.grid, &writer.holders, |it| {
-                matches!(it, FileRequest::Recover(_))
+    for (has_reserve, edit_bytes) in FULL_DISK_CASES {
+        for is_staged in [false, true] {
+            run_simulation(async {
+                let writer = start_with_full_disks(has_reserve).await;
+                drop_requests(&writer.grid, &writer.holders, |it| {
+                    matches!(it, FileRequest::Recover(_))
+                });
+                let mut edit =
+                    writer.build_long_edit(1, if is_staged { 9 << 20 } else { edit_bytes });
+                if is_staged {
+                    writer.stage_edit(0..6, &mut edit).await;
+                }
+                writer.propose_edit(0..6, &edit, 1).await;
+                let file = reopen_file(&writer.grid, &writer.file).await;
+                assert_eq!(file.delete().await.unwrap().version, Version(3));
+                sleep(Duration::from_secs(1)).await;
+                for report in writer.collect_reports(0..10).await.values() {
+                    assert_eq!(report.applied_version, Version(3));
+                }
             });
-            let mut edit = writer.build_long_edit(1, if is_staged { 9 << 20 } else { 4096 });
-            if is_staged {
-                writer.stage_edit(0..6, &mut edit).await;
-            }
-            writer.propose_edit(0..6, &edit, 1).await;
-            let file = reopen_file(&writer.grid, &writer.file).await;
-            assert_eq!(file.delete().await.unwrap().version, Version(3));
-            sleep(Duration::from_secs(1)).await;
-            for report in writer.collect_reports(0..10).await.values() {
-                assert_eq!(report.applied_version, Version(3));
-            }
-        });
+        }
     }
 }
 
 #[test]
 fn file_can_be_emptied_after_a_dead_writers_proposal_has_filled_four_disks() {
-    for (is_staged, delay) in [(false, 0), (false, 60), (true, 0), (true, 60)] {
-        run_simulation(async {
-            let writer = start_with_full_disks().await;
-            let mut edit = writer.build_long_edit(1, if is_staged { 9 << 20 } else { 4096 });
-            if is_staged {
-                writer.stage_edit(0..6, &mut edit).await;
-            }
-            writer.propose_edit(0..6, &edit, 1).await;
-            sleep(Duration::from_secs(delay)).await;
-            let file = reopen_file(&writer.grid, &writer.file).await;
-            let receipt = match is_staged {
-                true => file.set_size(0).await,
-                false => file.write_stream(StreamPosition::Replace, &[][..], Edit::new()).await,
-            };
-            assert_eq!(receipt.unwrap().version, Version(3));
-            assert_contents(&reopen_file(&writer.grid, &writer.file).await, &[]).await;
-            file.commit(Edit::new().set_metadata([1])).await.unwrap();
-            wait_until_current(&file).await;
-            set_free_bytes(&writer.grid, &writer.holders[6..], EMPTY_DISK_FREE_BYTES);
-            sleep(Duration::from_secs(10)).await;
-            file.append("next").await.unwrap();
-            assert_shares_sound(&file).await;
-            assert_contents(&file, b"next").await;
-        });
+    for (has_reserve, edit_bytes) in FULL_DISK_CASES {
+        for (is_staged, delay) in [(false, 0), (false, 60), (true, 0), (true, 60)] {
+            run_simulation(async {
+                let writer = start_with_full_disks(has_reserve).await;
+                let mut edit =
+                    writer.build_long_edit(1, if is_staged { 9 << 20 } else { edit_bytes });
+                if is_staged {
+                    writer.stage_edit(0..6, &mut edit).await;
+                }
+                writer.propose_edit(0..6, &edit, 1).await;
+                sleep(Duration::from_secs(delay)).await;
+                let file = reopen_file(&writer.grid, &writer.file).await;
+                let receipt = match is_staged {
+                    true => file.set_size(0).await,
+                    false => file.write_stream(StreamPosition::Replace, &[][..], Edit::new()).await,
+                };
+                assert_eq!(receipt.unwrap().version, Version(3));
+                assert_contents(&reopen_file(&writer.grid, &writer.file).await, &[]).await;
+                file.commit(Edit::new().set_metadata([1])).await.unwrap();
+                wait_until_current(&file).await;
+                set_free_bytes(&writer.grid, &writer.holders[6..], EMPTY_DISK_FREE_BYTES);
+                sleep(Duration::from_secs(10)).await;
+                file.append("next").await.unwrap();
+                assert_shares_sound(&file).await;
+                assert_contents(&file, b"next").await;
+            });
+        }
     }
 }
 
 #[test]
 fn full_share_votes_with_hashes_only_after_five_acceptances() {
-    run_simulation(async {
-        let writer = start_with_full_disks().await;
-        let edit = writer.build_edit(1);
-        drop_requests(&writer.grid, &writer.holders, |it| matches!(it, FileRequest::Inspect));
-        writer.propose_edit(0..6, &edit, 1).await;
-        sleep(Duration::from_millis(600)).await;
-        let request = writer.build_recovery(&edit, 1, 1);
-        let promises = writer.collect_votes(0..7, &request).await;
-        let accept = RecoveryRequest { step: RecoveryStep::Accept(promises.clone()), ..request };
-        let response = writer.send_as_member(9, FileRequest::Recover(accept.clone())).await;
-        assert_eq!(response, Err(Refusal::DiskFull));
-        for acceptance_count in [4, 5] {
-            let acceptances = writer.collect_votes(0..acceptance_count, &accept).await;
-            let step = RecoveryStep::AcceptHashes { promises: promises.clone(), acceptances };
-            let request = FileRequest::Recover(RecoveryRequest { step, ..accept.clone() });
-            let response = writer.send_as_member(9, request).await;
-            assert_eq!(response.is_ok(), acceptance_count == 5, "{response:?}");
-        }
-        let report = writer.read_head(9, None).await.report;
-        assert!(report.holds_body(&edit.body) && report.lacks_blocks);
-        let (view, range) = (View::Accepted(edit.body.compute_digest()), SegmentRange::new(0, 1));
-        let response = writer.send_request(
-            9,
-            FileRequest::ReadRange { view, root: None, range, omissions: Default::default() },
-        );
-        assert_eq!(response.await, Err(Refusal::DiskFull));
-    });
+    for (has_reserve, edit_bytes) in FULL_DISK_CASES {
+        run_simulation(async {
+            let writer = start_with_full_disks(has_reserve).await;
+            let edit = writer.build_long_edit(1, edit_bytes);
+            drop_requests(&writer.grid, &writer.holders, |it| matches!(it, FileRequest::Inspect));
+            writer.propose_edit(0..6, &edit, 1).await;
+            sleep(Duration::from_millis(600)).await;
+            let request = writer.build_recovery(&edit, 1, 1);
+            let promises = writer.collect_votes(0..7, &request).await;
+            let accept =
+                RecoveryRequest { step: RecoveryStep::Accept(promises.clone()), ..request };
+            let response = writer.send_as_member(9, FileRequest::Recover(accept.clone())).await;
+            assert_eq!(response, Err(Refusal::DiskFull));
+            for acceptance_count in [4, 5] {
+                let acceptances = writer.collect_votes(0..acceptance_count, &accept).await;
+                let step = RecoveryStep::AcceptHashes { promises: promises.clone(), acceptances };
+                let request = FileRequest::Recover(RecoveryRequest { step, ..accept.clone() });
+                let response = writer.send_as_member(9, request).await;
+                assert_eq!(response.is_ok(), acceptance_count == 5, "{response:?}");
+            }
+            let report = writer.read_head(9, None).await.report;
+            assert!(report.holds_body(&edit.body) && report.lacks_blocks);
+            let (view, range) =
+                (View::Accepted(edit.body.compute_digest()), SegmentRange::new(0, 1));
+            let response = writer.send_request(
+                9,
+                FileRequest::ReadRange { view, root: None, range, omissions: Default::default() },
+            );
+            assert_eq!(response.await, Err(Refusal::DiskFull));
+        });
+    }
 }
 
 #[test]
 fn full_shares_sync_after_a_power_loss_during_an_unfinished_write() {
-    run_simulation(async {
-        let writer = start_with_full_disks().await;
-        let (grid, edit) = (&writer.grid, writer.build_edit(1));
-        writer.propose_edit(0..6, &edit, 1).await;
-        // The second start loads the control records that hold the adopted hashes.
-        for _ in 0..2 {
-            writer.holders.iter().for_each(|it| grid.cut_power(*it, PowerLoss::DropUnsynced));
-            grid.start_stopped_servers();
-            sleep(Duration::from_millis(200)).await;
-            let request = FileRequest::ReadHead(HeadRequest::default());
-            assert_eq!(writer.send_request(9, request).await, Err(Refusal::Syncing));
-            sleep(Duration::from_millis(600)).await;
-            assert!(writer.read_head(9, None).await.report.lacks_blocks);
-        }
-        assert_contents(&reopen_file(grid, &writer.file).await, &edit.contents).await;
-    });
+    for (has_reserve, edit_bytes) in FULL_DISK_CASES {
+        run_simulation(async {
+            let writer = start_with_full_disks(has_reserve).await;
+            let (grid, edit) = (&writer.grid, writer.build_long_edit(1, edit_bytes));
+            writer.propose_edit(0..6, &edit, 1).await;
+            // The second start loads the control records that hold the adopted hashes.
+            for _ in 0..2 {
+                writer.holders.iter().for_each(|it| grid.cut_power(*it, PowerLoss::DropUnsynced));
+                grid.start_stopped_servers();
+                sleep(Duration::from_millis(200)).await;
+                let request = FileRequest::ReadHead(HeadRequest::default());
+                assert_eq!(writer.send_request(9, request).await, Err(Refusal::Syncing));
+                sleep(Duration::from_millis(600)).await;
+                assert!(writer.read_head(9, None).await.report.lacks_blocks);
+            }
+            assert_contents(&reopen_file(grid, &writer.file).await, &edit.contents).await;
+        });
+    }
 }
 
 #[test]
@@ -357,21 +387,23 @@ fn write_returns_if_its_write_back_fails_before_its_blocks_are_stored() {
 
 #[test]
 fn recovery_fetches_a_refused_proposal_again_once_space_is_freed() {
-    run_simulation(async {
-        let writer = RawWriter::start().await;
-        let (grid, edit) = (&writer.grid, writer.build_edit(1));
-        set_free_bytes(grid, &writer.holders[4..], FULL_DISK_FREE_BYTES);
-        writer.propose_edit(0..4, &edit, 1).await;
-        for index in 4..10 {
-            let (epoch, proposal) = (writer.placement.epoch, writer.sign_proposal(&edit, 1));
-            writer
-                .send_request(index, FileRequest::ProposeHashes { epoch, proposal })
-                .await
-                .unwrap();
-        }
-        let file = reopen_file(grid, &writer.file).await;
-        assert!(matches!(file.read(0, 1).await, Err(Error::Unavailable(_))));
-        set_free_bytes(grid, &writer.holders[4..], EMPTY_DISK_FREE_BYTES);
-        assert_contents(&file, &edit.contents).await;
-    });
+    for (has_reserve, edit_bytes) in FULL_DISK_CASES {
+        run_simulation(async {
+            let writer = start_writer(has_reserve).await;
+            let (grid, edit) = (&writer.grid, writer.build_long_edit(1, edit_bytes));
+            set_free_bytes(grid, &writer.holders[4..], FULL_DISK_FREE_BYTES);
+            writer.propose_edit(0..4, &edit, 1).await;
+            for index in 4..10 {
+                let (epoch, proposal) = (writer.placement.epoch, writer.sign_proposal(&edit, 1));
+                writer
+                    .send_request(index, FileRequest::ProposeHashes { epoch, proposal })
+                    .await
+                    .unwrap();
+            }
+            let file = reopen_file(grid, &writer.file).await;
+            assert!(matches!(file.read(0, 1).await, Err(Error::Unavailable(_))));
+            set_free_bytes(grid, &writer.holders[4..], EMPTY_DISK_FREE_BYTES);
+            assert_contents(&file, &edit.contents).await;
+        });
+    }
 }

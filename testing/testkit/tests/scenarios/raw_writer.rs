@@ -49,7 +49,10 @@ pub struct RawWriter {
 
 impl RawWriter {
     pub async fn start() -> Self {
-        let grid = start_grid(16, 0);
+        Self::from_grid(start_grid(16, 0)).await
+    }
+
+    pub async fn from_grid(grid: SimulatedGrid) -> Self {
         let (file, old_contents) = create_filled_file(&grid, 12 * KIB).await;
         wait_until_current(&file).await;
         sleep(Duration::from_secs(5)).await;

@@ -7,6 +7,7 @@ use tokio::time::sleep;
 use truckee_client::{Error, File};
 use truckee_testkit::{SimulatedGrid, run_simulation};
 
+use crate::hash_votes::OVERSIZED_EDIT_BYTES;
 use crate::old_disks::{
     ACKNOWLEDGED, create_current_file, fetch_sync_status, hide_write, kill_servers,
     restore_snapshots, start_servers, take_snapshots,
@@ -88,7 +89,7 @@ fn lost_write_without_a_root_raises_the_fork_alarm() {
 fn version_that_full_disks_have_decided_survives_four_old_disks() {
     run_simulation(async {
         let writer = RawWriter::start().await;
-        let (grid, edit) = (&writer.grid, writer.build_edit(1));
+        let (grid, edit) = (&writer.grid, writer.build_long_edit(1, OVERSIZED_EDIT_BYTES));
         let snapshots = take_snapshots(grid, &writer.holders[..4]);
         for disk in writer.holders[6..].iter().map(|server| grid.get_disk(*server)) {
             disk.set_capacity(disk.get_allocated_bytes());
