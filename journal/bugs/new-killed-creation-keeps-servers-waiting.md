@@ -3,6 +3,7 @@
 **Found by.** A model tester.
 
 **Symptom.** A `put` was killed before its first version, six of its servers were replaced, and the rest restarted. `status` showed those four as `waiting`.
+The unused spare file of a `mkdir -p` or a mount had the same effect.
 
 **Cause.** A share of a failed creation does not count as waiting. That rule counted the members without a share, but not those that the roster has revoked.
 

@@ -357,8 +357,8 @@ fn wait_for_manager(grid: &Grid) {
     });
 }
 
-#[test]
-fn unopenable_file_needs_its_servers_until_a_second_revocation_restores_it() {
+/// Returns a grid and a file that a forced revocation has left unopenable.
+fn start_grid_with_unopenable_file() -> (Grid, String) {
     let grid = Grid::start_with_options(&["--repair-delay", "1s"]);
     let target = grid.put_data(b"data");
     let drained = grid.list_share_servers(&target).swap_remove(0).id;
@@ -375,6 +375,28 @@ fn unopenable_file_needs_its_servers_until_a_second_revocation_restores_it() {
     grid.run(&["local", "up", ".", "--no-manager"]).expect_text();
 
     run_admin(&grid, &["remove", &servers[9].id]).expect_failure(1, "1 files have a revoked");
+    (grid, target)
+}
+
+#[test]
+fn second_revocation_of_a_reissued_name_needs_the_key() {
+    let (grid, target) = start_grid_with_unopenable_file();
+    run_admin(&grid, &["credential", "issue", "manager", "--manager"]).expect_text();
+    let list_credentials =
+        || -> Value { run_admin(&grid, &["credential", "list", "--json"]).expect_json() };
+    let listing = list_credentials();
+    let credentials = listing["credentials"].as_array().unwrap();
+    let old_key =
+        credentials.iter().find(|it| it["state"] == "revoked").unwrap()["key"].as_str().unwrap();
+    run_admin(&grid, &["credential", "revoke", "manager"]).expect_failure(1, old_key);
+    run_admin(&grid, &["credential", "revoke", old_key]).expect_failure(0, "Restored 1 files");
+    assert_eq!(list_credentials(), listing);
+    grid.assert_contents(&target, b"data");
+}
+
+#[test]
+fn unopenable_file_needs_its_servers_until_a_second_revocation_restores_it() {
+    let (grid, target) = start_grid_with_unopenable_file();
     run_admin(&grid, &["credential", "revoke", "manager"]).expect_failure(0, "Restored 1 files");
     grid.assert_contents(&target, b"data");
 }

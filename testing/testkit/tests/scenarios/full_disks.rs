@@ -11,7 +11,7 @@ use truckee_transport::{Caller, Handler};
 
 use crate::support::{
     KIB, MIB, assert_contents, assert_shares_sound, create_filled_file, drop_requests,
-    map_response, reopen_file, start_grid, wait_until_current, write_random_bytes,
+    map_response, reopen_file, start_grid, write_random_bytes,
 };
 
 /// Each share has 12 MiB.

@@ -154,6 +154,9 @@ async fn revoke_credential(
         );
     }
     let may_be_manager = credential.is_none_or(|credential| credential.role == Role::Manager);
+    if !is_forced {
+        check_earlier_managers(session, issued, name, key).await?;
+    }
     let was_revoked = base.is_revoked(&key);
     revoke_key(session, &base, key, may_be_manager, is_forced).await?;
     if !was_revoked {
@@ -170,6 +173,31 @@ async fn revoke_credential(
     } else {
         print_message(format_args!("The key {key} was already revoked."));
     }
+    Ok(())
+}
+
+/// Fails if `name` may mean an earlier manager than that of `key`, whose files are to be restored. Its
+/// key may be stolen, so only a command that names the key trusts its placements.
+async fn check_earlier_managers(
+    session: &AdminSession,
+    issued: &[Credential],
+    name: &str,
+    key: PublicKey,
+) -> Result<()> {
+    let earlier =
+        issued.iter().filter(|it| it.name == name && it.role == Role::Manager && it.key != key);
+    let earlier_keys: Vec<_> = earlier.map(|credential| credential.key.to_string()).collect();
+    if earlier_keys.is_empty() {
+        return Ok(());
+    }
+    let file_count = session.manager.visit_files(drop).await.files.unopenable;
+    ensure!(
+        file_count == 0,
+        "{name:?} was issued more than once, and {file_count} files have a revoked signer. Nothing \
+         was changed. Pass a key instead of the name: {} to restore the files that it has signed, or \
+         {key} to revoke the latest credential",
+        earlier_keys.join(" or ")
+    );
     Ok(())
 }
 
