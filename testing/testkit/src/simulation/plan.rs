@@ -109,6 +109,10 @@ impl Plan {
             server: generate_server_options(&mut random, staged_write_count > 0),
             ..GridOptions::from_rack_count(rack_count)
         };
+        // As on stores whose space for removals is used up. A draw would change the pinned seeds' plans.
+        if seed % 3 == 1 {
+            grid.server.store.removal_reserve_bytes = 0;
+        }
         let fault_count = random.generate_in(1..=8) as usize;
         let mut faults = random.choose_subset(Fault::value_variants(), fault_count);
         let mut unreliable_count = encoding.tolerated_liars();

@@ -265,7 +265,7 @@ impl RawWriter {
     pub async fn assert_readable_and_writable(&self, expected: &[u8]) {
         assert_contents(&reopen_file(&self.grid, &self.file).await, expected).await;
         reopen_file(&self.grid, &self.file).await.write(8 * KIB, vec![0xee; 4096]).await.unwrap();
-        let expected = [&expected[..8192], &[0xee; 4096]].concat();
+        let expected = [&expected[..8192], &[0xee; 4096], &expected[12288..]].concat();
         assert_contents(&reopen_file(&self.grid, &self.file).await, &expected).await;
     }
 }
