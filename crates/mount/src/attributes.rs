@@ -1,6 +1,7 @@
 //! `stat`, `chmod`, `chown`, `utimens` and `truncate`.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::SystemTime;
 
 use fuser::{
@@ -151,14 +152,16 @@ impl Volume {
                 Box::pin(node.report_growth(&session, file_attr.size)).await?;
             }
             let (size, is_seek) = (file_attr.size, handle.is_some());
-            if !follows_lookup
-                && file_attr.blocks < size / 512
-                && let Some(view) = node.file.get_newest_view()
-                && Some(view.get_status().version) == snapshot.version
-            {
-                let handles = session.inspect_state(|it| it.list_thread_handles(number, caller));
-                for open_file in handles.iter().flat_map(|it| self.open_files.get_handle(*it)) {
-                    open_file.passes.record_sparse_status(view.clone());
+            let is_sparse_status = !follows_lookup && file_attr.blocks < size / 512;
+            let handles = session.inspect_state(|it| it.list_thread_handles(number, caller));
+            for open_file in handles.iter().flat_map(|it| self.open_files.get_handle(*it)) {
+                open_file.passes.observe_version(snapshot.version);
+                if is_sparse_status
+                    && let Some(view) = node.file.get_newest_view()
+                    && Some(view.get_status().version) == snapshot.version
+                {
+                    let write_count = session.write_count.load(Ordering::Relaxed);
+                    open_file.passes.record_sparse_status(view, write_count);
                 }
             }
             let request = SizeRequest { inode: number, size, caller, is_seek, follows_lookup };

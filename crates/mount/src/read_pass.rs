@@ -2,7 +2,7 @@
 //!
 //! Each request of a pass gets the latest version, unless another client has replaced all contents. The
 //! pass then finishes in the last version that it has read. It may skip holes with `SEEK_DATA`, as `cp` does,
-//! or list all extents before it reads them, as `tar --sparse` does.
+//! or list extents before it reads them, as `tar --sparse` and `nbdcopy` do.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -85,8 +85,10 @@ struct Pass {
     own_version: Option<Arc<OwnVersion>>,
     /// The number of bytes returned or skipped.
     end: u64,
-    /// The result of the last seek, if that is past `end`. A seek there lists extents ahead of the reads.
+    /// The highest result of a seek. A seek between `end` and it lists extents ahead of the reads.
     listed_end: u64,
+    /// A seek below this offset goes back before a read, or repeats a seek that found nothing.
+    min_seek_offset: u64,
     /// Whether such a seek has found a hole, so that the program depends on the extents of `view`.
     has_listed_holes: bool,
     /// Those holes that no read has skipped yet, in ascending order.
@@ -106,8 +108,8 @@ struct Pass {
 #[derive(Default)]
 pub(crate) struct PassTracker {
     current: Mutex<Option<Pass>>,
-    /// The version with holes that the last `fstat` has described, and when.
-    last_status: Mutex<Option<(VersionView, Instant)>>,
+    /// The version with holes that the last `fstat` has described, its time and the session's write count.
+    last_status: Mutex<Option<(VersionView, Instant, u64)>>,
 }
 
 impl PassTracker {
@@ -117,8 +119,13 @@ impl PassTracker {
     }
 
     /// Follows an `fstat` that has described `view`, which has holes.
-    pub(crate) fn record_sparse_status(&self, view: VersionView) {
-        *self.last_status.lock() = Some((view, Instant::now()));
+    pub(crate) fn record_sparse_status(&self, view: VersionView, write_count: u64) {
+        *self.last_status.lock() = Some((view, Instant::now(), write_count));
+    }
+
+    /// Follows a reply from `version`, after which no pass may start in another one.
+    pub(crate) fn observe_version(&self, version: Option<Version>) {
+        self.last_status.lock().take_if(|(view, ..)| Some(view.get_status().version) != version);
     }
 }
 
@@ -149,6 +156,7 @@ impl Pass {
 
     fn add_bytes(&mut self, data: &[u8]) {
         self.end += data.len() as u64;
+        self.min_seek_offset = self.min_seek_offset.max(self.end);
         self.empty_read_count = if data.is_empty() { self.empty_read_count + 1 } else { 0 };
         if self.end <= MAX_HASHED_BYTES {
             self.hasher.update(data);
@@ -166,10 +174,12 @@ impl Pass {
     fn advance_to_read(&mut self, offset: u64) -> bool {
         let hole = {
             let holes = &mut *self.listed_holes.lock();
-            while holes.pop_front_if(|hole| hole.start < self.end).is_some() {}
+            while holes.pop_front_if(|hole| hole.end <= self.end).is_some() {}
             holes.front().cloned()
         };
-        if hole == Some(self.end..offset) {
+        if hole
+            .is_some_and(|hole| hole.start <= self.end && (self.end..=hole.end).contains(&offset))
+        {
             self.skip_hole(offset);
         }
         self.end == offset
@@ -177,20 +187,25 @@ impl Pass {
 
     /// Returns whether a seek at `offset` continues the pass. One at 0 starts a new list of extents.
     fn is_continued_by_seek(&self, offset: u64) -> bool {
-        (offset == self.end || offset == self.listed_end.max(self.end))
-            && !(offset == 0 && self.has_listed_holes)
+        (self.min_seek_offset..=self.listed_end.max(self.end)).contains(&offset)
+            && !(offset == 0 && (self.has_listed_holes || self.end > 0))
     }
 
     /// Follows a seek at `offset` with `result`. Returns whether the pass continues.
     fn record_seek(&mut self, offset: u64, is_data: bool, result: Option<u64>) -> bool {
-        self.listed_end = result.unwrap_or(self.view.get_status().size);
-        if offset == self.end {
-            result.filter(|_| is_data).inspect(|start| self.skip_hole(*start));
-            return result.is_some();
+        let size = self.view.get_status().size;
+        let extent_end = result.unwrap_or(size);
+        self.listed_end = self.listed_end.max(extent_end);
+        if result.is_none() {
+            self.min_seek_offset = offset + 1;
+        }
+        if offset <= self.end {
+            result.filter(|start| is_data && *start > self.end).inspect(|it| self.skip_hole(*it));
+            return offset < size;
         }
         let holes = &mut *self.listed_holes.lock();
-        if is_data && offset < self.listed_end {
-            holes.push_back(offset..self.listed_end);
+        if is_data && offset < extent_end && holes.back().is_none_or(|last| last.end <= offset) {
+            holes.push_back(offset..extent_end);
             self.has_listed_holes = true;
         }
         holes.len() <= MAX_LISTED_HOLE_COUNT
@@ -213,6 +228,7 @@ impl OpenFile {
             own_version: None,
             end: 0,
             listed_end: 0,
+            min_seek_offset: 0,
             has_listed_holes: false,
             listed_holes: Arc::default(),
             hasher: Box::default(),
@@ -268,6 +284,7 @@ impl OpenFile {
             Some(pass) if pass.is_superseded => (pass, Bytes::new()),
             pass => {
                 let (view, data) = runs.read_range(session, reader, thread, bytes.clone()).await?;
+                self.passes.observe_version(Some(view.get_status().version));
                 match pass {
                     Some(mut pass) => {
                         self.follow_version(&mut pass, &view).await.map(|()| (pass, data))?
@@ -294,7 +311,8 @@ impl OpenFile {
         let begin_pass =
             |view: &VersionView| Pass { seek_time: Some(Instant::now()), ..self.begin_pass(view) };
         let last_status = self.passes.last_status.lock().take();
-        if let Some((view, time)) = last_status
+        if let Some((view, time, write_count)) = last_status
+            && write_count == self.session.write_count.load(Ordering::Relaxed)
             && offset == 0
             && time.elapsed() < MAX_START_DELAY
         {

@@ -222,3 +222,69 @@ fn copy_that_lists_all_extents_first_gets_one_version() {
         }
     });
 }
+
+/// It makes the calls of `nbdcopy`, and the rewrite precedes each of its blocks in turn.
+#[test]
+fn copy_that_lists_the_extents_of_each_block_gets_one_version() {
+    const BLOCK_BYTES: u64 = 256 << 10;
+    run_on_two_mounts(async |local, remote| {
+        for rewrite_index in 1..8 {
+            let mut expected = write_blocks(remote, "a", [0, (1 << 20) + (128 << 10)]).await;
+            let writer = remote.open_file("f", O_WRONLY).await.unwrap();
+            writer.set_size(2 * MIB).await.unwrap();
+            writer.close_file().await.unwrap();
+            expected.resize(2 << 20, 0);
+            let (file, mut copy) = (local.open_file("f", O_RDONLY).await.unwrap(), Vec::new());
+            let seek_extent =
+                |offset, whence| Box::pin(local.volume.seek_extent(file.handle, offset, whence));
+            seek_extent(0, Whence::Hole).await.unwrap();
+            for index in 0..8 {
+                if index == rewrite_index {
+                    remote.write_file("f", &"b".repeat(2 << 20)).await.unwrap();
+                }
+                let (mut offset, block_end) = (index * BLOCK_BYTES, (index + 1) * BLOCK_BYTES);
+                let mut extents = Vec::new();
+                while offset < block_end
+                    && let Ok(start) = seek_extent(offset, Whence::Data).await
+                    && start < block_end
+                {
+                    offset = seek_extent(start, Whence::Hole).await.unwrap().min(block_end);
+                    extents.push((start, (offset - start) as u32));
+                }
+                for (start, length) in extents {
+                    copy.resize(start as usize, 0);
+                    copy.extend(file.read_bytes(start, length).await.unwrap());
+                }
+                copy.resize(block_end as usize, 0);
+            }
+            assert!(copy == expected, "the rewrite before block {rewrite_index} changed the copy");
+            // A repeated seek gets the latest version.
+            assert_eq!(seek_extent(7 * BLOCK_BYTES, Whence::Data).await.unwrap(), 7 * BLOCK_BYTES);
+            file.close_file().await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn pass_does_not_start_at_an_fstat_that_a_later_call_has_outdated() {
+    run_on_two_mounts(async |local, remote| {
+        for later_call in ["fstat", "read", "write"] {
+            write_blocks(remote, "a", [0, 3 << 20]).await;
+            let file = local.open_file("f", O_RDONLY).await.unwrap();
+            let get_attributes = || local.volume.get_attributes(file.number, None, local.caller);
+            file.read_bytes(1, 1).await.unwrap();
+            for _ in 0..2 {
+                get_attributes().await.unwrap();
+            }
+            remote.write_file("f", "bb").await.unwrap();
+            match later_call {
+                "fstat" => assert_eq!(get_attributes().await.unwrap().size, 2),
+                "read" => assert_eq!(file.read_bytes(1, 1).await.unwrap(), "b"),
+                _ => Process::new(local.volume, 77).write_at("f", O_WRONLY, 1, "c").await.unwrap(),
+            }
+            local.volume.seek_extent(file.handle, 0, Whence::Data).await.unwrap();
+            assert_eq!(file.read_bytes(0, 1).await.unwrap(), "b", "after {later_call}");
+            file.close_file().await.unwrap();
+        }
+    });
+}
