@@ -1,0 +1,17 @@
+# `nbdcopy` of a sparse file on a mount mixed two versions
+
+**Found by.** The model tester `clients`.
+
+**Symptom.** Another client rewrote a sparse image during the copy. `nbdcopy` exited with 0, and its output had parts of both versions.
+
+**Cause.** It lists the extents again for each block of 256 KiB, so it seeks from the middle of a hole. A [pass](new-sparse-copy-mixes-rewrites.md) accepted only a seek
+at its end or at the previous seek's result.
+
+**Fix.** A pass accepts any seek from the end of its last read to its highest listed offset, and a read that skips a part of a listed hole. It also outlasts a final hole.
+Repeating a seek that has found nothing ends it, so a program that polls for data sees a rewrite.
+
+**What failed.** Nothing.
+
+**Cost.** A copy that ends in a hole keeps its pin until its `close`. A program whose threads read out of order still makes no pass.
+
+**Test.** `copy_that_lists_the_extents_of_each_block_gets_one_version` in `crates/mount/tests/simulated/sequential_reads.rs`, which failed before the fix.
