@@ -14,7 +14,7 @@ for the empty version that resolves a write.
 **Cost.** On a full disk, each checkpoint that needs over 1 MiB fails once before it succeeds.
 
 **Still open.** Each fill takes that 1 MiB, so the ninth `rm` fails with "no space". Without it the server could not save `boot-history` and
-`peer-positions`, which detect rollbacks. A program that writes during the checkpoint can also take more. No system call passes
+`peer-positions`, which detect rollbacks. A program that writes during the checkpoint can also take more, and so can another server on the same file system. No system call passes
 allocated blocks from one file to another on every supported file system.
 
 **Test.** `full_grid::removal_reports_disks_that_another_program_has_filled` in `truckee-directory` fails without the fix.
