@@ -77,15 +77,24 @@ async fn run_request<'a, 'export>(
     read_permits: &'a Semaphore,
     proof_requests: &ProofRequests,
 ) -> Reply<'a> {
-    let (mut permit, mut remaining_ranges) = (None, None);
+    let (mut permit, mut remaining_ranges, mut failure_message) = (None, None, None);
     if let Some(reservation) = &reservation {
         reservation.wait_for_predecessors().await;
-        // Unanswered writes of open connections have no order. If this connection has ended, the write
-        // that arrived later must remain.
-        if let Some((read_time, ranges)) = reservation.find_inversions()
-            && !Box::pin(request_proof(proof_requests, read_time)).await
-        {
-            remaining_ranges = Some(ranges);
+        if let Some((read_time, ranges)) = reservation.find_inversions(true) {
+            remaining_ranges = reservation.find_inversions(false).map(|(_, ranges)| ranges);
+            // A write with precedence may be older or newer. That matters only if this connection has ended,
+            // since unanswered writes of open ones have no order.
+            if remaining_ranges.as_ref() != Some(&ranges)
+                && !Box::pin(request_proof(proof_requests, read_time)).await
+            {
+                let message =
+                    "another connection's write has replaced this write of an ended connection";
+                (remaining_ranges, failure_message) = (Some(ranges), Some(message));
+            }
+        }
+        if reservation.is_expired() {
+            let message = "too many writes have passed this one while its client read no replies";
+            (remaining_ranges, failure_message) = (Some(Vec::new()), Some(message));
         }
     } else if request.returns_content() {
         let data_bytes = if command == Command::Read { request.length } else { 0 };
@@ -93,10 +102,9 @@ async fn run_request<'a, 'export>(
         permit = read_permits.acquire_many(permit_count).await.ok();
     }
     let result = if let Some(ranges) = remaining_ranges {
-        // Success would be false if flow control had delayed the other write and this one is newer.
-        let message = "another connection's write has replaced this write of an ended connection";
+        let failure = failure_message.map(|message| Failure::new(Errno::InputOutput, message));
         let change = export.change_ranges((command, request, payload), ranges, arrival_time);
-        Box::pin(change).await.and(Err(Failure::new(Errno::InputOutput, message)))
+        Box::pin(change).await.and(failure.map_or(Ok(Response::Empty), Err))
     } else if command == Command::Write && payload.len() >= MIN_JOINED_BYTES {
         let commit = runs.add_write(export, request.offset, payload, arrival_time);
         commit.await.map(|()| Response::Empty)
@@ -165,9 +173,11 @@ pub(crate) async fn serve_requests(
                         continue;
                     }
                     Input::Backlog => {
-                        backlog.get_or_insert_with(|| {
-                            order.reserve_backlog(connection, receive_queue.clone())
-                        });
+                        backlog
+                            .get_or_insert_with(|| {
+                                order.reserve_backlog(connection, receive_queue.clone())
+                            })
+                            .set_suspended(false);
                         break;
                     }
                     Input::Disconnect => {
@@ -277,7 +287,9 @@ pub(crate) async fn serve_requests(
             }
             if stream.poll_output(context).is_pending() {
                 // A client that reads no replies must not block the other connections.
-                backlog.take_if(|_| has_budget_remaining());
+                if let Some(backlog) = backlog.as_ref().filter(|_| has_budget_remaining()) {
+                    backlog.set_suspended(true);
+                }
                 return Poll::Pending;
             }
         }

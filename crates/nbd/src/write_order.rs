@@ -7,6 +7,8 @@
 //! Flow control can keep old writes in a client's send buffer. So the writes of a flow-controlled backlog
 //! have *precedence*: they are applied before writes that arrived earlier. They may also be newer than
 //! those, so each such *inversion* is recorded.
+//!
+//! A backlog is *suspended* while its client reads no replies. Later writes then pass it, and are recorded too.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -26,6 +28,8 @@ const MAX_BACKLOG_BYTES: usize = 64 << 20;
 const MIN_BACKLOG_REQUEST_BYTES: usize = 512;
 /// Obsolete inversions are removed each time this many have been recorded.
 const INVERSION_SWEEP_INTERVAL: u64 = 1024;
+/// Past this many inversions, the writes of suspended backlogs expire.
+const MAX_INVERSION_COUNT: usize = 1 << 18;
 /// The second part of the key of a backlog's entry.
 const BACKLOG_INDEX: u64 = 0;
 
@@ -44,6 +48,12 @@ struct State {
     /// The key is the write's first byte and the second part of its entry's key.
     inversions: BTreeMap<(u64, u64), Inversion>,
     inversion_count: u64,
+    /// No inversion has a higher arrival number.
+    max_inversion_number: u64,
+    /// The number of reservations whose sequence number is above their arrival number.
+    deferred_count: usize,
+    /// Such a reservation has expired if its arrival number is below this.
+    min_deferred_number: u64,
     /// No range in `inversions` is longer.
     max_inversion_bytes: u64,
     recent_writes: RecentWrites,
@@ -58,9 +68,12 @@ struct BacklogState {
     arrivals: VecDeque<Arrival>,
     /// The sequence number from which flow control may have delayed requests.
     precedence_number: Option<u64>,
+    is_suspended: bool,
+    /// The unread arrivals up to the end of the last suspension. They delay no write.
+    deferred_arrivals: VecDeque<Arrival>,
 }
 
-/// An applied write whose `sequence_number` is below its `arrival_number`.
+/// An applied write that may have passed an earlier arrival.
 struct Inversion {
     connection: ConnectionId,
     range: Range<u64>,
@@ -86,6 +99,7 @@ pub(crate) struct Backlog<'a> {
 
 struct Entry {
     sequence_number: u64,
+    arrival_number: u64,
     range: Range<u64>,
     /// The first waiter creates it, and the entry's removal cancels it.
     removal: Option<CancellationToken>,
@@ -114,6 +128,11 @@ impl State {
         for (&connection, backlog) in &mut self.backlogs {
             let last_offset = backlog.arrivals.back().map_or(0, |arrival| arrival.end_offset);
             let (end_offset, is_flow_controlled) = backlog.receive_queue.count_received_bytes();
+            if backlog.is_suspended {
+                self.counter += 1;
+                backlog.defer_arrival(Arrival { end_offset, sequence_number: self.counter });
+                continue;
+            }
             let gains_precedence = is_flow_controlled && backlog.precedence_number.is_none();
             if end_offset > last_offset || gains_precedence {
                 self.counter += 1;
@@ -128,6 +147,22 @@ impl State {
         }
     }
 
+    /// Removes the inversions that no unfinished or unread write needs.
+    fn sweep_inversions(&mut self) {
+        if self.inversions.len() > MAX_INVERSION_COUNT {
+            self.min_deferred_number = self.counter;
+        }
+        let arrivals = self.backlogs.values().flat_map(|backlog| &backlog.deferred_arrivals);
+        let first_number = (arrivals.map(|arrival| arrival.sequence_number))
+            .chain(self.entries.values().map(|entry| entry.arrival_number))
+            .filter(|number| *number >= self.min_deferred_number)
+            .chain(self.entries.values().map(|entry| entry.sequence_number))
+            .min();
+        self.inversions.retain(|_, it| Some(it.arrival_number) > first_number);
+        let lengths = self.inversions.values().map(|it| it.range.end - it.range.start);
+        self.max_inversion_bytes = lengths.max().unwrap_or(0);
+    }
+
     fn remove_entry(&mut self, key: (ConnectionId, u64)) {
         if let Some(removal) = self.entries.remove(&key).and_then(|entry| entry.removal) {
             removal.cancel();
@@ -135,10 +170,18 @@ impl State {
     }
 }
 
+impl BacklogState {
+    fn defer_arrival(&mut self, arrival: Arrival) {
+        if self.deferred_arrivals.back().is_none_or(|last| last.end_offset < arrival.end_offset) {
+            self.deferred_arrivals.push_back(arrival);
+        }
+    }
+}
+
 impl Entry {
     /// The ranges of unread requests are unknown, so the entry covers all bytes.
     fn from_backlog(sequence_number: u64) -> Self {
-        Self { sequence_number, range: 0..u64::MAX, removal: None }
+        Self { sequence_number, arrival_number: sequence_number, range: 0..u64::MAX, removal: None }
     }
 }
 
@@ -164,14 +207,20 @@ impl WriteOrder {
         state.record_arrivals();
         state.backlogs.insert(
             connection,
-            BacklogState { receive_queue, arrivals: VecDeque::new(), precedence_number: None },
+            BacklogState {
+                receive_queue,
+                arrivals: VecDeque::new(),
+                precedence_number: None,
+                is_suspended: false,
+                deferred_arrivals: VecDeque::new(),
+            },
         );
         state.record_arrivals();
         Backlog { order: self, connection, read_bytes: 0 }
     }
 
     pub(crate) fn count_backlogs(&self) -> usize {
-        self.0.lock().backlogs.len()
+        self.0.lock().backlogs.values().filter(|backlog| !backlog.is_suspended).count()
     }
 
     /// Like [`State::record_arrivals`].
@@ -204,18 +253,36 @@ impl WriteOrder {
         let arrival_number = arrival_number.unwrap_or(key.1);
         let precedence_number = state.backlogs.get(&connection).and_then(|it| it.precedence_number);
         let sequence_number = arrival_number.min(precedence_number.unwrap_or(u64::MAX));
+        let backlog = state.backlogs.get(&connection);
+        let arrival_number = (backlog.iter().flat_map(|backlog| &backlog.deferred_arrivals))
+            .find(|arrival| arrival.end_offset >= end_offset)
+            .map_or(arrival_number, |arrival| arrival.sequence_number);
+        state.deferred_count += usize::from(sequence_number > arrival_number);
         let write = RecentWrite { connection, range: range.clone(), sequence_number, read_time };
         let overlap_time = state.recent_writes.add_write(write);
-        state.entries.insert(key, Entry { sequence_number, range, removal: None });
+        state.entries.insert(key, Entry { sequence_number, arrival_number, range, removal: None });
         Reservation { order: self, key, sequence_number, arrival_number, read_time, overlap_time }
     }
 }
 
 impl Backlog<'_> {
+    pub(crate) fn set_suspended(&self, is_suspended: bool) {
+        let mut state = self.order.0.lock();
+        let backlog = state.backlogs.get_mut(&self.connection);
+        let Some(backlog) = backlog.filter(|it| it.is_suspended != is_suspended) else { return };
+        (backlog.is_suspended, backlog.precedence_number) = (is_suspended, None);
+        for arrival in std::mem::take(&mut backlog.arrivals) {
+            backlog.defer_arrival(arrival);
+        }
+        state.remove_entry((self.connection, BACKLOG_INDEX));
+        state.record_arrivals();
+    }
+
     /// Removes the request that ends at the stream offset `end_offset`, after its range is reserved.
     pub(crate) fn release_request(&mut self, end_offset: u64, payload_bytes: usize) {
         let mut state = self.order.0.lock();
         let Some(backlog) = state.backlogs.get_mut(&self.connection) else { return };
+        while backlog.deferred_arrivals.pop_front_if(|it| it.end_offset <= end_offset).is_some() {}
         while backlog.arrivals.pop_front_if(|arrival| arrival.end_offset <= end_offset).is_some() {}
         let arrival_number = backlog.arrivals.front().map(|arrival| arrival.sequence_number);
         if backlog.precedence_number.is_some_and(|it| it <= arrival_number.unwrap_or(u64::MAX)) {
@@ -252,38 +319,51 @@ impl Reservation<'_> {
     /// Records that the write is applied.
     pub(crate) fn record_success(self) {
         let Self { key, sequence_number, arrival_number, read_time, .. } = self;
-        if sequence_number == arrival_number {
+        let state = &mut *self.order.0.lock();
+        if sequence_number == arrival_number
+            && state.deferred_count == 0
+            && state.backlogs.values().all(|backlog| backlog.deferred_arrivals.is_empty())
+        {
             return;
         }
-        let state = &mut *self.order.0.lock();
+        state.max_inversion_number = state.max_inversion_number.max(arrival_number);
         let (connection, range) = (key.0, state.entries[&key].range.clone());
         state.max_inversion_bytes = state.max_inversion_bytes.max(range.end - range.start);
         let inversion = Inversion { connection, range, sequence_number, arrival_number, read_time };
         state.inversions.insert((inversion.range.start, key.1), inversion);
         state.inversion_count += 1;
         if state.inversion_count.is_multiple_of(INVERSION_SWEEP_INTERVAL) {
-            let first_number = state.entries.values().map(|entry| entry.sequence_number).min();
-            state.inversions.retain(|_, it| Some(it.arrival_number) > first_number);
-            let lengths = state.inversions.values().map(|it| it.range.end - it.range.start);
-            state.max_inversion_bytes = lengths.max().unwrap_or(0);
+            state.sweep_inversions();
         }
+    }
+
+    /// Returns whether so many writes have passed this one that their ranges are forgotten.
+    pub(crate) fn is_expired(&self) -> bool {
+        self.arrival_number < self.sequence_number
+            && self.arrival_number < self.order.0.lock().min_deferred_number
     }
 
     /// Looks for overlapping writes of other connections that arrived after this one and are applied.
     /// Returns when the last one was read, and the parts of this write's range that none covers.
-    pub(crate) fn find_inversions(&self) -> Option<(Instant, Vec<Range<u64>>)> {
+    /// Without `includes_precedence`, it ignores the writes that flow control may have delayed.
+    pub(crate) fn find_inversions(
+        &self,
+        includes_precedence: bool,
+    ) -> Option<(Instant, Vec<Range<u64>>)> {
         let state = self.order.0.lock();
-        let Range { mut start, end } = state.entries[&self.key].range;
+        if state.max_inversion_number <= self.arrival_number {
+            return None;
+        }
+        let range = &state.entries[&self.key].range;
+        let Range { mut start, end } = *range;
         let keys = (start.saturating_sub(state.max_inversion_bytes), 0)..(end, 0);
         let (mut read_time, mut remaining_ranges) = (None, Vec::new());
-        let is_inverted = {
-            let first_byte = start;
-            move |other: &&Inversion| {
-                other.connection != self.key.0
-                    && other.range.start.max(first_byte) < other.range.end.min(end)
-                    && other.sequence_number < self.sequence_number
-                    && other.arrival_number > self.arrival_number
-            }
+        let is_inverted = |other: &&Inversion| {
+            other.connection != self.key.0
+                && other.range.start.max(range.start) < other.range.end.min(end)
+                && other.sequence_number < self.sequence_number
+                && other.arrival_number > self.arrival_number
+                && (includes_precedence || other.sequence_number > self.arrival_number)
         };
         for other in state.inversions.range(keys).map(|(_, other)| other).filter(is_inverted) {
             read_time = read_time.max(Some(other.read_time));
@@ -311,5 +391,27 @@ impl Reservation<'_> {
 impl Drop for Reservation<'_> {
     fn drop(&mut self) {
         self.order.0.lock().remove_entry(self.key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ReceiveStatus;
+
+    #[test]
+    fn suspended_backlog_expires_before_its_inversions_exceed_their_limit() {
+        let order = WriteOrder::default();
+        let (stalled, busy) = (order.register_connection(), order.register_connection());
+        let status = ReceiveStatus { unread_bytes: 100, is_flow_controlled: false };
+        let queue = Arc::new(ReceiveQueue::new(Box::new(move || Some(status))));
+        let backlog = order.reserve_backlog(stalled, queue);
+        backlog.set_suspended(true);
+        assert!(!order.reserve_range(stalled, 0..1, 50).is_expired());
+        for offset in 0..MAX_INVERSION_COUNT as u64 + INVERSION_SWEEP_INTERVAL {
+            order.reserve_range(busy, offset..offset + 1, offset).record_success();
+        }
+        assert_eq!(order.0.lock().inversions.len(), 0);
+        assert!(order.reserve_range(stalled, 0..1, 100).is_expired());
     }
 }
