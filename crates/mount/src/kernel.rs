@@ -111,12 +111,6 @@ pub trait Kernel: Send + Sync {
     /// A thread that is hidden from the mount counts as a process. It never waits for the caller.
     fn get_process_id(&self, thread_id: ThreadId) -> ProcessId;
 
-    /// Returns the number of buffers in the call of `thread_id`, which waits in a write, or an upper
-    /// bound. It is `None` if the mount cannot see the call. It never waits for the call's end.
-    fn count_write_buffers(&self, _thread_id: ThreadId) -> BoxFuture<'static, Option<usize>> {
-        Box::pin(async { None })
-    }
-
     /// Returns why `thread_id`, which waits in a `close`, makes it. It never waits for the caller.
     fn find_close_cause(&self, _thread_id: ThreadId) -> CloseCause {
         CloseCause::Call

@@ -45,7 +45,6 @@ mod unsaved;
 mod volume;
 mod watchdog;
 mod write_back;
-mod write_buffers;
 
 use std::io;
 use std::os::fd::AsFd;

@@ -15,7 +15,6 @@ use tokio::time::timeout;
 
 use crate::kernel::{CloseCause, InodeGuard, Kernel, ProcessId, ThreadId};
 use crate::size_probe::SizeProbe;
-use crate::write_buffers::count_write_buffers;
 
 /// The index of the thread's flags among the fields of `/proc/TID/stat` that follow its name.
 const FLAGS_FIELD_INDEX: usize = 6;
@@ -139,10 +138,6 @@ impl Kernel for LinuxKernel {
         let pidfd = Pid::from_raw(pid).and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
         let stat = pidfd.and_then(|pidfd| rustix::fs::fstat(pidfd).ok());
         ProcessId { pid: pid as u32, generation: stat.map_or(0, |stat| stat.st_ino) }
-    }
-
-    fn count_write_buffers(&self, thread_id: ThreadId) -> BoxFuture<'static, Option<usize>> {
-        count_write_buffers(thread_id).boxed()
     }
 
     fn find_close_cause(&self, ThreadId(thread_id): ThreadId) -> CloseCause {

@@ -121,55 +121,6 @@ fn write_with_rwf_sync_commits_no_part_of_a_large_write() {
 }
 
 #[test]
-fn appends_of_hundreds_of_tiny_buffers_do_not_interleave() {
-    const BUFFER_COUNT: usize = 1000;
-    const RECORD_COUNT: usize = 20;
-    let (grid, root) = start_grid();
-    let mounts = [(); 2].map(|()| Mount::start_in_shared_namespace(&grid, &root));
-    // Yama would otherwise hide this process's system calls from a mount without `CAP_SYS_PTRACE`.
-    _ = rustix::process::set_ptracer(rustix::process::PTracer::Any);
-    fs::write(mounts[0].get_path("log"), "").unwrap();
-    std::thread::scope(|scope| {
-        for (value, mount) in (1..).zip(&mounts) {
-            let mut log = File::options().append(true).open(mount.get_path("log")).unwrap();
-            scope.spawn(move || {
-                let byte = [value];
-                let buffers = [IoSlice::new(&byte); BUFFER_COUNT];
-                for _ in 0..RECORD_COUNT {
-                    assert_eq!(log.write_vectored(&buffers).unwrap(), BUFFER_COUNT);
-                }
-            });
-        }
-    });
-    let data = fs::read(mounts[0].get_path("log")).unwrap();
-    assert_eq!(data.len(), 2 * RECORD_COUNT * BUFFER_COUNT);
-    let is_whole = |run: &[u8]| run.len().is_multiple_of(BUFFER_COUNT);
-    assert!(data.chunk_by(u8::eq).all(is_whole), "the appends are interleaved");
-}
-
-/// A lease would fail the other mounts' appends after a crash of this one.
-#[test]
-fn small_appends_of_few_buffers_take_no_lease() {
-    let (grid, root) = start_grid();
-    let (mount, target) = (Mount::start(&grid, &root, &[]), format!("{root}/log"));
-    grid.run_with_input(&["put", "-", &target], b"").expect_text();
-    let mut log = File::options().append(true).open(mount.get_path("log")).unwrap();
-    std::thread::scope(|scope| {
-        let observer = scope.spawn(|| {
-            for _ in 0..20 {
-                let leases: serde_json::Value =
-                    grid.run(&["lock", "list", "--json", &target]).expect_json();
-                assert_eq!(leases["holders"], serde_json::json!([]));
-            }
-        });
-        while !observer.is_finished() {
-            log.write_all(&[1; 4096]).unwrap();
-            assert_eq!(log.write_vectored(&[IoSlice::new(&[2; 30]); 100]).unwrap(), 3000);
-        }
-    });
-}
-
-#[test]
 fn appends_from_page_aligned_buffers_do_not_interleave() {
     const RECORD_BYTES: usize = 3 << 20;
     let (grid, root) = start_grid();

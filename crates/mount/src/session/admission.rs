@@ -36,8 +36,6 @@ pub(super) struct WaitingChange {
     /// Whether it is an append that other clients' leases have refused for long, and that now joins
     /// their queue.
     pub(super) is_starved: bool,
-    /// Whether it is an append that acquires the exclusive lease for the rest of its call.
-    pub(super) is_large_append: bool,
     /// Why the exclusive lease could not be acquired for it.
     pub(super) lease_error: Option<Error>,
     pub(super) reply: Reply<Result<ChangeOutcome>>,
@@ -45,7 +43,7 @@ pub(super) struct WaitingChange {
 
 impl WaitingChange {
     fn waits_for_lease(&self) -> bool {
-        self.change.needs_lease() || self.is_large_append || self.is_starved
+        self.change.needs_lease() || self.change.is_large_append() || self.is_starved
     }
 }
 
@@ -79,6 +77,10 @@ impl Change {
     /// Returns whether it is a truncation to 0, or a claim that may precede one.
     fn is_part_of_emptying(&self) -> bool {
         matches!(self, Self::Truncate(0) | Self::Claim(None | Some(Range { start: 0, end: 0 })))
+    }
+
+    fn is_large_append(&self) -> bool {
+        matches!(self, Self::Write(it) if it.is_large_append())
     }
 
     /// Returns whether it needs the exclusive lease until its descriptor is closed.

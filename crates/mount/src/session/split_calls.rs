@@ -26,11 +26,9 @@ use crate::write_back::STALL_TIMEOUT;
 
 /// How long a series of maximal requests delays its background commit, before that asks for their end.
 const PARTIAL_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
-/// An append request of up to this size takes no lease, unless its call is known to have many buffers. A
-/// lease costs two round trips, and blocks the other mounts' appends after a crash.
+/// An append request of up to this size takes no lease for the rest of its call. A lease costs two round
+/// trips, and blocks the other mounts' appends after a crash.
 const MAX_UNLEASED_APPEND_BYTES: usize = 4096;
-/// With fewer buffers, such a request is its whole call: each spans at most two of the 256 pages.
-const MIN_SPLIT_BUFFER_COUNT: usize = 128;
 /// The tree nodes of a partial write at which the mount asks for the end of its calls.
 const SOFT_NODE_LIMIT: u32 = 1200;
 /// The tree nodes at which a partial write is cut. A call that joins a nearly full batch stays below it.
@@ -63,6 +61,11 @@ pub(crate) enum EndedCalls {
 }
 
 impl WriteRequest {
+    /// Returns whether it is an append that acquires the exclusive lease for its call.
+    pub(super) fn is_large_append(&self) -> bool {
+        self.is_append && self.data.len() > MAX_UNLEASED_APPEND_BYTES
+    }
+
     /// Returns whether it is an append that keeps any exclusive lease until its call has ended.
     pub(super) fn is_partial_append(&self) -> bool {
         self.is_append && may_have_successor(self.data.len())
@@ -251,14 +254,6 @@ impl State {
 impl Session {
     pub(crate) fn end_calls(self: &Arc<Self>, ended: EndedCalls) {
         self.send_event(Event::EndCalls(ended));
-    }
-
-    /// Returns whether `request` by `caller` is an append that acquires the exclusive lease for its call.
-    pub(super) async fn is_large_append(&self, caller: ThreadId, request: &WriteRequest) -> bool {
-        let kernel = &self.write_back.kernel;
-        request.is_partial_append()
-            && (request.data.len() > MAX_UNLEASED_APPEND_BYTES
-                || kernel.count_write_buffers(caller).await >= Some(MIN_SPLIT_BUFFER_COUNT))
     }
 
     /// Precedes a rename, for which Linux has locked each inode whose entry `is_renamed`.

@@ -101,7 +101,6 @@ impl Session {
         (arrival, is_starved): (Arrival, bool),
     ) -> Result<ChangeOutcome> {
         let write_back = &self.write_back;
-        let is_large_append = matches!(&change, Change::Write(request) if self.is_large_append(caller, request).await);
         let memory = match &change {
             Change::Pages { data, .. } => {
                 write_back
@@ -137,7 +136,6 @@ impl Session {
                 memory,
                 arrival,
                 is_starved,
-                is_large_append,
                 lease_error: None,
                 reply,
             })

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use fuser::{Errno, INodeNo, OpenFlags, RenameFlags, WriteFlags};
 use futures::future::join_all;
-use libc::{O_APPEND, O_RDONLY, O_TRUNC, O_WRONLY};
+use libc::{O_APPEND, O_RDONLY, O_SYNC, O_TRUNC, O_WRONLY};
 use tokio::join;
 use tokio::time::{Instant, sleep};
 use truckee_client::Edit;
@@ -157,9 +157,8 @@ fn large_append_is_committed_whole() {
 /// The first request of a `writev` with a header of 16 bytes, and of one with buffers of 20 bytes.
 const FIRST_VECTORED_LENGTHS: [u64; 2] = [MIB - 4128, 256 * 20];
 
-fn check_vectored_append(first_length: u64, buffer_count: Option<usize>) {
+fn check_vectored_append(first_length: u64) {
     run_with_page_cache(async |mounts| {
-        *mounts.pages.buffer_count.lock() = buffer_count;
         mounts.create_file("log", "").await;
         let (first, second) = (open_log(&mounts.local).await, open_log(&mounts.remote).await);
         let append_later = async {
@@ -168,42 +167,21 @@ fn check_vectored_append(first_length: u64, buffer_count: Option<usize>) {
         };
         let lengths = [first_length, 256, 100];
         join!(write_call((&mounts.pages, &first), (0, 1), &lengths, SECOND), append_later);
-        let runs = list_runs(mounts, "log").await;
-        assert_ne!(runs, [(1, first_length), (2, 1), (1, 356)], "the appends are interleaved");
-        assert_eq!(runs, [(1, first_length + 356), (2, 1)]);
+        let expected = [(1, first_length + 356), (2, 1)];
+        assert_eq!(list_runs(mounts, "log").await, expected, "the appends are interleaved");
     });
 }
 
 #[test]
 fn vectored_append_is_not_interleaved() {
-    FIRST_VECTORED_LENGTHS.into_iter().for_each(|length| check_vectored_append(length, None));
+    FIRST_VECTORED_LENGTHS.into_iter().for_each(check_vectored_append);
 }
 
-#[test]
-fn append_of_hundreds_of_tiny_buffers_is_not_interleaved() {
-    for (first_length, buffer_count) in [(256 * 16, 612), (256, 612), (256, 129)] {
-        check_vectored_append(first_length, Some(buffer_count));
-    }
-}
-
-/// A known bug: the request equals that of a plain append, which takes no lease.
+/// A known bug: a request of up to 4 KiB takes no lease.
 #[test]
 #[should_panic(expected = "the appends are interleaved")]
-fn untraceable_append_of_hundreds_of_tiny_buffers_is_not_interleaved() {
-    check_vectored_append(256 * 16, None);
-}
-
-#[test]
-fn small_append_of_few_buffers_takes_no_lease() {
-    run_with_page_cache(async |mounts| {
-        mounts.create_file("log", "").await;
-        let (log, _guard) = (open_log(&mounts.local).await, mounts.pages.inode_lock.lock().await);
-        for buffer_count in [None, Some(1), Some(127)] {
-            *mounts.pages.buffer_count.lock() = buffer_count;
-            log.write_bytes(0, vec![1; 4096]).await.unwrap();
-            assert_eq!(mounts.open_with_library("log").await.list_leases().await.unwrap(), []);
-        }
-    });
+fn append_of_hundreds_of_tiny_buffers_is_not_interleaved() {
+    check_vectored_append(256 * 16);
 }
 
 #[test]

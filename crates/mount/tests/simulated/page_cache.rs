@@ -33,8 +33,6 @@ pub struct PageCache {
     pub invalidation_count: AtomicUsize,
     /// A test holds it for a call that has several requests.
     pub inode_lock: Arc<tokio::sync::Mutex<()>>,
-    /// The buffers of each write, if the mount may see its call.
-    pub buffer_count: Mutex<Option<usize>>,
 }
 
 impl PageCache {
@@ -79,10 +77,6 @@ impl Kernel for PageCache {
             sleep(INVALIDATION_DURATION).await;
             Ok(())
         })
-    }
-
-    fn count_write_buffers(&self, _: ThreadId) -> BoxFuture<'static, Option<usize>> {
-        ready(*self.buffer_count.lock()).boxed()
     }
 
     fn get_process_id(&self, ThreadId(pid): ThreadId) -> ProcessId {
