@@ -142,16 +142,30 @@ fn series_of_maximal_calls_is_committed_in_the_background() {
     });
 }
 
+fn check_first_request_is_uncommitted(flags: i32) {
+    run_with_page_cache(async |mounts| {
+        mounts.create_file("log", "").await;
+        let (log, _guard) =
+            (mounts.open_file("log", flags).await, mounts.pages.inode_lock.lock().await);
+        log.write_bytes(0, vec![1; MAX_REQUEST_BYTES]).await.unwrap();
+        let runs = list_runs(mounts, "log").await;
+        assert_ne!(runs, [(1, MIB)], "part of the call is committed");
+        assert_eq!(runs, []);
+    });
+}
+
 /// A known bug: each request may be the last of its call, whose success is an acknowledgement.
 #[test]
 #[should_panic(expected = "part of the call is committed")]
 fn large_append_is_committed_whole() {
-    run_with_page_cache(async |mounts| {
-        mounts.create_file("log", "").await;
-        let (log, _guard) = (open_log(&mounts.local).await, mounts.pages.inode_lock.lock().await);
-        log.write_bytes(0, vec![1; MAX_REQUEST_BYTES]).await.unwrap();
-        assert_eq!(list_runs(mounts, "log").await, [], "part of the call is committed");
-    });
+    check_first_request_is_uncommitted(O_WRONLY | O_APPEND);
+}
+
+/// A known bug, with the same cause.
+#[test]
+#[should_panic(expected = "part of the call is committed")]
+fn large_synchronous_write_is_committed_whole() {
+    check_first_request_is_uncommitted(O_WRONLY | O_SYNC);
 }
 
 /// The first request of a `writev` with a header of 16 bytes, and of one with buffers of 20 bytes.
@@ -167,8 +181,9 @@ fn check_vectored_append(first_length: u64) {
         };
         let lengths = [first_length, 256, 100];
         join!(write_call((&mounts.pages, &first), (0, 1), &lengths, SECOND), append_later);
-        let expected = [(1, first_length + 356), (2, 1)];
-        assert_eq!(list_runs(mounts, "log").await, expected, "the appends are interleaved");
+        let runs = list_runs(mounts, "log").await;
+        assert_ne!(runs, [(1, first_length), (2, 1), (1, 356)], "the appends are interleaved");
+        assert_eq!(runs, [(1, first_length + 356), (2, 1)]);
     });
 }
 
@@ -182,6 +197,23 @@ fn vectored_append_is_not_interleaved() {
 #[should_panic(expected = "the appends are interleaved")]
 fn append_of_hundreds_of_tiny_buffers_is_not_interleaved() {
     check_vectored_append(256 * 16);
+}
+
+/// A lease for the first append would fail the second with `EBUSY`.
+#[test]
+fn partition_during_a_small_append_fails_no_later_append() {
+    run_with_page_cache(async |mounts| {
+        mounts.create_file("log", "").await;
+        let (first, second) = (open_log(&mounts.local).await, open_log(&mounts.remote).await);
+        let network = mounts.fixture.grid.get_network();
+        let local_node = network.list_nodes().into_iter().nth_back(1).unwrap();
+        let guard = mounts.pages.inode_lock.lock().await;
+        first.write_bytes(0, vec![1; 4096]).await.unwrap();
+        network.isolate_nodes(&[local_node]);
+        drop(guard);
+        assert_eq!(second.write_bytes(0, vec![2; 300]).await, Ok(()));
+        assert_eq!(list_runs(mounts, "log").await, [(1, 4096), (2, 300)]);
+    });
 }
 
 #[test]
