@@ -158,12 +158,12 @@ async fn remove_files_between_fills(removal_count: usize) -> Option<usize> {
 fn removal_reports_disks_that_another_program_has_filled() {
     run_simulation(async {
         let index = remove_files_between_fills(20).await.expect("the reserve has run out");
-        assert!(index >= 5, "removal {index} has failed");
+        assert!(index >= 8, "removal {index} has failed");
     });
 }
 
 #[test]
-#[should_panic(expected = "repeated fills have taken the space for removal")]
+#[should_panic(expected = "repeated fills have taken the space for removal Some(8)")]
 fn files_can_be_removed_while_another_program_keeps_filling_the_disks() {
     run_simulation(async {
         let index = remove_files_between_fills(20).await;

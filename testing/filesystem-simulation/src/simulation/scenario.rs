@@ -60,9 +60,12 @@ impl Scenario {
     pub(super) fn new(seed: u64) -> anyhow::Result<Self> {
         let jitter = Duration::from_millis(Random::from_seed(seed).choose_item(&[1, 1, 3, 8]));
         let latency = Latency { jitter, ..Latency::default() };
+        let mut options = GridOptions { seed, latency, ..GridOptions::default() };
+        // No disk fills here, and the pinned seeds were found with this value.
+        options.server.store.removal_reserve_bytes = 0;
         Ok(Self {
             plan: Plan::from_seed(seed),
-            grid: SimulatedGrid::start(GridOptions { seed, latency, ..GridOptions::default() }),
+            grid: SimulatedGrid::start(options),
             recorder: Recorder::default(),
             faults: Vec::new(),
             roots: Vec::new(),

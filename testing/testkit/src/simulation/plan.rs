@@ -60,6 +60,9 @@ pub(super) struct Plan {
     pub(super) may_exceed_rollback_bound: bool,
 }
 
+/// The stores of lower seeds have no `removal_reserve_bytes`, like stores that have used them up.
+pub const FIRST_REMOVAL_RESERVE_SEED: u64 = 1_000_000_000;
+
 /// Draws the lifetimes over a wide range, which is all that a server's clock rate can affect.
 fn generate_server_options(random: &mut Random, has_staged_writes: bool) -> ServerOptions {
     let mut choose_duration = |choices: &[u64]| Duration::from_millis(random.choose_item(choices));
@@ -109,8 +112,7 @@ impl Plan {
             server: generate_server_options(&mut random, staged_write_count > 0),
             ..GridOptions::from_rack_count(rack_count)
         };
-        // As on stores whose space for removals is used up. A draw would change the pinned seeds' plans.
-        if seed % 3 == 1 {
+        if seed < FIRST_REMOVAL_RESERVE_SEED {
             grid.server.store.removal_reserve_bytes = 0;
         }
         let fault_count = random.generate_in(1..=8) as usize;

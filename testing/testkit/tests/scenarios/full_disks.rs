@@ -6,7 +6,9 @@ use std::time::Duration;
 use tokio::time::sleep;
 use truckee_client::{Edit, Error, File};
 use truckee_protocol::{FileRequest, Reply};
-use truckee_testkit::{GridOptions, PowerLoss, SimulatedGrid, run_simulation};
+use truckee_testkit::{
+    FIRST_REMOVAL_RESERVE_SEED, GridOptions, PowerLoss, SimulatedGrid, run_seeds, run_simulation,
+};
 use truckee_transport::{Caller, Handler};
 
 use crate::support::{
@@ -458,4 +460,12 @@ fn file_can_be_shortened_after_four_disks_have_filled_during_a_write() {
         assert!(!is_full, "the version that full disks lack blocks the truncation");
         result.unwrap();
     });
+}
+
+#[test]
+fn seeds_with_a_removal_reserve_keep_the_promises() {
+    let seeds = FIRST_REMOVAL_RESERVE_SEED..FIRST_REMOVAL_RESERVE_SEED + 2000;
+    let summary = run_seeds(seeds, std::thread::available_parallelism().unwrap(), |_, _| {});
+    assert_eq!(summary.failures, []);
+    assert_eq!(summary.seed_count, 2000);
 }
