@@ -106,6 +106,7 @@ impl State {
         if let Some(batch) = self.queue.batches.get_mut(1)
             && batch.kind == BatchKind::Positional
             && batch.changes.is_memory_full()
+            && !batch.changes.has_deferred_pages()
             && matches!(batch.pattern, WritePattern::Other)
             && let Some(start) = batch.changes.find_single_write(old_size)
             && let Some(last) = batch.changes.list_chunks().last()
