@@ -4,8 +4,9 @@
 
 use std::ffi::CString;
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
+use std::sync::mpsc::RecvTimeoutError;
 use std::time::{Duration, UNIX_EPOCH};
 
 use memmap2::{Mmap, MmapMut, MmapOptions, UncheckedAdvice};
@@ -262,16 +263,37 @@ fn cached_descriptor_sends_the_new_version_after_a_stat_by_path() {
     }
 }
 
+/// Runs `call` in the thread that has read a mapping, after another client's save.
+fn assert_own_call_keeps_version(call: impl FnOnce(&Mount, &File)) {
+    let (grid, root, mount, file) = open_first_version();
+    let mapping = map_file(&file);
+    assert_eq!(mapping[0], 1);
+    put_version(&grid, &root, 2);
+    assert!(has_value_after_eviction(&file, &mapping, 1), "version 1 is lost before the call");
+    call(&mount, &file);
+    assert!(!has_value_after_eviction(&file, &mapping, 2), "the mapping has switched versions");
+    assert!(has_value_after_eviction(&file, &mapping, 1));
+}
+
 /// A known bug: the same requests come from a thread that has removed its mapping, and maps again.
 #[test]
 #[should_panic(expected = "the mapping has switched versions")]
 fn mapping_keeps_its_version_at_its_own_fstat() {
-    let (grid, root, _mount, file) = open_first_version();
-    let mapping = map_file(&file);
-    assert_eq!(mapping[0], 1);
-    put_version(&grid, &root, 2);
-    file.metadata().unwrap();
-    assert!(has_value_after_eviction(&file, &mapping, 1), "the mapping has switched versions");
+    assert_own_call_keeps_version(|_, file| _ = file.metadata().unwrap());
+}
+
+/// A known bug, with the same cause.
+#[test]
+#[should_panic(expected = "the mapping has switched versions")]
+fn mapping_keeps_its_version_at_a_seek_to_the_end() {
+    assert_own_call_keeps_version(|_, mut file| _ = file.seek(SeekFrom::End(0)).unwrap());
+}
+
+/// A known bug: the same requests come from a server that calls `stat` before each `sendfile`.
+#[test]
+#[should_panic(expected = "the mapping has switched versions")]
+fn mapping_of_an_open_descriptor_keeps_its_version_at_its_own_stat() {
+    assert_own_call_keeps_version(|mount, _| _ = mount.get_path("f").metadata().unwrap());
 }
 
 #[test]
@@ -333,7 +355,8 @@ fn untouched_mapping_shows_one_version() {
     let (grid, root, _mount, file) = open_first_version();
     let mapping = map_file(&file);
     grid.run_with_input(&["put", "-", &format!("{root}/f")], &vec![2; 2 * SIZE]).expect_text();
-    assert!(mapping[0] == 1, "the mapping has the old length and the new bytes");
+    assert_ne!(mapping[0], 2, "the mapping has the old length and the new bytes");
+    assert_eq!(mapping[0], 1);
 }
 
 #[test]
@@ -411,11 +434,13 @@ fn read_kernel_version() -> [u32; 2] {
     [(); 2].map(|()| numbers.next().unwrap().parse().unwrap())
 }
 
-/// A thread that is stopped at its exit keeps the connection open in every version of Linux.
-#[test]
-fn requests_fail_while_a_thread_of_a_killed_mount_remains() {
+/// Kills a mount during a read, and returns the read's result. A thread that is stopped at its exit keeps
+/// the connection open in every version of Linux.
+fn read_from_killed_mount(
+    grid: &Grid,
+    mount: &mut Mount,
+) -> Result<Result<(), Option<i32>>, RecvTimeoutError> {
     const TIMEOUT: Duration = Duration::from_secs(20);
-    let (grid, _, mut mount) = start_mount(&[]);
     let (file, servers) = (File::open(mount.get_path("f")).unwrap(), grid.list_servers());
     let (pid, (sender, receiver)) = (mount.get_pid(), std::sync::mpsc::channel());
     // SAFETY: these requests take no pointer.
@@ -436,12 +461,37 @@ fn requests_fail_while_a_thread_of_a_killed_mount_remains() {
     });
     grid.signal_servers(&servers, Signal::CONT);
     mount.wait_for_exit();
+    result
+}
+
+#[test]
+fn requests_fail_while_a_thread_of_a_killed_mount_remains() {
+    let (grid, _, mut mount) = start_mount(&[]);
+    let result = read_from_killed_mount(&grid, &mut mount);
     if read_kernel_version() < [6, 9] && mount.read_log().contains("cannot start the watchdog") {
         // A known bug: without the watchdog, the read blocks for as long as the thread remains.
-        assert_eq!(result, Err(std::sync::mpsc::RecvTimeoutError::Timeout));
+        assert_eq!(result, Err(RecvTimeoutError::Timeout));
     } else {
         assert_eq!(result, Ok(Err(Some(libc::ENOTCONN))));
     }
+}
+
+/// A known bug: no process is left to answer the request.
+#[test]
+#[should_panic(expected = "the read is blocked")]
+fn requests_fail_after_a_kill_of_the_mount_and_its_watchdog() {
+    let (grid, _, mut mount) = start_mount(&[]);
+    for task in fs::read_dir(format!("/proc/{}/task", mount.get_pid())).unwrap() {
+        // A thread may have exited since the listing.
+        let children =
+            fs::read_to_string(task.unwrap().path().join("children")).unwrap_or_default();
+        for pid in children.split_whitespace() {
+            crate::common::send_signal(pid.parse().unwrap(), Signal::KILL);
+        }
+    }
+    let result = read_from_killed_mount(&grid, &mut mount);
+    assert_ne!(result, Err(RecvTimeoutError::Timeout), "the read is blocked");
+    assert_eq!(result, Ok(Err(Some(libc::ENOTCONN))));
 }
 
 /// Linux gives the error of a write-back to the call that has started it.

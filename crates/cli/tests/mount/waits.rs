@@ -94,7 +94,9 @@ fn non_blocking_lock_succeeds_after_a_remote_shrink_while_a_truncation_waits() {
     let result = table.try_lock_shared();
     table.unlock().and(reader.unlock()).unwrap();
     truncation.join().unwrap().unwrap();
-    result.expect("a shared lock beside a reader is refused");
+    let is_refused = matches!(result, Err(fs::TryLockError::WouldBlock));
+    assert!(!is_refused, "a shared lock beside a reader is refused");
+    result.unwrap();
 }
 
 /// Linux sends an append or a truncation only once the previous one to the same inode has returned.

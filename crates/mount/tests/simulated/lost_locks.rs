@@ -195,6 +195,7 @@ fn commit_in_flight_does_not_arrive_after_a_lock_break() {
         _ = join!(file.sync_file(), take_over_lock);
         sleep(30 * SECOND).await;
         let contents = mounts.read_remotely("file").await;
-        assert_eq!(contents, "old", "a commit arrived under the next holder of the lock");
+        assert_ne!(contents, "oXd", "a commit arrived under the next holder of the lock");
+        assert_eq!(contents, "old");
     });
 }
