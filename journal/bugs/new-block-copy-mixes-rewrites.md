@@ -7,10 +7,10 @@
 **Cause.** It lists the extents again for each block of 256 KiB, so it seeks from the middle of a hole. A [pass](new-sparse-copy-mixes-rewrites.md) accepted only a seek
 at its end or at the previous seek's result.
 
-**Fix.** A pass accepts any seek from the end of its last read to its highest listed offset, and a read that skips a part of a listed hole. It also outlasts a final hole.
-Repeating a seek that has found nothing ends it, so a program that polls for data sees a rewrite.
+**Fix.** A pass accepts any seek beyond its last read and seek, up to its highest listed offset, and a read that skips a part of a listed hole. It also outlasts a final hole.
+Repeating a seek from a hole ends it, so a program that polls for data sees a rewrite.
 
-**What failed.** Nothing.
+**What failed.** The first version also accepted such repetitions, which then reported the old hole forever. A model reviewer found it; see `repeated_seek_from_a_hole_sees_a_rewrite`.
 
 **Cost.** A copy that ends in a hole keeps its pin until its `close`. A program whose threads read out of order still makes no pass.
 

@@ -11,6 +11,7 @@ and `read` succeeded without an output, and `put` and `alias remove` discarded t
 then fail. A socket stays on a closed descriptor 0, so that opening `/dev/stdin` fails too. Other commands still run, since a daemon may close its streams.
 
 **What failed.** The runtime's `/dev/null` is open for reading and writing, unlike a shell's `</dev/null`. But Python's `DEVNULL` is too, so we rejected a test of the mode.
+The first version left `admin init -` waiting on that socket; a model reviewer found it.
 
 **Cost.** Four system calls at each start.
 

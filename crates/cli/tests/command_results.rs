@@ -216,6 +216,7 @@ fn closed_standard_input_commits_nothing() {
     for (line, message) in [
         ("put - main:scene <&-", "standard input is closed"),
         ("write main:scene --offset 9 <&-", "standard input is closed"),
+        (&format!("admin init - --grid {:?} <&-", grid.get_path("new")), "input is closed"),
         ("put /dev/stdin main:scene <&-", "cannot read /dev/stdin"),
     ] {
         let outcome = run_in_shell(&grid, line);

@@ -87,8 +87,10 @@ struct Pass {
     end: u64,
     /// The highest result of a seek. A seek between `end` and it lists extents ahead of the reads.
     listed_end: u64,
-    /// A seek below this offset goes back before a read, or repeats a seek that found nothing.
+    /// The offset after the last read and the last seek.
     min_seek_offset: u64,
+    /// Whether the last seek has found nothing.
+    is_last_seek_empty: bool,
     /// Whether such a seek has found a hole, so that the program depends on the extents of `view`.
     has_listed_holes: bool,
     /// Those holes that no read has skipped yet, in ascending order.
@@ -187,7 +189,9 @@ impl Pass {
 
     /// Returns whether a seek at `offset` continues the pass. One at 0 starts a new list of extents.
     fn is_continued_by_seek(&self, offset: u64) -> bool {
-        (self.min_seek_offset..=self.listed_end.max(self.end)).contains(&offset)
+        let max_offset = self.listed_end.max(self.end);
+        let is_at_boundary = !self.is_last_seek_empty && [self.end, max_offset].contains(&offset);
+        (is_at_boundary || (self.min_seek_offset..=max_offset).contains(&offset))
             && !(offset == 0 && (self.has_listed_holes || self.end > 0))
     }
 
@@ -196,9 +200,8 @@ impl Pass {
         let size = self.view.get_status().size;
         let extent_end = result.unwrap_or(size);
         self.listed_end = self.listed_end.max(extent_end);
-        if result.is_none() {
-            self.min_seek_offset = offset + 1;
-        }
+        self.min_seek_offset = self.min_seek_offset.max(offset.saturating_add(1));
+        self.is_last_seek_empty = result.is_none();
         if offset <= self.end {
             result.filter(|start| is_data && *start > self.end).inspect(|it| self.skip_hole(*it));
             return offset < size;
@@ -229,6 +232,7 @@ impl OpenFile {
             end: 0,
             listed_end: 0,
             min_seek_offset: 0,
+            is_last_seek_empty: false,
             has_listed_holes: false,
             listed_holes: Arc::default(),
             hasher: Box::default(),

@@ -288,3 +288,17 @@ fn pass_does_not_start_at_an_fstat_that_a_later_call_has_outdated() {
         }
     });
 }
+
+#[test]
+fn repeated_seek_from_a_hole_sees_a_rewrite() {
+    run_on_two_mounts(async |local, remote| {
+        write_blocks(remote, "a", [0, 1 << 20]).await;
+        let file = local.open_file("f", O_RDONLY).await.unwrap();
+        let seek_extent =
+            |offset, whence| Box::pin(local.volume.seek_extent(file.handle, offset, whence));
+        let hole_start = seek_extent(0, Whence::Hole).await.unwrap();
+        assert_eq!(seek_extent(hole_start, Whence::Data).await.unwrap(), MIB);
+        remote.write_file("f", &"b".repeat(2 << 20)).await.unwrap();
+        assert_eq!(seek_extent(hole_start, Whence::Data).await.unwrap(), hole_start);
+    });
+}

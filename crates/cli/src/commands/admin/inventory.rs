@@ -1,13 +1,14 @@
 //! Loads the inventory that `admin init` or `admin add` is given.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use truckee_inventory::{Inventory, parse_inventory};
 
 use crate::output::print_message;
+use crate::standard_streams::duplicate_standard_input;
 use crate::transfer::STANDARD_STREAM_PATH;
 
 const MAX_INVENTORY_BYTES: u64 = 16 << 20;
@@ -16,7 +17,7 @@ const MAX_INVENTORY_BYTES: u64 = 16 << 20;
 pub fn load_inventory(path: &Path) -> Result<Inventory> {
     let read_servers = || {
         let source: Box<dyn Read> = match path == STANDARD_STREAM_PATH {
-            true => Box::new(io::stdin()),
+            true => Box::new(duplicate_standard_input()?),
             false => Box::new(File::open(path)?),
         };
         let mut bytes = Vec::new();
