@@ -97,6 +97,8 @@ struct Pass {
     listed_holes: Arc<Mutex<VecDeque<Range<u64>>>>,
     /// It has the bytes before `end`, if they are at most [`MAX_HASHED_BYTES`].
     hasher: Box<blake3::Hasher>,
+    /// The `end` and `hasher` before the holes that were skipped since the last read.
+    state_before_skip: Option<(u64, Box<blake3::Hasher>)>,
     is_superseded: bool,
     /// When a seek has started it. Its program then pads the copy to the size from `fstat`.
     seek_time: Option<Instant>,
@@ -157,6 +159,7 @@ impl Pass {
     }
 
     fn add_bytes(&mut self, data: &[u8]) {
+        self.state_before_skip = None;
         self.end += data.len() as u64;
         self.min_seek_offset = self.min_seek_offset.max(self.end);
         self.empty_read_count = if data.is_empty() { self.empty_read_count + 1 } else { 0 };
@@ -166,6 +169,7 @@ impl Pass {
     }
 
     fn skip_hole(&mut self, end: u64) {
+        self.state_before_skip.get_or_insert_with(|| (self.end, self.hasher.clone()));
         if end <= MAX_HASHED_BYTES {
             self.hasher.update(&vec![0; (end - self.end) as usize]);
         }
@@ -174,6 +178,12 @@ impl Pass {
 
     /// Prepares a read at `offset`, and returns whether that continues the pass.
     fn advance_to_read(&mut self, offset: u64) -> bool {
+        // An aligned read starts before the data that a seek has found. One at 0 starts a new pass.
+        let is_in_hole = |start: u64| (start.max(1)..self.end).contains(&offset);
+        if let Some(state) = self.state_before_skip.take_if(|(start, _)| is_in_hole(*start)) {
+            (self.end, self.hasher) = state;
+            self.skip_hole(offset);
+        }
         let hole = {
             let holes = &mut *self.listed_holes.lock();
             while holes.pop_front_if(|hole| hole.end <= self.end).is_some() {}
@@ -236,6 +246,7 @@ impl OpenFile {
             has_listed_holes: false,
             listed_holes: Arc::default(),
             hasher: Box::default(),
+            state_before_skip: None,
             is_superseded: false,
             seek_time: None,
             empty_read_count: 0,

@@ -302,3 +302,18 @@ fn repeated_seek_from_a_hole_sees_a_rewrite() {
         assert_eq!(seek_extent(hole_start, Whence::Data).await.unwrap(), hole_start);
     });
 }
+
+#[test]
+fn aligned_read_that_starts_in_a_skipped_hole_continues_the_pass() {
+    run_on_two_mounts(async |local, remote| {
+        write_blocks(remote, "a", [3 << 19, 3 << 20]).await;
+        let file = local.open_file("f", O_RDONLY).await.unwrap();
+        assert_eq!(local.volume.seek_extent(file.handle, 0, Whence::Data).await.unwrap(), 3 << 19);
+        assert!(file.read_bytes(MIB, 1 << 20).await.unwrap().contains(&b'a'));
+        remote.write_file("f", &"b".repeat(4 << 20)).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        let seek = local.volume.seek_extent(file.handle, 2 * MIB, Whence::Data);
+        assert_eq!(Box::pin(seek).await.unwrap(), 3 * MIB);
+        assert_eq!(file.read_bytes(3 * MIB, 1).await.unwrap(), "a");
+    });
+}
