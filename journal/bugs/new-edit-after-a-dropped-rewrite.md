@@ -10,7 +10,8 @@ Its next read continued in them, so a copy had parts of both.
 **Fix.** Each read of an uncommitted rewrite keeps a flag that a drop sets, for its descriptor and for its process. The descriptor's reads then fail with `ESTALE`
 until one starts at offset 0. The process's edits fail through every descriptor, until it reads the file again or replaces it. Writable mappings fail for good.
 
-**What failed.** A first fix marked only the writable descriptor that had read, and any read cleared that.
+**What failed.** A first fix marked only the writable descriptor that had read, and any read cleared that. A second missed `SEEK_END`, and took a readahead for a reload.
+A store through a later mapping still succeeds, and has an expected failure: its page read equals a reload.
 
 **Cost.** A program that follows such a file, as `tail -f` does, gets an error. A mapping can raise `SIGBUS`.
 

@@ -6,12 +6,11 @@
 
 **Cause.** After any read through the descriptor, a write was no save, so it had neither a check nor a trash copy.
 
-**Fix.** Such a write at offset 0 pins the colleague's version. It is not refused, because an update of the first record sends the same requests. The version
-goes to the trash before the descriptor shrinks the file, or overwrites more than it has read or than a sixteenth of the file. The process's base records that copy.
+**Fix.** Such a write at offset 0 first copies the colleague's version to the trash, and the process's base records that. It is not refused, because an update of the first record sends the same requests.
 
-**What failed.** A first version copied at once, and recorded that in the descriptor. A tester found four faults in it. A 4 KiB header edit copied the whole file, at each open.
-Three further saves purged the colleague's version. Any process's lock prevented the copy. And a second colleague's version got none.
+**What failed.** A first version recorded the copy in the descriptor. Each open then made another, three further saves purged the colleague's version, and a second colleague's got none. Any process's lock prevented the copy.
+A second version spared header edits: it pinned the version, and copied it only once a sixteenth was overwritten. A tester's saves then lost the version through a second descriptor, a mapping or full servers, so that was undone.
 
-**Cost.** One copy for each colleague's version, and none under the process's own lock. A stale save within those limits has no copy.
+**Cost.** One copy for each colleague's version, and none under the process's own lock. A header edit needs it too, and fails with `ENOSPC` if it does not fit. `unchecked_saves` has that expected failure.
 
 **Test.** `rewrite_ends::overwrite_after_a_header_read_copies_the_remote_version` and `unchecked_saves` in `crates/mount/tests/simulated`.

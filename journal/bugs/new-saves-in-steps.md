@@ -18,6 +18,9 @@ A descriptor that is opened for writing meanwhile keeps the pin, and a kill of i
 **What failed.** Copying before every `close` is complete, and also keeps a colleague's version that `cp` replaces. But every overwrite then needs room for a copy and leaves it for a week,
 and `ftruncate` cannot empty a file on full servers. So two gaps remain, each with an expected failure: a larger first step whose second does not begin within 5 s, and a duplicate in an unrelated process.
 
+A tester found five faults in the first version. The new copies purged a colleague's version, which now has its own limit. A failed optional copy counted as a required one, and its space failed the next step.
+A retry cancelled the copy for a kill. And an `ftruncate` that ended at an unlock or `fsync`, as in `qemu-img convert`, had no pin.
+
 **Cost.** Those calls first download and upload the old version: 7 or 8 round trips for a small file, and 0.3 s for 40 MiB on one machine. That includes each `numpy.save` over a file,
 which fails with `ENOSPC` if the copy does not fit. `truncate` by path frees space only when its copy expires. Each `close` that ends a rewrite reads the caller's descriptors. Other overwrites free space 5 s later.
 

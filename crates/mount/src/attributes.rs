@@ -134,6 +134,14 @@ impl Volume {
     ) -> Result<FileAttr> {
         let node = self.get_node(number)?;
         let follows_lookup = self.recent_paths.lock().take_lookup(caller, number);
+        // The program may write at the end that `SEEK_END` has found.
+        if let Some(open_file) = handle.and_then(|handle| self.open_files.get_handle(handle).ok())
+            && let Some(drop_flag) = open_file.find_rewrite_drop_flag()
+            && open_file.can_write
+            && !open_file.base.has_read_dropped_rewrite()
+        {
+            open_file.base.record_rewrite_read(u64::MAX, Some(drop_flag));
+        }
         let snapshot = match node.get_pin() {
             Some(pin) => pin.get_status().into(),
             None => {
@@ -248,7 +256,6 @@ impl Volume {
             // It may be the first step of a save. Without the lease, other clients' appends go on.
             if size == 0 && !open_file.base.is_database_journal() {
                 Box::pin(open_file.copy_before_save(CopyTiming::BeforeTruncation)).await?;
-                open_file.copy_state.request_pin();
             }
             open_file.apply_change(caller, Change::Claim(None)).await?;
             let session = open_file.truncate_file(caller, size, change).await?;
@@ -270,7 +277,6 @@ impl OpenFile {
         if size > 0 {
             self.check_edit().await?;
         }
-        self.prepare_overwrite(size..u64::MAX).await?;
         let (old_size, has_locks) =
             (self.session.get_size(), self.session.inspect_state(|state| state.has_locks()));
         self.begin_save(caller, 0..0, self.base.classify_resize(old_size, size, has_locks)).await?;

@@ -70,7 +70,8 @@ impl Volume {
         let drop_flag = open_file.find_rewrite_drop_flag();
         let (contents, data) =
             open_file.session.read_pages((handle, caller), reader, bytes, min_size).await?;
-        open_file.check_read_offset(offset)?;
+        // A readahead from offset 0 is no reload.
+        open_file.check_read_offset(offset.max(1))?;
         // The kernel may have a larger size, and ignore this short read because of a reply to another
         // thread. It repeats a failed readahead silently, and such replies then wait.
         if is_first_readahead
@@ -153,11 +154,8 @@ impl Volume {
         {
             open_file.apply_change(caller, Change::Claim(Some(offset..end))).await?;
             if base.may_lack_changes(&session.get_base()) {
-                Box::pin(open_file.pin_before_overwrite()).await?;
+                Box::pin(open_file.copy_foreign_version()).await?;
             }
-        }
-        if !is_append {
-            open_file.prepare_overwrite(offset..end).await?;
         }
         if caller == ThreadId::UNMAPPED {
             open_file.check_unmapped_caller(None).await?;
@@ -197,9 +195,6 @@ impl Volume {
             false => base.classify_write(offset, end, size),
         };
         open_file.begin_save(caller, zeros.clone(), kind).await?;
-        if !zeros.is_empty() {
-            open_file.prepare_overwrite(zeros.clone()).await?;
-        }
         let result = open_file.apply_change(caller, Change::Allocate { min_size, zeros }).await;
         open_file.session.invalidate_overwrites().await;
         result

@@ -63,7 +63,9 @@ fn count_writable_descriptors(thread_id: u32, stat_number: INodeNo) -> io::Resul
         let text = std::fs::read_to_string(entry.ok()?.path()).ok()?;
         let find_field = |key| Some(text.lines().find_map(|line| line.strip_prefix(key))?.trim());
         let access = i32::from_str_radix(find_field("flags:")?, 8).ok()? & libc::O_ACCMODE;
-        Some(access != libc::O_RDONLY && find_field("ino:")?.parse() == Ok(stat_number.0))
+        // Before Linux 5.14 that field is missing, so any descriptor may match.
+        let is_file = find_field("ino:").is_none_or(|field| field.parse() == Ok(stat_number.0));
+        Some(access != libc::O_RDONLY && is_file)
     };
     match std::fs::read_dir(format!("/proc/{thread_id}/fdinfo")) {
         Ok(entries) => Ok(entries.filter_map(is_match).filter(|is_match| *is_match).count()),

@@ -23,7 +23,7 @@ use crate::nodes::Node;
 use crate::read_pass::PassTracker;
 use crate::read_run::RunTracker;
 use crate::session::{Change, Descriptor, EndedCalls, FlushScope, Session};
-use crate::trash_copy::{CopyState, CopyTiming, OverwrittenVersion};
+use crate::trash_copy::CopyState;
 use crate::volume::Volume;
 use crate::write_back::WriteBack;
 
@@ -44,7 +44,6 @@ pub(crate) struct OpenFile {
     pub(crate) passes: PassTracker,
     pub(crate) base: BaseTracker,
     pub(crate) copy_state: Arc<CopyState>,
-    pub(crate) overwritten_version: tokio::sync::Mutex<Option<OverwrittenVersion>>,
     pub(crate) can_write: bool,
     /// The lock owners of the unmapped processes that have written it since their last `close`.
     unmapped_writers: Mutex<BTreeSet<LockOwner>>,
@@ -76,8 +75,7 @@ impl OpenFile {
             .await?;
         let mut verdict = self.base.check_save(kind, &self.session.get_base(), false)?;
         if verdict.needs_copy {
-            Box::pin(self.copy_before_save(CopyTiming::BeforeCommit)).await?;
-            self.base.record_copy(&self.session.get_base());
+            Box::pin(self.copy_foreign_version()).await?;
             verdict = self.base.check_save(kind, &self.session.get_base(), true)?;
         }
         if verdict.is_blind {
@@ -218,7 +216,6 @@ impl Volume {
             base,
             write_back: self.write_back.clone(),
             copy_state,
-            overwritten_version: Default::default(),
             can_write,
             unmapped_writers: Mutex::default(),
         });

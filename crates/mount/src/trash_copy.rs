@@ -7,7 +7,6 @@
 
 use std::collections::VecDeque;
 use std::num::NonZeroUsize;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -31,7 +30,7 @@ use crate::session::{FlushScope, RELEASE_DELAY};
 use crate::volume::Volume;
 use crate::write_back::WriteBack;
 
-/// The copies of one file that stay in the trash. A further one purges the oldest.
+/// The copies of one file that stay in the trash, besides as many foreign ones. A further one purges the oldest.
 const MAX_COPIES_PER_FILE: usize = 3;
 /// The most recently copied files whose copies are counted. The others' stay until they expire.
 const MAX_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
@@ -44,8 +43,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_INITIAL_ATTEMPT_COUNT: usize = 3;
 /// A file up to this size may be no larger than the header of its next version.
 const MAX_HEADER_BYTES: u64 = 4096;
-/// A descriptor that overwrites more than the file's size divided by this does not just edit a header.
-const MIN_SIZE_PER_EDITED_BYTE: u64 = 16;
+/// An optional copy of this size first asks the servers for their free space.
+const MIN_CAPACITY_CHECK_BYTES: u64 = 4 << 20;
 /// How long a replaced version without a copy stays pinned after a release, for the save's next step.
 const REOPEN_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most recently rewritten files that keep such a pin.
@@ -63,6 +62,8 @@ struct PinnedVersion {
 struct FinishedCopy {
     saver_pid: u32,
     content_id: ContentId,
+    /// Whether it has another client's changes that the save may lack.
+    is_foreign: bool,
     directory: Directory,
     id: TrashId,
     /// Whether the save that replaced it is known to be unfinished. It then stays until it expires.
@@ -114,8 +115,34 @@ impl TrashCopies {
         copies.retain(|copy| !copy.has_killed_writer.load(Ordering::Relaxed));
         // The copies of a save that keeps being refused must not displace those of other versions.
         let last_id = copies.back()?.content_id;
-        let index = copies.iter().take(MAX_COPIES_PER_FILE).position(|it| it.content_id == last_id);
-        (copies.len() > MAX_COPIES_PER_FILE).then(|| copies.remove(index.unwrap_or(0)))?
+        let indexes: Vec<_> =
+            (0..copies.len()).filter(|index| !copies[*index].is_foreign).collect();
+        let earlier = &indexes.get(..=MAX_COPIES_PER_FILE)?[..MAX_COPIES_PER_FILE];
+        let duplicate = earlier.iter().find(|index| copies[**index].content_id == last_id);
+        copies.remove(*duplicate.unwrap_or(&earlier[0]))
+    }
+
+    /// Marks the last copy of `file_id` with `content_id` as foreign, and returns the one to purge.
+    fn mark_foreign_copy(
+        &self,
+        file_id: FileId,
+        content_id: Option<ContentId>,
+    ) -> Option<FinishedCopy> {
+        let mut by_file = self.by_file.lock();
+        let copies = by_file.get_mut(&file_id)?;
+        copies.iter_mut().rfind(|copy| Some(copy.content_id) == content_id)?.is_foreign = true;
+        copies.retain(|copy| !copy.has_killed_writer.load(Ordering::Relaxed));
+        copies.iter().filter(|copy| copy.is_foreign).nth(MAX_COPIES_PER_FILE)?;
+        copies.remove(copies.iter().position(|copy| copy.is_foreign)?)
+    }
+
+    fn start_purge(&self, copy: Option<FinishedCopy>) {
+        let Some(FinishedCopy { directory, id, .. }) = copy else { return };
+        self.tasks.spawn(async move {
+            if let Err(error) = Box::pin(directory.purge_entry(id)).await {
+                tracing::debug!("cannot purge an earlier trash copy: {error}");
+            }
+        });
     }
 }
 
@@ -154,6 +181,11 @@ struct CopyProgress {
     read_failure_count: usize,
     /// Whether a `close` has left the empty rewrite unfinished, because full servers refused its copy.
     lacks_space: bool,
+    /// Whether the last `close` or the release has followed that.
+    is_closed: bool,
+    /// Whether a process other than the opener has closed the descriptor.
+    is_inherited: bool,
+    has_ended_rewrite: bool,
 }
 
 /// One descriptor's part in the copies.
@@ -181,10 +213,14 @@ impl CopyState {
         min_timing: Option<CopyTiming>,
     ) -> Option<CopyRequest> {
         let progress = &mut *self.progress.lock();
+        // A log's later truncations would each keep a pin until the release.
+        let is_first = !std::mem::replace(&mut progress.has_ended_rewrite, true);
+        let min_timing = min_timing.or(is_first.then_some(CopyTiming::AfterKill));
         let timing = progress.requested_timing.take().max(min_timing)?;
         progress.has_request = true;
         // The program has only emptied the file, which frees space.
         if std::mem::take(&mut progress.lacks_space)
+            && progress.is_closed
             && size == 0
             && !self.has_killed_writer.load(Ordering::Relaxed)
         {
@@ -193,13 +229,9 @@ impl CopyState {
         Some(CopyRequest { state: self.clone(), node: node.clone(), timing })
     }
 
-    /// Makes the descriptor's next rewrite pin the version that it replaces, unless that has a copy.
-    pub(crate) fn request_pin(&self) {
-        self.progress.lock().requested_timing.get_or_insert(CopyTiming::AfterKill);
-    }
-
     /// Follows the release. It cancels a copy for which nothing but a late release has given a reason.
     pub(crate) fn cancel_unneeded_copies(&self) {
+        self.progress.lock().is_closed = true;
         if !self.possible_kill.is_cancelled() {
             self.cancellation.cancel();
         }
@@ -280,6 +312,14 @@ impl CopyRequest {
         };
         let deferred_copy = match self.timing {
             CopyTiming::AfterKill | CopyTiming::AfterCommit => Some(copy),
+            // A failed copy fills the servers for some seconds, which would fail the save's next step.
+            CopyTiming::BeforeTruncation if Box::pin(copy.exceeds_free_space(file)).await => {
+                tracing::warn!(
+                    "the servers have no room for a trash copy of {}",
+                    copy.location.path
+                );
+                return Ok(None);
+            }
             timing => {
                 match Box::pin(copy.store_copy()).await {
                     Ok(id) => copy.record_copy(id),
@@ -291,6 +331,7 @@ impl CopyRequest {
                             return Err(error);
                         }
                         copy.log_failure(&error.cause);
+                        return Ok(None);
                     }
                 }
                 None
@@ -320,6 +361,18 @@ pub(crate) struct PendingCopy {
 }
 
 impl PendingCopy {
+    /// Returns whether the servers report some free space, but too little for this copy of `file`.
+    async fn exceeds_free_space(&self, file: &File) -> bool {
+        let (status, encoding) = (self.reader.get_status(), file.get_encoding());
+        let data_bytes = file.get_data_bytes(status.version).unwrap_or(status.size);
+        if data_bytes < MIN_CAPACITY_CHECK_BYTES {
+            return false;
+        }
+        let segment_count = data_bytes / encoding.segment_bytes() as u64;
+        let (_, free_bytes) = self.write_back.directories.get_client().measure_capacity().await;
+        free_bytes > 0 && free_bytes / (encoding.stored_segment_bytes() as u64) < segment_count
+    }
+
     async fn store_copy(&self) -> Result<TrashId, Error> {
         let status = self.reader.get_status();
         let settings =
@@ -350,34 +403,35 @@ impl PendingCopy {
     /// Counts the copy, which is stored as `id`, and starts to purge the file's oldest past the limit.
     fn record_copy(self, id: TrashId) {
         let content_id = self.reader.get_status().content_id;
-        let Self { write_back, file_id, directory, location, state, .. } = self;
+        let Self { write_back, file_id, directory, state, .. } = self;
         let has_killed_writer = state.has_killed_writer.clone();
         let copy = FinishedCopy {
             saver_pid: state.opener_pid,
             content_id,
+            is_foreign: false,
             directory,
             id,
             has_killed_writer,
         };
-        let Some(old) = write_back.trash_copies.add_copy(file_id, copy) else { return };
-        write_back.trash_copies.tasks.spawn(async move {
-            if let Err(error) = Box::pin(old.directory.purge_entry(old.id)).await {
-                tracing::debug!("cannot purge an earlier copy of {}: {error}", location.path);
-            }
-        });
+        write_back.trash_copies.start_purge(write_back.trash_copies.add_copy(file_id, copy));
     }
 
     fn log_failure(&self, error: &Error) {
         tracing::warn!("cannot copy the old {} to the trash: {error}", self.location.path);
     }
 
-    /// Stores the copy at its `timing`. Returns `None` if the release of the descriptor cancels it.
-    async fn store_unless_released(&self) -> Option<Result<TrashId, Error>> {
+    /// Stores the copy at its `timing`. Returns `None` if the release of the descriptor cancels it, or if
+    /// `next_save` precedes a kill.
+    async fn store_unless_released(
+        &self,
+        next_save: &CancellationToken,
+    ) -> Option<Result<TrashId, Error>> {
         if self.timing == CopyTiming::AfterKill {
             tokio::select! {
                 biased;
                 () = self.state.possible_kill.cancelled() => {}
                 () = self.state.cancellation.cancelled() => return None,
+                () = next_save.cancelled() => return None,
                 // The program can no longer finish the file.
                 () = self.write_back.unmounting.cancelled() => {}
             }
@@ -389,6 +443,7 @@ impl PendingCopy {
     async fn watch_later_steps(
         &mut self,
         mut step_receiver: mpsc::Receiver<Arc<CopyState>>,
+        next_save: &CancellationToken,
     ) -> Option<Result<TrashId, Error>> {
         self.timing = CopyTiming::AfterKill;
         loop {
@@ -398,7 +453,7 @@ impl PendingCopy {
                 state = step => state.ok()??,
                 () = self.write_back.unmounting.cancelled() => return None,
             };
-            if let Some(result) = self.store_unless_released().await {
+            if let Some(result) = self.store_unless_released(next_save).await {
                 return Some(result);
             }
         }
@@ -412,10 +467,9 @@ impl PendingCopy {
         let version = PinnedVersion { step_sender, next_save: next_save.clone() };
         write_back.trash_copies.pinned_versions.lock().put(self.file_id, version);
         write_back.trash_copies.tasks.spawn(async move {
-            let mut result = self.store_unless_released().await;
+            let mut result = self.store_unless_released(&CancellationToken::new()).await;
             if result.is_none() {
-                let copy = self.watch_later_steps(step_receiver);
-                result = next_save.run_until_cancelled(copy).await.flatten();
+                result = self.watch_later_steps(step_receiver, &next_save).await;
             }
             match result {
                 Some(Ok(id)) => self.record_copy(id),
@@ -426,103 +480,44 @@ impl PendingCopy {
     }
 }
 
-/// Another client's version, which a descriptor has begun to overwrite after a read.
-pub(crate) struct OverwrittenVersion {
-    copy: PendingCopy,
-    /// The bytes of it that the descriptor has overwritten since its last write at offset 0.
-    overwritten_bytes: u64,
-}
-
 impl OpenFile {
-    fn build_copy_request(&self, timing: CopyTiming) -> CopyRequest {
-        CopyRequest { state: self.copy_state.clone(), node: self.node.clone(), timing }
-    }
-
-    /// Makes one attempt to copy the stored version, or only pins it if `timing` defers the copy.
-    async fn copy_stored_version(
-        &self,
-        timing: CopyTiming,
-    ) -> Result<Option<PendingCopy>, CopyError> {
-        let (request, base) = (self.build_copy_request(timing), self.session.get_base());
-        Box::pin(request.preserve_version(&self.write_back, &self.node.file, &base)).await
-    }
-
-    /// Runs `try_copy`, and again after a transient failure.
-    async fn retry_copy<T, F>(&self, try_copy: impl Fn() -> F) -> Result<T>
-    where
-        F: Future<Output = Result<T, CopyError>>,
-    {
-        for attempt_count in 1.. {
-            let CopyError { cause, is_transient } = match try_copy().await {
-                Ok(value) => return Ok(value),
-                Err(error) => error,
-            };
-            if !is_transient
-                || attempt_count == MAX_INITIAL_ATTEMPT_COUNT
-                || self.write_back.unmounting.is_cancelled()
-            {
-                let path = &self.node.get_location().path;
-                tracing::error!(
-                    "cannot save {path}: cannot copy the old version to the trash: {cause}"
-                );
-                return Err(cause.into());
-            }
-            sleep(RETRY_INTERVAL).await;
-        }
-        unreachable!("the loop returns at MAX_INITIAL_ATTEMPT_COUNT")
+    /// Makes one attempt to copy the stored version. `timing` must not defer the copy.
+    async fn copy_stored_version(&self, timing: CopyTiming) -> Result<(), CopyError> {
+        let request =
+            CopyRequest { state: self.copy_state.clone(), node: self.node.clone(), timing };
+        let base = self.session.get_base();
+        Box::pin(request.preserve_version(&self.write_back, &self.node.file, &base)).await.map(drop)
     }
 
     /// Copies the stored version before the first change of a save. That is the version which the save
     /// replaces if the session holds the exclusive lease.
     pub(crate) async fn copy_before_save(&self, timing: CopyTiming) -> Result<()> {
-        self.retry_copy(|| self.copy_stored_version(timing)).await.map(drop)
+        let mut result = self.copy_stored_version(timing).await;
+        for _ in 1..MAX_INITIAL_ATTEMPT_COUNT {
+            if !result.as_ref().is_err_and(|error| error.is_transient)
+                || self.write_back.unmounting.is_cancelled()
+            {
+                break;
+            }
+            sleep(RETRY_INTERVAL).await;
+            result = self.copy_stored_version(timing).await;
+        }
+        result.map_err(|CopyError { cause, .. }| {
+            let path = &self.node.get_location().path;
+            tracing::error!(
+                "cannot save {path}: cannot copy the old version to the trash: {cause}"
+            );
+            cause.into()
+        })
     }
 
-    /// Pins the stored version for [`Self::prepare_overwrite`]. The session must hold the exclusive lease.
-    pub(crate) async fn pin_before_overwrite(&self) -> Result<()> {
-        let mut version = self.overwritten_version.lock().await;
-        if !version.as_ref().is_some_and(|it| self.session.is_current(it.copy.reader.get_status()))
-        {
-            let copy =
-                self.retry_copy(|| self.copy_stored_version(CopyTiming::AfterCommit)).await?;
-            *version = copy.map(|copy| OverwrittenVersion { copy, overwritten_bytes: 0 });
-            if version.is_none() {
-                self.base.record_copy(&self.session.get_base());
-            }
-        }
-        Ok(())
-    }
-
-    /// Precedes a change of `bytes`. Copies any pinned version, unless the changes still look like the edit
-    /// of a header: they cover a small part of the file, and no more than the descriptor has read.
-    pub(crate) async fn prepare_overwrite(&self, bytes: Range<u64>) -> Result<()> {
-        let mut version = self.overwritten_version.lock().await;
-        let Some(OverwrittenVersion { copy, overwritten_bytes }) = &mut *version else {
-            return Ok(());
-        };
-        let (copy, size) = (&*copy, copy.reader.get_status().size);
-        let earlier_bytes = if bytes.start == 0 { 0 } else { *overwritten_bytes };
-        *overwritten_bytes =
-            earlier_bytes.saturating_add(bytes.end.min(size).saturating_sub(bytes.start));
-        let is_truncation = bytes.end == u64::MAX && bytes.start < size;
-        if !is_truncation
-            && *overwritten_bytes <= self.base.get_read_bytes().min(size / MIN_SIZE_PER_EDITED_BYTE)
-        {
-            return Ok(());
-        }
-        let request = &self.build_copy_request(CopyTiming::BeforeCommit);
-        let try_copy = || async {
-            match copy.store_copy().await {
-                // The file is in the trash with its directory.
-                Err(Error::Removed) => Ok(None),
-                result => result.map(Some).map_err(|error| request.classify_error(error)),
-            }
-        };
-        let id = Box::pin(self.retry_copy(try_copy)).await?;
-        if let Some((version, id)) = version.take().zip(id) {
-            version.copy.record_copy(id);
-        }
+    /// Copies another client's version before a save over it. The session must hold the exclusive lease.
+    pub(crate) async fn copy_foreign_version(&self) -> Result<()> {
+        self.copy_before_save(CopyTiming::BeforeCommit).await?;
         self.base.record_copy(&self.session.get_base());
+        let (copies, content_id) =
+            (&self.write_back.trash_copies, self.copy_state.progress.lock().copied_id);
+        copies.start_purge(copies.mark_foreign_copy(self.node.get_file_id(), content_id));
         Ok(())
     }
 
@@ -570,6 +565,8 @@ impl Volume {
             (state.is_rewritten_through(closed.handle), state.find_rewriter(), state.has_locks())
         });
         let has_copy = may_be_user && closed.copy_state.progress.lock().has_request;
+        closed.copy_state.progress.lock().is_inherited |=
+            user_pid.is_some_and(|pid| pid != closed.copy_state.opener_pid);
         let copies = &self.write_back.trash_copies;
         let kill_flag =
             user_pid.and_then(|pid| copies.find_kill_flag(closed.node.get_file_id(), pid));
@@ -628,9 +625,12 @@ impl Volume {
             && is_empty
             && rewriter.handle == closed.handle
             && !Box::pin(rewriter.copy_before_empty_rewrite()).await
-            && !is_last
         {
-            return Err(Errno::ENOSPC.into());
+            let progress = &mut *rewriter.copy_state.progress.lock();
+            progress.is_closed = is_last && !progress.is_inherited;
+            if !progress.is_closed {
+                return Err(Errno::ENOSPC.into());
+            }
         }
         Ok(())
     }

@@ -24,7 +24,6 @@ struct ReadPass {
     content_id: ContentId,
     /// The bytes that remain until it has read as many as those contents have.
     missing_bytes: u64,
-    read_bytes: u64,
 }
 
 #[derive(Default)]
@@ -80,15 +79,10 @@ impl BaseTracker {
         let (state, content_id) = (&mut *self.state.lock(), contents.content_id);
         state.read_pass.take_if(|_| offset == 0);
         let is_first = state.read_pass.is_none();
-        let pass = state.read_pass.get_or_insert(ReadPass {
-            content_id,
-            missing_bytes: size,
-            read_bytes: 0,
-        });
+        let pass = state.read_pass.get_or_insert(ReadPass { content_id, missing_bytes: size });
         let is_whole =
             pass.content_id == content_id && (1..=length as u64).contains(&pass.missing_bytes);
         pass.missing_bytes = pass.missing_bytes.saturating_sub(length as u64);
-        pass.read_bytes += length as u64;
         if is_first || is_whole {
             for reader in [Some(self.process), state.unmapped_caller].into_iter().flatten() {
                 self.record_contents(reader, contents, is_whole || size == 0);
@@ -116,11 +110,6 @@ impl BaseTracker {
     /// Follows a lock, after which the descriptor's reads continue no earlier ones.
     pub(crate) fn forget_rewrite_read(&self) {
         self.state.lock().drop_flag = None;
-    }
-
-    /// Returns the bytes that the descriptor has read since its last read at offset 0 began.
-    pub(crate) fn get_read_bytes(&self) -> u64 {
-        self.state.lock().read_pass.as_ref().map_or(0, |pass| pass.read_bytes)
     }
 
     /// Fails with `ESTALE` if the process has read a rewrite of the file that was then dropped.

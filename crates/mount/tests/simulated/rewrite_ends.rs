@@ -29,7 +29,7 @@ async fn open_with_lock(volume: &Volume, pid: u32, kind: LockKind) -> File<'_> {
     file
 }
 
-fn fill_disks(mounts: &TwoMounts) {
+pub fn fill_disks(mounts: &TwoMounts) {
     let grid = &mounts.fixture.grid;
     for disk in grid.list_servers().into_iter().map(|server| grid.get_disk(server)) {
         disk.set_capacity(disk.get_allocated_bytes());
@@ -364,6 +364,10 @@ fn read_of_a_dropped_rewrite_does_not_continue_in_the_old_contents() {
             for _ in 0..2 {
                 assert_eq!(read_byte(1).await, Err(Errno::ESTALE));
             }
+            if is_page_read {
+                assert_eq!(read_byte(0).await, Err(Errno::ESTALE));
+                file.read_bytes(0, 1).await.unwrap();
+            }
             assert_eq!([read_byte(0).await.unwrap(), read_byte(1).await.unwrap()], ["o", "l"]);
         });
     }
@@ -491,5 +495,78 @@ fn remote_append_succeeds_during_the_slow_copy_of_a_redirection() {
         close.unwrap();
         assert!(append != Err(Errno::EBUSY), "the copy has made an append fail");
         append.unwrap();
+    });
+}
+
+#[test]
+fn full_servers_keep_the_old_version_under_two_redirections() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        fill_disks(mounts);
+        for _ in 0..2 {
+            let shell = Process::new(&volume, DUPLICATING_PID);
+            _ = shell.open_file("file", O_WRONLY | O_TRUNC).await.unwrap().flush_file().await;
+        }
+        assert_eq!(mounts.read_remotely("file").await, "old");
+    });
+}
+
+#[test]
+fn kill_after_a_synced_ftruncate_leaves_the_old_version_in_the_trash() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        let file = Process::new(&volume, 1).open_file("file", O_RDWR).await.unwrap();
+        file.set_size(0).await.and(file.write_bytes(0, "header").await).unwrap();
+        volume.sync_file(file.handle).await.unwrap();
+        file.close_file().await.unwrap();
+        sleep(SECOND).await;
+        assert_eq!(read_trash(mounts, "file").await, ["old"]);
+    });
+}
+
+#[test]
+fn next_save_does_not_cancel_the_copy_for_a_killed_second_step() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        Process::new(&volume, SURVIVOR_PID).write_file("file", "header").await.unwrap();
+        Process::new(&volume, 1).write_at("file", O_RDWR, 6, "prefix").await.unwrap();
+        Process::new(&volume, SURVIVOR_PID).write_file("file", "header").await.unwrap();
+        sleep(SECOND).await;
+        assert_eq!(read_trash(mounts, "file").await, ["old"]);
+    });
+}
+
+#[test]
+fn write_at_the_end_of_a_dropped_rewrite_is_refused() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        let (output, editor) =
+            (begin_rewrite(&volume, 1).await, Process::new(&volume, SURVIVOR_PID));
+        let file = editor.open_file("file", O_WRONLY).await.unwrap();
+        let status = volume.get_attributes(file.number, Some(file.handle), editor.caller).await;
+        _ = output.close_file().await;
+        assert_eq!(file.write_bytes(status.unwrap().size, "!").await, Err(Errno::ESTALE));
+    });
+}
+
+/// A known bug: the first page read of a new mapping equals that of a reload.
+#[test]
+#[should_panic(expected = "the store is applied to other contents")]
+fn process_that_has_read_a_dropped_rewrite_cannot_edit_through_a_new_mapping() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        let (output, editor) =
+            (begin_rewrite(&volume, 1).await, Process::new(&volume, SURVIVOR_PID));
+        assert_eq!(editor.read_file("file").await, "prefix");
+        _ = output.close_file().await;
+        let file = editor.open_file("file", O_RDWR).await.unwrap();
+        volume.read_pages(file.handle, 0, 3, editor.caller).await.unwrap();
+        let flags = (OpenFlags(0), WriteFlags::FUSE_WRITE_CACHE);
+        _ = volume.write_file(file.handle, 0, "oXd".into(), flags, ThreadId::UNMAPPED).await;
+        _ = file.close_file().await;
+        assert!(
+            mounts.read_remotely("file").await != "oXd",
+            "the store is applied to other contents"
+        );
     });
 }

@@ -99,27 +99,62 @@ fn another_processs_lock_does_not_prevent_the_copy() {
     });
 }
 
+/// A known bug: a stale save begins with the same requests, and its copy must precede them.
 #[test]
-fn header_edit_makes_a_copy_only_if_it_continues_as_a_save() {
-    for next_call in ["close", "write", "truncate"] {
-        run_with_page_cache(async |mounts| {
-            let editor = Process::new(&mounts.local, 2);
-            editor.write_file("f", &"o".repeat(1000)).await.unwrap();
-            mounts.write_remotely("f", 500, "remote").await;
-            let mut expected = vec![format!("{}remote{}", "o".repeat(500), "o".repeat(494))];
-            let file = editor.open_file("f", O_RDWR).await.unwrap();
-            file.read_bytes(0, 6).await.unwrap();
-            file.write_bytes(0, "header").await.unwrap();
-            sleep(60 * SECOND).await;
-            match next_call {
-                "write" => file.write_bytes(6, "body").await.unwrap(),
-                "truncate" => file.set_size(6).await.unwrap(),
-                _ => expected.clear(),
-            }
-            file.close_file().await.unwrap();
-            assert_eq!(read_trash(mounts, "f").await, expected, "{next_call}");
-        });
-    }
+#[should_panic(expected = "the header edit needs room for a copy")]
+fn header_edit_after_a_remote_edit_of_another_range_makes_no_copy() {
+    run_with_page_cache(async |mounts| {
+        let editor = Process::new(&mounts.local, 2);
+        editor.write_file("f", &"o".repeat(1000)).await.unwrap();
+        mounts.write_remotely("f", 500, "remote").await;
+        let file = editor.open_file("f", O_RDWR).await.unwrap();
+        file.read_bytes(0, 6).await.unwrap();
+        file.write_bytes(0, "header").await.and(file.close_file().await).unwrap();
+        assert!(count_trash_entries(mounts).await == 0, "the header edit needs room for a copy");
+    });
+}
+
+#[test]
+fn save_whose_body_has_its_own_descriptor_copies_the_remote_version() {
+    run_with_page_cache(async |mounts| {
+        let editor = Process::new(&mounts.local, 2);
+        editor.write_file("f", &"o".repeat(1000)).await.unwrap();
+        mounts.write_remotely("f", 994, "remote").await;
+        let file = editor.open_file("f", O_RDWR).await.unwrap();
+        file.read_bytes(0, 1000).await.unwrap();
+        file.write_bytes(0, "header").await.and(file.close_file().await).unwrap();
+        editor.write_at("f", O_RDWR, 6, &"n".repeat(994)).await.unwrap();
+        assert_eq!(read_trash(mounts, "f").await, ["o".repeat(994) + "remote"]);
+    });
+}
+
+#[test]
+fn copies_of_own_versions_do_not_purge_the_remote_version() {
+    run_with_page_cache(async |mounts| {
+        let editor = Process::new(&mounts.local, 2);
+        editor.read_file("file").await;
+        mounts.write_remotely("file", 0, "remote").await;
+        editor.read_file("file").await;
+        for contents in ["1", "2", "3", "4", "5"] {
+            editor.truncate_path("file").await.unwrap();
+            editor.write_at("file", O_RDWR, 0, contents).await.unwrap();
+        }
+        sleep(SECOND).await;
+        assert_eq!(read_trash(mounts, "file").await, ["4", "3", "2", "remote"]);
+    });
+}
+
+#[test]
+fn full_servers_refuse_a_truncation_by_path_that_may_lose_a_remote_version() {
+    run_with_page_cache(async |mounts| {
+        let editor = Process::new(&mounts.local, 2);
+        editor.read_file("file").await;
+        mounts.write_remotely("file", 0, "remote").await;
+        editor.read_file("file").await;
+        crate::rewrite_ends::fill_disks(mounts);
+        assert_eq!(editor.truncate_path("file").await, Err(Errno::ENOSPC));
+        assert_eq!(mounts.read_remotely("file").await, "remote");
+    });
 }
 
 #[test]
