@@ -20,6 +20,7 @@ and `ftruncate` cannot empty a file on full servers. So two gaps remain, each wi
 
 A tester found five faults in the first version. The new copies purged a colleague's version, which now has its own limit. A failed optional copy counted as a required one, and its space failed the next step.
 A retry cancelled the copy for a kill. And an `ftruncate` that ended at an unlock or `fsync`, as in `qemu-img convert`, had no pin.
+A logger also kept an emptied log pinned, so descriptors with `O_APPEND` no longer count.
 
 **Cost.** Those calls first download and upload the old version: 7 or 8 round trips for a small file, and 0.3 s for 40 MiB on one machine. That includes each `numpy.save` over a file,
 which fails with `ENOSPC` if the copy does not fit. `truncate` by path frees space only when its copy expires. Each `close` that ends a rewrite reads the caller's descriptors. Other overwrites free space 5 s later.

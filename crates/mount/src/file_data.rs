@@ -150,7 +150,7 @@ impl Volume {
         if offset == 0
             && !is_append
             && !session.inspect_state(|state| state.is_locked_by(base.process.pid))
-            && base.may_begin_unchecked_save()
+            && base.may_begin_unchecked_save(&session.get_base())
         {
             open_file.apply_change(caller, Change::Claim(Some(offset..end))).await?;
             if base.may_lack_changes(&session.get_base()) {

@@ -172,10 +172,16 @@ impl BaseTracker {
     }
 
     /// Returns whether a write at offset 0 may begin a save that no check can refuse. After a read
-    /// through the descriptor, it equals an edit of the first record.
-    pub(crate) fn may_begin_unchecked_save(&self) -> bool {
+    /// or an edit through the descriptor, it equals an edit of the first record. `status` is the session's base.
+    pub(crate) fn may_begin_unchecked_save(&self, status: &FileStatus) -> bool {
         let state = self.state.lock();
-        state.read_pass.is_some()
+        let has_reloaded = || {
+            let base = self.write_back.bases.lock().find_base(self.process, &self.path);
+            base.is_some_and(|it| {
+                it.is_read() && it.may_lack_changes(Contents::new(self.file_id, status))
+            })
+        };
+        (state.read_pass.is_some() || (state.is_saving && has_reloaded()))
             && !self.write_back.is_ordered_by_lock(
                 self.process,
                 &self.display_path,

@@ -570,3 +570,15 @@ fn process_that_has_read_a_dropped_rewrite_cannot_edit_through_a_new_mapping() {
         );
     });
 }
+
+#[test]
+fn killed_appender_of_an_emptied_log_makes_no_copy() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        let file = Process::new(&volume, SURVIVOR_PID).open_file("file", O_WRONLY).await.unwrap();
+        file.set_size(0).await.and(file.close_file().await).unwrap();
+        Process::new(&volume, 1).write_at("file", O_WRONLY | O_APPEND, 0, "line").await.unwrap();
+        sleep(SECOND).await;
+        assert_eq!(count_trash_entries(mounts).await, 0);
+    });
+}

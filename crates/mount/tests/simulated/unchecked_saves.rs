@@ -193,3 +193,32 @@ fn one_descriptor_copies_each_remote_version_that_it_overwrites() {
         assert_eq!(read_trash(mounts, "file").await, ["second", "first"]);
     });
 }
+
+/// Overwrites the end of a remote version after a header read, and its start after `delay`.
+fn assert_late_header_write_copies_the_remote_version(delay: std::time::Duration) {
+    run_with_page_cache(async |mounts| {
+        let editor = Process::new(&mounts.local, 2);
+        editor.read_file("file").await;
+        mounts.write_remotely("file", 0, "remote").await;
+        editor.open_file("file", O_RDONLY).await.unwrap().read_bytes(0, 1).await.unwrap();
+        let file = editor.open_file("file", O_RDWR).await.unwrap();
+        file.write_bytes(3, "END").await.unwrap();
+        sleep(delay).await;
+        file.write_bytes(0, "TOP").await.and(file.close_file().await).unwrap();
+        let copies = read_trash(mounts, "file").await;
+        assert!(copies != ["remEND"], "the copy has the save's earlier edits");
+        assert_eq!(copies, ["remote"]);
+    });
+}
+
+#[test]
+fn save_that_writes_its_header_last_copies_the_remote_version() {
+    assert_late_header_write_copies_the_remote_version(SECOND / 10);
+}
+
+/// A known bug: until the header, the save equals an edit of one record.
+#[test]
+#[should_panic(expected = "the copy has the save's earlier edits")]
+fn slow_save_that_writes_its_header_last_copies_the_remote_version() {
+    assert_late_header_write_copies_the_remote_version(3 * SECOND);
+}
