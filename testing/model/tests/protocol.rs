@@ -206,6 +206,24 @@ fn legacy_proposals_keep_one_winner() {
 /// At most f members of the new placement have the root, and liars withhold its corroboration.
 #[test]
 fn certified_root_of_an_earlier_epoch_blocks_no_read() {
-    let (_, build_scenario) = RANDOM_FAMILIES.into_iter().find(|it| it.0 == "rollbacks").unwrap();
-    explore_random_runs(build_scenario, 22_977..22_978).unwrap();
+    replay_seed("rollbacks", 22_977);
+}
+
+fn replay_seed(family: &str, seed: u64) {
+    let (_, build_scenario) = RANDOM_FAMILIES.into_iter().find(|it| it.0 == family).unwrap();
+    explore_random_runs(build_scenario, seed..seed + 1).unwrap();
+}
+
+/// Open: journal/bugs/new-certified-root-lacked-corroboration.md.
+#[test]
+#[should_panic(expected = "ReadProgress is violated")]
+fn certified_root_of_an_earlier_epoch_blocks_no_read_with_fewer_than_r_honest_members() {
+    replay_seed("small-grids", 1_003_539);
+}
+
+/// Open: journal/bugs/new-second-move-outran-the-data.md.
+#[test]
+#[should_panic(expected = "MoveProgress is violated")]
+fn second_move_finishes_before_the_first_has_copied_the_data() {
+    replay_seed("small-grids", 1_045_360);
 }

@@ -12,7 +12,7 @@ use truckee_testkit::run_simulation;
 use truckee_transport::{Caller, Handler, Outcome};
 
 use crate::raw_writer::RawWriter;
-use crate::support::{drop_requests, map_response, reopen_file};
+use crate::support::{drop_request, drop_requests, map_response, reopen_file};
 
 /// Makes the promises of four shares show `version` as applied, for one second.
 fn report_lagging_shares(writer: &RawWriter, version: Version) {
@@ -133,5 +133,36 @@ fn write_outlasts_the_fences_of_a_dead_client_while_two_servers_are_down() {
         let contents = vec![2; writer.old_contents.len()];
         writer.file.write(0, contents.clone()).await.unwrap();
         writer.assert_readable_and_writable(&contents).await;
+    });
+}
+
+#[test]
+fn truncation_that_hash_votes_have_decided_survives_three_other_acceptors() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let (grid, client) = (&writer.grid, writer.grid.create_client());
+        for (index, server) in writer.holders.iter().enumerate() {
+            let refuse_request =
+                move |handler: &dyn Handler, caller: &Caller, request| match request {
+                    Request::File(_, FileRequest::Propose { .. }) if index >= 5 => {
+                        Outcome::Ready(Err(Refusal::DiskFull))
+                    }
+                    Request::File(
+                        _,
+                        FileRequest::PublishRoot { .. } | FileRequest::Commit { .. },
+                    ) => drop_request(),
+                    request => handler.handle_request(caller, request),
+                };
+            grid.set_interceptor(*server, Some(Arc::new(refuse_request)));
+        }
+        client.open_file(&writer.capability).await.unwrap().set_size(0).await.unwrap();
+        client.process.kill_process();
+        writer.holders.iter().for_each(|server| grid.kill_server(*server));
+        for server in &writer.holders[3..] {
+            grid.set_interceptor(*server, None);
+            grid.start_server(*server);
+        }
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(reopen_file(grid, &writer.file).await.get_status().await.unwrap().size, 0);
     });
 }
