@@ -112,7 +112,8 @@ impl Actor {
         match self.client.create_file(self.world.plan.encoding, size).await {
             Ok(file) => {
                 self.world.count_event(Event::FileCreated);
-                let file = SimulatedFile::new(&self.world.grid, &file, start_time);
+                let file =
+                    SimulatedFile::new(&self.world.grid, &self.world.observer, &file, start_time);
                 self.world.state.lock().side_files.push((file, size));
                 Ok(())
             }

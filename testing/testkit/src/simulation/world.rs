@@ -33,13 +33,27 @@ pub(super) struct SimulatedFile {
 
 impl SimulatedFile {
     /// Describes `file`, whose creation began at `start_time` and has just returned.
-    pub(super) fn new(grid: &SimulatedGrid, file: &File, start_time: Instant) -> Self {
+    pub(super) fn new(
+        grid: &SimulatedGrid,
+        observer: &Observer,
+        file: &File,
+        start_time: Instant,
+    ) -> Self {
         let shares = file.list_shares();
         let racks = shares.iter().map(|share| &*share.rack);
+        // `shares` has the racks of the current roster, which may have changed during the creation.
+        let quorums = Quorums::compute(&file.get_encoding(), racks).unwrap_or_else(|_| {
+            let file_id = file.get_capability().get_file_id();
+            let placement =
+                observer.list_placements().into_iter().rfind(|it| it.file_id == file_id);
+            let members = placement.expect("a server has received the placement").members;
+            Quorums::compute(&file.get_encoding(), members.iter().map(|member| &*member.rack))
+                .expect("the placement is valid")
+        });
         Self {
             capability: file.get_capability().clone(),
             holders: grid.list_holders(file),
-            quorums: Quorums::compute(&file.get_encoding(), racks).expect("the placement is valid"),
+            quorums,
             creation: start_time..=Instant::now(),
         }
     }
@@ -133,7 +147,7 @@ impl World {
             let start_time = Instant::now();
             let file = creator.create_file(plan.encoding, size).await?;
             recorder.finish_write(handle, 0, WriteOutcome::Acknowledged { version: 1, size });
-            files.push(SimulatedFile::new(&grid, &file, start_time));
+            files.push(SimulatedFile::new(&grid, &observer, &file, start_time));
         }
         let mut world = Self {
             unreliable_servers: random.choose_subset(&files[0].holders, plan.unreliable_count),
