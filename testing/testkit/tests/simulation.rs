@@ -129,3 +129,8 @@ fn write_that_meets_a_lease_has_a_definite_outcome() {
 fn managed_write_finishes_under_tolerable_faults() {
     run_managed_seed(93_001_598).unwrap();
 }
+
+#[test]
+fn harness_describes_a_file_whose_racks_change_during_its_creation() {
+    run_managed_seed(103_001_392).unwrap();
+}
