@@ -66,6 +66,8 @@ pub struct SyncRound<'a> {
     own_state: SyncState,
     /// The members that have not answered, and that the roster does not mark lost.
     silent_shares: ShareSet,
+    /// The members that the roster marks lost.
+    lost_shares: ShareSet,
     reports: BTreeMap<ShareIndex, (SyncState, Option<Arc<SignedProposal>>)>,
     fast_votes: BTreeMap<ShareIndex, FastVotes>,
     /// The members that hold only the hashes of their proposal.
@@ -94,6 +96,7 @@ impl<'a> SyncRound<'a> {
             placement,
             own_state,
             silent_shares: live,
+            lost_shares: placement.get_all_shares().difference(live),
             reports: BTreeMap::new(),
             fast_votes: BTreeMap::new(),
             hash_holders: ShareSet::default(),
@@ -193,9 +196,8 @@ impl<'a> SyncRound<'a> {
         let witnessed = self.select_by_state(SyncState::Witnessed);
         let reporters = self.select_by_state(SyncState::RolledBack);
         let rolled_back = reporters.difference(self.select_by_state(SyncState::Copied));
-        // A lost or wiped member may have held a write, just as a silent one may.
-        let lost_shares =
-            self.placement.get_all_shares().difference(reporters.union(self.silent_shares));
+        // A lost member may have held a write, just as a silent one may. One that answers without a
+        // share may only have missed the creation, which must not block a restart without two racks.
         let max_lost_count = usize::from(self.placement.quorums.two_rack_shares)
             .saturating_sub(self.silent_shares.count_shares());
         let members = self.silent_shares.iter().map(|index| self.placement.get_member(index));
@@ -204,7 +206,7 @@ impl<'a> SyncRound<'a> {
                 reporters
             }
             0 => reporters.difference(rolled_back),
-            1 | 2 if lost_shares.count_shares() <= max_lost_count => {
+            1 | 2 if self.lost_shares.difference(reporters).count_shares() <= max_lost_count => {
                 self.select_by_state(SyncState::Restarted)
             }
             // Witnesses lag, so some may be old disks. W members include 2W - N of every write quorum.

@@ -348,29 +348,34 @@ fn shares_only_serve_reads_while_an_unfetchable_proposal_has_no_write_quorum() {
     });
 }
 
-/// Three holders of a write are on undetected old disks and two are down. The other two have lost it too.
+/// Three holders of a write are on undetected old disks, two are down, and two are marked lost.
 #[test]
-fn lost_or_wiped_holders_do_not_let_three_old_disks_hide_a_write() {
-    for is_wiped in [false, true] {
-        run_simulation(async {
-            let grid = start_grid(10, 0);
-            let mut empty_disks = take_snapshots(&grid, &grid.list_servers());
-            let (file, holders) = create_current_file(&grid).await;
-            hide_write(&grid, &file, &holders[..3], &holders[3..6]).await;
-            if is_wiped {
-                empty_disks.retain(|(server, _)| holders[6..8].contains(server));
-                restore_snapshots(&grid, &empty_disks);
-                start_servers(&grid, &holders[6..8]);
-            } else {
-                grid.update_roster(|roster| {
-                    for server in &holders[6..8] {
-                        roster.servers[*server].state = ServerState::Lost;
-                    }
-                });
+fn lost_holders_do_not_let_three_old_disks_hide_a_write() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, holders) = create_current_file(&grid).await;
+        hide_write(&grid, &file, &holders[..3], &holders[3..6]).await;
+        grid.update_roster(|roster| {
+            for server in &holders[6..8] {
+                roster.servers[*server].state = ServerState::Lost;
             }
-            assert_unavailable(&grid, &file).await;
         });
-    }
+        assert_unavailable(&grid, &file).await;
+    });
+}
+
+#[test]
+fn member_without_a_share_does_not_block_a_restart_without_two_racks() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let mut empty_disks = take_snapshots(&grid, &grid.list_servers());
+        let (file, holders) = create_current_file(&grid).await;
+        kill_servers(&grid, &holders);
+        empty_disks.retain(|(server, _)| holders[6..8].contains(server));
+        restore_snapshots(&grid, &empty_disks);
+        start_servers(&grid, &holders[..8]);
+        assert_contents(&reopen_file(&grid, &file).await, FIRST).await;
+    });
 }
 
 /// A limit of docs/rollbacks.md: the answers equal those of a grid that restarts with two restored disks.
