@@ -120,6 +120,26 @@ fn write_with_rwf_sync_commits_no_part_of_a_large_write() {
     }
 }
 
+/// The other descriptor writes first, because its write would wait for the end of the call.
+#[test]
+fn close_of_an_earlier_writer_commits_no_part_of_a_large_write() {
+    let (grid, root) = start_grid();
+    let [mount, observer] =
+        [&[][..], &["--pin"]].map(|options| Mount::start(&grid, &root, options));
+    let [file, other] = [(); 2].map(|()| mount.open_or_create("image"));
+    let (data, size) = (vec![1; LARGE_BYTES], LARGE_BYTES as u64);
+    other.write_all_at(&[1], size).unwrap();
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| file.write_all_at(&data, 0).unwrap());
+        while !writer.is_finished() && read_range(&file, 0, 1).unwrap() != [1] {}
+        close_file(other).unwrap();
+        // An `open` on the observer pins the version that the `close` has acknowledged, or a later one.
+        let version = File::open(observer.get_path("image")).unwrap();
+        let bytes = [0, size - 1, size].map(|it| read_range(&version, it, 1).unwrap()[0]);
+        assert_eq!(bytes, [1; 3], "part of the call is committed");
+    });
+}
+
 #[test]
 fn appends_from_page_aligned_buffers_do_not_interleave() {
     const RECORD_BYTES: usize = 3 << 20;
