@@ -20,7 +20,6 @@ use fuser::{
 use futures::FutureExt;
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
-use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 use truckee_directory::{FileKind, MAX_NAME_BYTES};
 
@@ -33,6 +32,7 @@ use crate::lock_table::{LockKind, LockRequest};
 use crate::namespace::Creation;
 use crate::open_file::has_flag;
 use crate::parallel_writers::ParallelWriters;
+use crate::request_runner::RequestRunner;
 use crate::size_probe::{RemovalReply, SizeProbe};
 use crate::volume::Volume;
 
@@ -45,7 +45,7 @@ const GENERATION: Generation = Generation(0);
 pub(crate) struct Dispatcher {
     volume: Arc<Volume>,
     size_probe: Arc<SizeProbe>,
-    runtime: Handle,
+    runner: RequestRunner,
     parallel_writers: Arc<ParallelWriters>,
     /// The locks, opens and changes in progress, which a signal to their caller interrupts.
     interrupts: Arc<Mutex<HashMap<RequestId, CancellationToken>>>,
@@ -96,27 +96,25 @@ fn build_creation(
 }
 
 impl Dispatcher {
-    pub(crate) fn new(volume: Arc<Volume>, size_probe: Arc<SizeProbe>) -> Self {
+    pub(crate) fn new(
+        volume: Arc<Volume>,
+        size_probe: Arc<SizeProbe>,
+        runner: RequestRunner,
+    ) -> Self {
         Self {
             volume,
             size_probe,
-            runtime: Handle::current(),
+            runner,
             parallel_writers: Arc::default(),
             interrupts: Arc::default(),
         }
     }
 
-    /// Runs a request on this thread until it first waits, and from then on as a task. A buffered
-    /// write thus needs no other thread, and a request that waits for the grid blocks none.
     fn run_request<F>(&self, request: impl FnOnce(Arc<Volume>) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let _runtime_guard = self.runtime.enter();
-        let mut future = Box::pin(request(self.volume.clone()));
-        if future.as_mut().now_or_never().is_none() {
-            self.runtime.spawn(future);
-        }
+        self.runner.run_request(|| request(self.volume.clone()));
     }
 
     fn set_lock(
@@ -210,7 +208,7 @@ impl Filesystem for Dispatcher {
     }
 
     fn forget(&self, _: &Request, number: INodeNo, count: u64) {
-        let _runtime_guard = self.runtime.enter();
+        let _runtime_guard = self.runner.runtime.enter();
         self.volume.forget_lookups(number, count);
     }
 
@@ -583,7 +581,7 @@ impl Filesystem for Dispatcher {
         _: OpenFlags,
         reply: ReplyEmpty,
     ) {
-        let _runtime_guard = self.runtime.enter();
+        let _runtime_guard = self.runner.runtime.enter();
         self.volume.release_listing(handle);
         reply.ok();
     }

@@ -37,6 +37,7 @@ mod read_pass;
 mod read_run;
 mod recovery;
 mod rename;
+mod request_runner;
 mod session;
 mod size_probe;
 mod trash_copy;
@@ -63,6 +64,7 @@ use crate::linux::LinuxKernel;
 pub use crate::listing::ListedEntry;
 pub use crate::lock_table::{LockKind, LockRequest};
 pub use crate::namespace::Creation;
+use crate::request_runner::{RequestRunner, RuntimeGuard};
 use crate::size_probe::SizeProbe;
 pub use crate::unsaved::{BaseComparison, ExtentSource, UnsavedChanges};
 pub use crate::volume::Volume;
@@ -120,6 +122,7 @@ pub struct Mount {
     unmounter: SessionUnmounter,
     request_loop: JoinHandle<io::Result<()>>,
     _watchdog: Option<Watchdog>,
+    _runtime_guard: RuntimeGuard,
 }
 
 fn build_kernel_error(
@@ -169,7 +172,8 @@ impl Mount {
         let kernel =
             Arc::new(LinuxKernel { notifier: OnceLock::new(), size_probe: size_probe.clone() });
         let volume = Arc::new(Volume::new(root, mount_point.clone(), options, kernel.clone()));
-        let dispatcher = Dispatcher::new(volume.clone(), size_probe.clone());
+        let (runner, _runtime_guard) = RequestRunner::new();
+        let dispatcher = Dispatcher::new(volume.clone(), size_probe.clone(), runner);
         let mut session = Session::new(dispatcher, &mount_point, &config).map_err(to_error)?;
         let unmounter = session.unmount_callable();
         kernel.notifier.get_or_init(|| session.notifier());
@@ -180,7 +184,7 @@ impl Mount {
             .ok();
         let request_loop = spawn_blocking(|| session.run());
         size_probe.cache_directory().await;
-        Ok(Self { volume, mount_point, unmounter, request_loop, _watchdog })
+        Ok(Self { volume, mount_point, unmounter, request_loop, _watchdog, _runtime_guard })
     }
 
     /// Serves until `shutdown` completes or someone unmounts. Then it unmounts and commits all
