@@ -18,6 +18,7 @@ Linux holds the inode's lock during `fsync`, and took it exclusively for each wr
 | Parallel writes | 16 | 37 (16 to 59) | 17 (8 to 19) |
 
 The target of 15 ms is missed. A burst still needs two commits in turn, each with a read for its unaligned edits.
+[A later fix](bugs/new-sync-writes-and-pages-cut-a-call.md) limits parallel writes to synchronous descriptors.
 
 ## Sequential transfers
 

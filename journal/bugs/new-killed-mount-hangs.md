@@ -16,4 +16,5 @@ The old code exits there too.
 **Cost.** One idle process and one thread for each mount.
 
 **Test.** `mappings::requests_fail_while_a_thread_of_a_killed_mount_remains` in `crates/cli/tests/mount` stops a thread at its exit with `ptrace`, and fails
-without the watchdog. `mount_that_is_killed_during_an_invalidation_exits` beside it has the original case. It has not been run with the fix on a kernel that hangs.
+without the watchdog. `mount_that_is_killed_during_an_invalidation_exits` beside it has the original case, and another test swaps its pages. Both pass on Linux 7.3 without the
+watchdog, and have not been run with it on a kernel that hangs. `requests_fail_after_a_kill_of_the_mount_and_its_watchdog` is an expected failure.

@@ -16,13 +16,14 @@ Descriptors with and without `O_SYNC` no longer share the inode's lock.
 `lease_adds_no_round_trip_to_an_edit` failed. Each of three crashes of an appending mount also failed another mount's append with `EBUSY`, which would cost ordinary
 logs their lines. So a `writev` whose first 256 buffers have at most 4 KiB can still be interleaved, as were 48 of 80 with 1,000 buffers of 10 bytes.
 
-**What else remains.**
+That threshold was tried again, since its round trips alone would be acceptable. A partition just after one mount's 4 KiB append then failed another
+mount's append with `EBUSY`. That is worse than the bug. `partition_during_a_small_append_fails_no_later_append` has the case.
 
-- A crash can leave the start of an append or `O_SYNC` write of several requests. Bug 66 shows that no fix exists.
-- A write with `RWF_SYNC` or `RWF_DSYNC` commits the start of another thread's call. It shares the inode's lock, so the mount cannot take that before the reply.
-  Until then a call that has ended looks like one whose thread is delayed. Exclusive locks for all writes would end this, and
-  [made durable edits 60 times slower](../mount-transfers.md).
-- A write-back of mapped pages that fills the version's 1,700 tree nodes during a call cuts it. No fix was tried.
+A third attempt took the lease only for a `writev` of 128 buffers or more, which it read from `/proc/TID/syscall`. It worked on real processes, and was
+reverted: that file shows a caller's registers, which the mount must not inspect. The request itself equals that of a plain append.
+
+**What else remains.** A crash can leave the start of an append or `O_SYNC` write of several requests. Bug 66 shows that no fix exists.
+[Another fix](new-sync-writes-and-pages-cut-a-call.md) covers `RWF_SYNC` and mapped pages.
 
 An append that holds the lease for longer than `--busy-timeout` fails other mounts' appends with `EBUSY`, which write nothing. That is the rule for any writer.
 
@@ -30,5 +31,5 @@ An append that holds the lease for longer than `--busy-timeout` fails other moun
 The previous release build made 447 and 336.
 A crash during one blocks other mounts' appends for 12 s, and they fail with `EBUSY` after 5 s. A background commit or an unlock after buffered writes starts a thread.
 
-**Test.** `large_writes.rs` in `crates/mount/tests/simulated`, with four expected failures, and `atomicity::other_threads_commit_no_part_of_a_large_write` in
+**Test.** `large_writes.rs` in `crates/mount/tests/simulated`, with three expected failures, and `atomicity::other_threads_commit_no_part_of_a_large_write` in
 `crates/cli/tests/mount`. On real processes, 67 of 80 records of 1,000 buffers were mixed before and none after. Through two inodes it was 16 of 16, and then none.
