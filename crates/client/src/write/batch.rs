@@ -243,11 +243,31 @@ impl<'a> Batch<'a> {
         if root.write_id != pending.write_id {
             let commit = Box::pin(self.driver.wait_until_committed(Some(&root)));
             commit.await.map_err(to_indeterminate)?;
+            if self.driver.host.empty_bodies.contains(&(root.version, root.write_id)) {
+                return Box::pin(self.handle_own_empty_version(&write)).await;
+            }
             return Box::pin(self.handle_loss(root.version, &write)).await;
         }
         let callers = self.edits.drain(..).map(|queued| queued.sender).zip(sizes).collect();
         self.driver.acknowledge_batch(DecidedBatch { root, callers });
         Ok(())
+    }
+
+    /// Follows the empty version with which this writer has replaced `write`. The full disks that caused
+    /// it may have reported space since.
+    async fn handle_own_empty_version(&mut self, write: &Write) -> Result<()> {
+        self.check_admission(write)?;
+        let (digest, placement) =
+            (write.body.compute_digest(), self.context.remote.get_placement());
+        if self.driver.host.empty_bodies.iter().any(|(_, id)| id.is_withdrawal_of(&digest)) {
+            let full_count = placement.members.len() - usize::from(placement.quorums.write) + 1;
+            return Err(Error::DiskFull { full_count });
+        }
+        if self.driver.machine.get_session().is_none() {
+            return self.handle_loss(write.body.version, write).await;
+        }
+        self.head_state = HeadState::Suspect;
+        self.driver.back_off().await
     }
 
     /// Fails the edits that may not be applied again, now that another body has won `version`.

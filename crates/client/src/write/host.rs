@@ -74,6 +74,8 @@ pub(super) struct Host {
     pub(super) contention: Contention,
     /// Whether all edits of the latest batch may use a full server's reserve.
     pub(super) uses_reserve: bool,
+    /// The empty bodies that this writer has generated for the latest such version.
+    pub(super) empty_bodies: Vec<(truckee_format::Version, truckee_format::WriteId)>,
     /// The tree root that was last proved, with its changes and their siblings.
     proved_tree: Option<(Hash, Vec<Change>, Vec<Hash>)>,
 }
@@ -85,6 +87,7 @@ impl Host {
             precondition: None,
             contention: Contention::default(),
             uses_reserve: false,
+            empty_bodies: Vec::new(),
             proved_tree: None,
         }
     }
@@ -153,6 +156,8 @@ impl WriterHost for Host {
         if let Some(digest) = withdrawn_digest {
             body.write_id = body.write_id.into_withdrawal(&digest);
         }
+        self.empty_bodies.retain(|(version, _)| *version == body.version);
+        self.empty_bodies.push((body.version, body.write_id));
         if let Some(precondition) = &self.precondition {
             precondition.record_attempt(body.write_id);
         }

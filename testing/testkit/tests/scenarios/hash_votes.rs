@@ -105,6 +105,31 @@ fn write_fails_with_no_space_if_three_servers_are_full_and_one_is_down() {
     });
 }
 
+/// The servers report space in each reply, as if another program kept freeing and filling their disks.
+#[test]
+fn withdrawal_that_takes_two_ballots_is_no_conflict() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, contents) = create_filled_file(&grid, 64 * KIB).await;
+        wait_until_current(&file).await;
+        for server in &grid.list_holders(&file)[..4] {
+            let is_first_withdrawal = AtomicBool::new(true);
+            let refuse_proposal = move |handler: &dyn Handler, caller: &Caller, request| {
+                if matches!(&request, Request::File(_, FileRequest::Propose { payload, .. })
+                    if !payload.runs.is_empty() || is_first_withdrawal.swap(false, Ordering::Relaxed))
+                {
+                    return truckee_transport::Outcome::Ready(Err(Refusal::DiskFull));
+                }
+                handler.handle_request(caller, request)
+            };
+            grid.set_interceptor(*server, Some(Arc::new(refuse_proposal)));
+        }
+        let result = reopen_file(&grid, &file).await.write(0, vec![7; 64 << 10]).await;
+        assert!(matches!(result, Err(Error::DiskFull { .. })), "{result:?}");
+        assert_contents(&file, &contents).await;
+    });
+}
+
 #[test]
 fn liars_cannot_report_a_withdrawal_as_a_fork() {
     run_simulation(async {
