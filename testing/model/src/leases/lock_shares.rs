@@ -318,12 +318,9 @@ impl Shares {
             self.placement.quorums.is_fast_quorum(&self.placement.encoding, acceptors);
     }
 
-    /// Asks all shares to confirm an accepted change. A decided change gets its root instead.
+    /// Asks all shares to confirm an accepted change.
     pub(super) fn confirm_change(&mut self) {
-        if self.is_decided {
-            return self.close_version();
-        }
-        if !self.is_accepted {
+        if self.is_decided || !self.is_accepted {
             return;
         }
         let (proposal, now, mutation) =

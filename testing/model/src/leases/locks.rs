@@ -21,9 +21,17 @@ use crate::records::{replace_quorums, sign_record};
 
 const STEP_COUNT: usize = 1500;
 const CLIENT_COUNT: usize = 3;
-/// k, N, f and W. Each k is above f, since an exclusive holder otherwise always commits an empty version.
-const CONFIGURATIONS: [(u8, u8, u8, u8); 5] =
-    [(2, 4, 1, 3), (2, 5, 1, 4), (3, 10, 2, 7), (3, 10, 2, 8), (5, 10, 2, 8)];
+/// k, N, f and W.
+const CONFIGURATIONS: [(u8, u8, u8, u8); 8] = [
+    (1, 4, 1, 3),
+    (1, 5, 1, 4),
+    (1, 10, 2, 7),
+    (2, 4, 1, 3),
+    (2, 5, 1, 4),
+    (3, 10, 2, 7),
+    (3, 10, 2, 8),
+    (5, 10, 2, 8),
+];
 
 /// An unsafe variant of shared and exclusive leases.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
