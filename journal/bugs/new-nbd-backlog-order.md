@@ -19,6 +19,9 @@ sent its write before B's or after it. But the order matters only if one of the 
 So the export records each applied write that has passed an earlier arrival. Before the passed write starts, its connection must prove to be open.
 Otherwise it changes only the other bytes, as in arrival order. It then gets `EIO`, because it may have been the newer one.
 
+The model tester `breakcore` showed that this gave `EIO` to a live client whose earlier proofs had used all four early bytes. One byte is now reserved for this proof,
+and only silence ends its wait. The test is `passed_write_succeeds_after_many_proofs_without_a_reply`.
+
 We rejected two designs without building them. `EIO` for every such overlap would fail `fio` with several busy connections. Ending the precedence at B's
 `NBD_CMD_DISC` misses a client that has vanished, and a request behind B's own backlog.
 
@@ -28,7 +31,7 @@ Writes behind two backlogs that arrive within one timer interval are ordered by 
 **Cost.** One more descriptor for each Unix connection. While a backlog exists, one or two system calls for it at each wakeup of a
 connection with a backlog, and at each write of another connection. A write that the network or a proxy still holds no longer gets precedence
 from a backlog whose length is known. It follows the rules for [delayed writes](45-nbd-delayed-write.md).
-A passed write waits for a round trip and up to 40 ms. A live client gets a false `EIO` for it if it sends `NBD_CMD_DISC` before the reply, or can give no proof for 4 s.
+A passed write waits for a round trip and up to 40 ms. A live client gets a false `EIO` for it if it sends `NBD_CMD_DISC` before the reply, or acknowledges no output for 4 s.
 
 **Test.** `reconnects::write_behind_one_backlog_is_ordered_by_its_own_arrival`, `writes_behind_two_backlogs_are_ordered_by_their_own_arrival`
 and `write_behind_a_closed_tcp_window_is_ordered_by_its_send_time` in `truckee-nbd`. Also `receive_status_reports_flow_control`, and the two tests in

@@ -169,23 +169,21 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> FramedStream<'a, S> {
         self.liveness.as_ref().map_or(Duration::ZERO, Liveness::get_silence_duration)
     }
 
-    /// Like [`Liveness::get_poll_duration`].
-    pub(crate) fn get_poll_duration(&self) -> Duration {
-        self.liveness.as_ref().map_or(Duration::ZERO, Liveness::get_poll_duration)
-    }
-
     /// Waits for a proof that the client's socket was open from `required_time` on. NBD has no message
-    /// for that, so without other output it queues one byte of the next reply in advance.
+    /// for that, so without other output it queues one byte of the next reply in advance. It leaves
+    /// `reserved_byte_count` of the four bytes that are known in advance.
     pub(crate) fn poll_liveness(
         &mut self,
         context: &mut Context<'_>,
         required_time: Instant,
+        reserved_byte_count: usize,
     ) -> Poll<io::Result<()>> {
         let Some(liveness) = &mut self.liveness else { return Poll::Ready(Ok(())) };
         let magic = get_reply_magic(self.session.has_structured_replies);
         if self.replies.is_empty()
             && liveness.needs_output(required_time)
-            && let Some(byte) = magic.get(self.early_byte_count)
+            && let Some(byte) =
+                magic[..magic.len() - reserved_byte_count].get(self.early_byte_count)
         {
             self.early_byte_count += 1;
             let header = Bytes::copy_from_slice(&[*byte]);

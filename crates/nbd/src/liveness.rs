@@ -98,11 +98,6 @@ impl Liveness {
         self.poll_duration - self.progress_duration
     }
 
-    /// Returns how long [`Self::poll_proof`] has waited in all.
-    pub(crate) fn get_poll_duration(&self) -> Duration {
-        self.poll_duration
-    }
-
     /// Waits until the peer has acknowledged a byte from `required_time` on.
     pub(crate) fn poll_proof(
         &mut self,

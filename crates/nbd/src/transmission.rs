@@ -50,8 +50,6 @@ const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(4);
 /// Asks for a proof that the connection was open from `required_time` on. Dropping it denies that.
 struct ProofRequest {
     required_time: Instant,
-    /// The limit of [`FramedStream::get_poll_duration`]. The connection sets it.
-    deadline: Option<Duration>,
     sender: oneshot::Sender<()>,
 }
 
@@ -59,7 +57,7 @@ type ProofRequests = Mutex<VecDeque<ProofRequest>>;
 
 async fn request_proof(requests: &ProofRequests, required_time: Instant) -> bool {
     let (sender, receiver) = oneshot::channel();
-    requests.lock().push_back(ProofRequest { required_time, deadline: None, sender });
+    requests.lock().push_back(ProofRequest { required_time, sender });
     receiver.await.is_ok()
 }
 
@@ -234,7 +232,8 @@ pub(crate) async fn serve_requests(
             is_closing =
                 is_closing || (backlog.is_none() && cancelled.as_mut().poll(context).is_ready());
             while let Some((hold, _)) = held.front() {
-                match stream.poll_liveness(context, hold.required_time) {
+                // One byte remains for a `ProofRequest`, whose write then produces a reply.
+                match stream.poll_liveness(context, hold.required_time, 1) {
                     _ if has_disconnected => {}
                     Poll::Ready(Ok(())) => {}
                     // What the socket still holds is read past the limits, since it may end with
@@ -264,16 +263,13 @@ pub(crate) async fn serve_requests(
                 stream.queue_reply(reply);
             }
             let mut requests = proof_requests.lock();
-            for request in requests.iter_mut().rev().take_while(|it| it.deadline.is_none()) {
-                request.deadline = Some(stream.get_poll_duration() + PROOF_TIMEOUT);
-            }
             while let Some(request) = requests.pop_front() {
                 if has_disconnected {
                     continue;
                 }
-                match stream.poll_liveness(context, request.required_time) {
+                match stream.poll_liveness(context, request.required_time, 0) {
                     Poll::Ready(Ok(())) => _ = request.sender.send(()),
-                    Poll::Pending if Some(stream.get_poll_duration()) < request.deadline => {
+                    Poll::Pending if stream.get_silence_duration() <= PROOF_TIMEOUT => {
                         requests.push_front(request);
                         break;
                     }

@@ -227,6 +227,31 @@ fn write_of_an_open_connection_follows_a_flow_controlled_backlog() {
     });
 }
 
+/// The held writes use up their early bytes before the passed write needs its proof.
+#[test]
+fn passed_write_succeeds_after_many_proofs_without_a_reply() {
+    const WRITE_COUNT: u64 = 10_000;
+    run_simulation(async {
+        let mut fixture = Fixture::start(1 << 20).await;
+        (fixture.socket_buffer_bytes, fixture.is_flow_controlled) = (1 << 20, true);
+        let (mut busy_client, _) = connect_over_tcp(&fixture, false).await;
+        let mut clients =
+            [connect_over_tcp(&fixture, false).await.0, connect_over_tcp(&fixture, true).await.0];
+        fixture.grid.get_network().isolate_nodes(&[fixture.export_node]);
+        for index in 0..WRITE_COUNT {
+            busy_client.send_write(WRITE_COUNT - index, &[7]).await;
+        }
+        for index in 0..12 {
+            sleep(Duration::from_millis(300)).await;
+            clients[index % 2].send_write(0, b"live").await;
+        }
+        fixture.grid.get_network().heal_partitions();
+        for index in 0..12 {
+            assert_eq!(clients[index % 2].receive_reply(0).await.1, Ok(Vec::new()));
+        }
+    });
+}
+
 /// The end of a payload is still in the closed socket's send buffer when the newer write arrives.
 #[test]
 fn large_write_is_ordered_by_its_header() {
