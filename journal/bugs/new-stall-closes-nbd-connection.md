@@ -11,6 +11,9 @@
 **What failed.** We could not repeat the failure of `fio`, so its cause is unknown. `fio` passed 160 s of short pauses, and 400 s of pauses of 4 to 7.5 s
 of the export or all servers, beside refused writers. A full disk fails it too. The test now prints the output of `fio` and of the export.
 
+That test later failed at its last assertion. A write had met the breaker's lease, and the limit of one log line a second appears to have hidden the conflict that followed.
+The export now always logs its first conflict.
+
 **Cost.** None.
 
 **Test.** `delayed_writes::stall_of_the_export_closes_no_live_connection`.

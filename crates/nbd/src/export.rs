@@ -4,7 +4,7 @@
 //! acknowledged it. Flush and FUA therefore have nothing left to do.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -73,6 +73,8 @@ pub struct Export {
     zero_fill_permits: Semaphore,
     /// When the next failure may be logged, and how many were left out since the last.
     log_state: Mutex<(Instant, u64)>,
+    /// Logs why the export refuses all writes, regardless of [`LOG_INTERVAL`].
+    conflict_log: Once,
 }
 
 /// What one connection's earlier reads and block status requests have fetched.
@@ -158,6 +160,7 @@ impl Export {
             write_order: WriteOrder::default(),
             zero_fill_permits: Semaphore::new(MAX_ZERO_FILL_COUNT),
             log_state: Mutex::new((Instant::now(), 0)),
+            conflict_log: Once::new(),
         })
     }
 
@@ -384,6 +387,8 @@ impl Export {
             };
             let error = match commit.await {
                 Err(error @ (Error::Conflict { .. } | Error::Replaced)) => {
+                    let Failure { message, .. } = error.clone().into();
+                    self.conflict_log.call_once(|| tracing::error!("{message}"));
                     Box::pin(lease.end_lease(error.clone())).await;
                     error
                 }
