@@ -11,6 +11,7 @@
 **What failed.** A first version recorded the copy in the descriptor. Each open then made another, three further saves purged the colleague's version, and a second colleague's got none. Any process's lock prevented the copy.
 A second version spared header edits: it pinned the version, and copied it only once a sixteenth was overwritten. A tester's saves then lost the version through a second descriptor, a mapping or full servers, so that was undone.
 USD writes its header last, so a write at offset 0 after an edit makes the copy too. Edits that were committed before it are in the copy, which has an expected failure.
+That alone did not help USD, which maps only a part of its file. A mapping now counts as a load. A partial `read` does not, because each turn of two header editors would copy the file. That is an expected failure too.
 
 **Cost.** One copy for each colleague's version, and none under the process's own lock. A header edit needs it too, and fails with `ENOSPC` if it does not fit. `unchecked_saves` has that expected failure.
 

@@ -94,6 +94,7 @@ impl Volume {
         open_file.base.record_read(offset, data.len(), contents, open_file.session.get_size());
         let drop_flag = drop_flag.or_else(|| open_file.find_rewrite_drop_flag());
         open_file.base.record_rewrite_read(offset, drop_flag);
+        open_file.base.record_mapping();
         self.share_page_base(&open_file, contents);
         Ok(data)
     }

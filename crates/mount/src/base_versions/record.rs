@@ -78,9 +78,12 @@ pub(super) struct Record {
     /// Whether no read replaces the record before the next check, because the process is copying the
     /// file to a backup.
     pub(super) is_frozen: bool,
-    /// Whether a read has replaced a whole base with another client's version, and no refusal has
+    /// Whether a read has replaced a whole or mapped base with another client's version, and no refusal has
     /// preceded it. The process may have read it only to copy it.
     pub(super) is_reloaded: bool,
+    /// Whether the process has read pages, and has not been refused since. A program that maps a document
+    /// has loaded it, however little of it was read.
+    pub(super) is_mapped: bool,
     /// The contents of the trash copy that the process's last overwrite has made.
     pub(super) copied_base: Option<Arc<Base>>,
     /// The table's count when the process opened the file.

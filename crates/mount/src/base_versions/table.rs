@@ -160,6 +160,9 @@ impl BaseTable {
         let (contents, origin) = (base.get_contents(), Origin::Read);
         let old = self.find_base(reader, path).map(|old| old.record);
         let copied_base = old.as_ref().and_then(|old| old.copied_base.clone());
+        let is_mapped = old.as_ref().is_some_and(|old| old.is_mapped);
+        let has_changed =
+            old.as_ref().is_some_and(|old| old.is_reloaded || old.base.get_contents() != contents);
         let is_loaded = |old: &Record| old.is_whole && old.base.get_contents().size > 0;
         let record = match old.filter(|old| is_loaded(old) || old.is_frozen) {
             Some(old) if old.is_frozen => return,
@@ -168,8 +171,7 @@ impl BaseTable {
             }
             old => {
                 let is_whole = is_whole || old.is_some();
-                let is_reloaded =
-                    old.is_some_and(|old| old.is_reloaded || old.base.get_contents() != contents);
+                let is_reloaded = has_changed && (old.is_some() || is_mapped);
                 Record {
                     base,
                     origin,
@@ -177,6 +179,7 @@ impl BaseTable {
                     partial_base: None,
                     is_frozen: false,
                     copied_base,
+                    is_mapped,
                     is_reloaded,
                     placement_count,
                 }
@@ -215,10 +218,19 @@ impl BaseTable {
                 partial_base,
                 is_frozen,
                 copied_base: None,
+                is_mapped: false,
                 is_reloaded,
                 placement_count,
             };
             self.insert_record(saver, path, record);
+        }
+    }
+
+    /// Follows a page read by `reader`.
+    pub(super) fn record_mapping(&mut self, reader: ProcessId, path: &BasePath) {
+        if let Some(record) = self.find_base(reader, path).and_then(|base| self.find_record(&base))
+        {
+            record.is_mapped = true;
         }
     }
 
@@ -269,7 +281,7 @@ impl BaseTable {
     pub(crate) fn refuse_save(&mut self, base: &SaveBase, path: &str, outcome: &str) -> Failure {
         if let Some(record) = self.find_record(base) {
             // Otherwise a program that reloads only the parts that it needs could never save again.
-            (record.is_whole, record.is_frozen) = (false, false);
+            (record.is_whole, record.is_frozen, record.is_mapped) = (false, false, false);
         }
         tracing::error!(
             "conflict: another client has changed or replaced {path} since process {} read or saved it; {outcome}",

@@ -125,6 +125,11 @@ impl BaseTracker {
         Err(Errno::ESTALE.into())
     }
 
+    /// Follows a page read.
+    pub(crate) fn record_mapping(&self) {
+        self.write_back.bases.lock().record_mapping(self.process, &self.path);
+    }
+
     /// Returns what this mount's commits have made of `contents` since a read has returned them.
     fn follow_own_commits(&self, table: &BaseTable, contents: Contents) -> Contents {
         // Another client may have restored those contents, as by a truncation to 0.

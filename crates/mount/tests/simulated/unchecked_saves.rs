@@ -222,3 +222,32 @@ fn save_that_writes_its_header_last_copies_the_remote_version() {
 fn slow_save_that_writes_its_header_last_copies_the_remote_version() {
     assert_late_header_write_copies_the_remote_version(3 * SECOND);
 }
+
+fn assert_save_after_a_partial_load_copies_the_remote_version(is_mapped: bool) {
+    run_with_page_cache(async |mounts| {
+        let editor = Process::new(&mounts.local, 2);
+        let file = editor.open_file("file", O_RDONLY).await.unwrap();
+        match is_mapped {
+            true => mounts.local.read_pages(file.handle, 0, 1, editor.caller).await.unwrap(),
+            false => file.read_bytes(0, 1).await.unwrap(),
+        };
+        mounts.write_remotely("file", 0, "remote").await;
+        editor.read_file("file").await;
+        editor.write_file("file", "stale").await.unwrap();
+        let copies = read_trash(mounts, "file").await;
+        assert!(!copies.is_empty(), "the remote version is lost");
+        assert_eq!(copies, ["remote"]);
+    });
+}
+
+#[test]
+fn save_of_a_mapped_document_after_a_second_read_copies_the_remote_version() {
+    assert_save_after_a_partial_load_copies_the_remote_version(true);
+}
+
+/// A known bug: a program that checks a header, and later loads the file, sends the same requests.
+#[test]
+#[should_panic(expected = "the remote version is lost")]
+fn save_of_a_partly_read_document_after_a_second_read_copies_the_remote_version() {
+    assert_save_after_a_partial_load_copies_the_remote_version(false);
+}
