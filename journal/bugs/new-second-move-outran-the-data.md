@@ -1,6 +1,6 @@
 # Open: in the model, a second move outran the data
 
-**Found by** the long model check, in `small-grids` at seed 1045360. No simulation or real run has shown it.
+**Found by** the long model check, in `small-grids` at seed 1045360 and `audits` at seed 1039830. No simulation or real run has shown it.
 
 **Symptom.** Members of the second new placement never finished their handover.
 
