@@ -75,7 +75,7 @@ impl Lease {
 
     /// Like [`Self::verify_held`], but it always asks the servers, and so finds every earlier break.
     pub async fn verify_with_renewal(&self) -> Result<bool> {
-        self.guard.driver.renew_lease().await?;
+        self.guard.driver.share_renewal().await?;
         self.verify_held().await
     }
 

@@ -47,6 +47,8 @@ pub(super) struct SessionDriver {
     shared: Arc<SharedFile>,
     generation: u64,
     state: Mutex<State>,
+    /// The result of the last shared renewal, and the `verification_count` up to which it serves.
+    shared_renewal: tokio::sync::Mutex<(u64, Result<()>)>,
 }
 
 #[derive(Default)]
@@ -55,6 +57,8 @@ struct State {
     /// The file's key, once a user has it. Every later request proves it.
     key: Option<Arc<SigningKey>>,
     renewal_task: Option<AbortHandle>,
+    /// The calls of [`SessionDriver::share_renewal`] so far.
+    verification_count: u64,
 }
 
 impl SessionDriver {
@@ -164,6 +168,26 @@ impl SessionDriver {
         task.abort_handle()
     }
 
+    /// Waits for a renewal that starts after this call. Concurrent callers share it, so that their
+    /// requests do not fill the servers' queues.
+    pub(super) async fn share_renewal(self: &Arc<Self>) -> Result<()> {
+        let number = {
+            let count = &mut self.state.lock().verification_count;
+            *count += 1;
+            *count
+        };
+        let last = &mut *self.shared_renewal.lock().await;
+        if last.0 < number {
+            let start_count = self.state.lock().verification_count;
+            *last = match self.renew_lease().await {
+                Ok(()) => (start_count, Ok(())),
+                // Later callers fail too, instead of waiting for a second timeout.
+                Err(error) => (self.state.lock().verification_count, Err(error)),
+            };
+        }
+        last.1.clone()
+    }
+
     /// Fails if it remains unknown whether the lease is held.
     pub(super) async fn renew_lease(self: &Arc<Self>) -> Result<()> {
         let Some(terms) = self.state.lock().machine.build_renewal(self.get_time()) else {
@@ -256,7 +280,8 @@ impl SessionGuard {
         let (shared, mut state) = (file.shared.clone(), State::default());
         add_user(&mut state);
         let generation = shared.identity.allocate_generation();
-        let driver = Arc::new(SessionDriver { shared, generation, state: Mutex::new(state) });
+        let (state, shared_renewal) = (Mutex::new(state), (0, Ok(())).into());
+        let driver = Arc::new(SessionDriver { shared, generation, state, shared_renewal });
         *current = Arc::downgrade(&driver);
         Self { driver, mode, has_left: false }
     }

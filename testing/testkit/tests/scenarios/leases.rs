@@ -404,3 +404,26 @@ fn liar_cannot_restart_the_wait_for_a_lease_release() {
         assert_leased(timeout(Duration::from_secs(1), other.write(0, "lost")).await.unwrap());
     });
 }
+
+#[test]
+fn concurrent_verifications_share_renewals_that_start_after_them() {
+    run_simulation(async {
+        let grid = start_grid(10, 1);
+        let (_, file, other) = create_shared_file(&grid).await;
+        let lease = file.acquire_lease(Exclusive).await.unwrap();
+        let measure_traffic = async |caller_count| {
+            let start_bytes = grid.get_network().count_sent_bytes();
+            let results = join_all((0..caller_count).map(|_| lease.verify_with_renewal())).await;
+            assert!(results.into_iter().all(Result::unwrap));
+            sleep(Duration::from_millis(100)).await;
+            grid.get_network().count_sent_bytes() - start_bytes
+        };
+        measure_traffic(1).await;
+        let (renewal_bytes, total_bytes) = (measure_traffic(1).await, measure_traffic(200).await);
+        // The first caller's renewal has started before the other calls, so it cannot serve them.
+        assert_eq!((total_bytes + renewal_bytes / 2) / renewal_bytes, 2, "the renewal count");
+        other.break_leases().await.unwrap();
+        let results = join_all((0..3).map(|_| lease.verify_with_renewal())).await;
+        assert!(!results.into_iter().any(Result::unwrap));
+    });
+}
