@@ -481,14 +481,17 @@ fn requests_fail_while_a_thread_of_a_killed_mount_remains() {
 #[should_panic(expected = "the read is blocked")]
 fn requests_fail_after_a_kill_of_the_mount_and_its_watchdog() {
     let (grid, _, mut mount) = start_mount(&[]);
-    for task in fs::read_dir(format!("/proc/{}/task", mount.get_pid())).unwrap() {
-        // A thread may have exited since the listing.
-        let children =
-            fs::read_to_string(task.unwrap().path().join("children")).unwrap_or_default();
-        for pid in children.split_whitespace() {
-            crate::common::send_signal(pid.parse().unwrap(), Signal::KILL);
-        }
-    }
+    // The mount point appears before the watchdog starts, but no request is answered until then.
+    mount.get_path("f").metadata().unwrap();
+    // A listing can miss a thread while another one exits.
+    crate::common::wait_until("the watchdog is killed", || {
+        let mut tasks = fs::read_dir(format!("/proc/{}/task", mount.get_pid())).unwrap();
+        let pid = tasks.find_map(|task| {
+            fs::read_to_string(task.ok()?.path().join("children")).ok()?.trim().parse().ok()
+        });
+        pid.inspect(|pid| crate::common::send_signal(*pid, Signal::KILL)).is_some()
+            || mount.read_log().contains("cannot start the watchdog")
+    });
     let result = read_from_killed_mount(&grid, &mut mount);
     assert_ne!(result, Err(RecvTimeoutError::Timeout), "the read is blocked");
     assert_eq!(result, Ok(Err(Some(libc::ENOTCONN))));
