@@ -346,7 +346,7 @@ This run was on commit f2c7366. Its model check found [one more bug](bugs/new-ce
 
 ## The run after those fixes
 
-Of 116,000 new seeds, 3 failed. Unless a row says otherwise, they ran on commit 995a60e. That precedes the last change to the sync, which
+Of 146,000 new seeds, 3 failed. Unless a row says otherwise, they ran on commit 995a60e. That precedes the last change to the sync, which
 [stopped counting members without a share](bugs/new-lost-servers-lowered-the-rollback-bound.md).
 
 | Mode | First seed | Seeds | Failed |
@@ -356,7 +356,7 @@ Of 116,000 new seeds, 3 failed. Unless a row says otherwise, they ran on commit 
 | Old disks | 104000000 | 4,000 | 0 |
 | Managed, with old disks | 105000000 | 2,000 | 0 |
 | Old disks past the bound | 106000000 | 6,000 | 0 |
-| Plain, on commit c8671b8, with gaps | 1002000000 | 40,000 | 0 |
+| Plain, on commit c8671b8, with gaps | 1002000000 | 70,000 | 0 |
 | Managed, with old disks, after the last change to the sync | 1005000000 | 1,000 | 0 |
 
 | Seed | Cause |
@@ -365,5 +365,5 @@ Of 116,000 new seeds, 3 failed. Unless a row says otherwise, they ran on commit 
 | 102057869 | [One leased share and a liar](bugs/new-one-leased-share-and-a-liar-fail-a-write.md) |
 | 103001392 | Harness: it computed a new file's quorums from racks that had changed, and panicked. It then uses the placement's racks |
 
-On commit 995a60e, 15 of the model's 18 families ran 100,000 seeds each, from 1,000,000. None violated safety. Three seeds violated progress:
+On commit 995a60e, 18 of the model's 18 families ran 100,000 seeds each, from 1,000,000. None violated safety. Three seeds violated progress:
 one by [a certified root](bugs/new-certified-root-lacked-corroboration.md), and two by [a second move](bugs/new-second-move-outran-the-data.md).

@@ -19,4 +19,4 @@ So three undetected old disks and two detected or wiped ones still hide a write 
 [No server can tell that](../limits-past-the-fault-model.md#indistinguishable-executions) from a state within the fault model.
 
 **Test.** `lost_holders_do_not_let_three_old_disks_hide_a_write`, `member_without_a_share_does_not_block_a_restart_without_two_racks` and the seed.
-`two_detected_rollbacks_do_not_let_three_old_disks_hide_a_write` is the expected failure.
+`two_detected_rollbacks_do_not_let_three_old_disks_hide_a_write` and `wiped_holders_do_not_let_three_old_disks_hide_a_write` are the expected failures.

@@ -364,6 +364,25 @@ fn lost_holders_do_not_let_three_old_disks_hide_a_write() {
     });
 }
 
+/// A limit of docs/rollbacks.md: the answers equal those in the next test.
+#[test]
+#[should_panic(expected = "the read missed an acknowledged write")]
+fn wiped_holders_do_not_let_three_old_disks_hide_a_write() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let mut empty_disks = take_snapshots(&grid, &grid.list_servers());
+        let (file, holders) = create_current_file(&grid).await;
+        hide_write(&grid, &file, &holders[..3], &holders[3..6]).await;
+        empty_disks.retain(|(server, _)| holders[6..8].contains(server));
+        restore_snapshots(&grid, &empty_disks);
+        start_servers(&grid, &holders[6..8]);
+        match reopen_file(&grid, &file).await.read(0, 100).await {
+            Ok(read) => assert!(read.data == ACKNOWLEDGED, "the read missed an acknowledged write"),
+            Err(error) => assert!(matches!(error, Error::Unavailable(_)), "{error}"),
+        }
+    });
+}
+
 #[test]
 fn member_without_a_share_does_not_block_a_restart_without_two_racks() {
     run_simulation(async {
