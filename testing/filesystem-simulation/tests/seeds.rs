@@ -32,3 +32,8 @@ fn backup_renames_of_seed_142_cause_no_conflict() {
 fn trash_copies_have_an_owner_and_expire() {
     run_seed(62).unwrap();
 }
+
+#[test]
+fn rename_of_a_link_succeeds_during_the_purge_of_its_file() {
+    run_seed(7401024).unwrap();
+}
