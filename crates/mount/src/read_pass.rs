@@ -178,8 +178,8 @@ impl Pass {
 
     /// Prepares a read at `offset`, and returns whether that continues the pass.
     fn advance_to_read(&mut self, offset: u64) -> bool {
-        // An aligned read starts before the data that a seek has found. One at 0 starts a new pass.
-        let is_in_hole = |start: u64| (start.max(1)..self.end).contains(&offset);
+        // An aligned read starts before the data that a seek has found.
+        let is_in_hole = |start: u64| (start..self.end).contains(&offset);
         if let Some(state) = self.state_before_skip.take_if(|(start, _)| is_in_hole(*start)) {
             (self.end, self.hasher) = state;
             self.skip_hole(offset);

@@ -317,3 +317,17 @@ fn aligned_read_that_starts_in_a_skipped_hole_continues_the_pass() {
         assert_eq!(file.read_bytes(3 * MIB, 1).await.unwrap(), "a");
     });
 }
+
+#[test]
+fn aligned_read_of_a_leading_hole_keeps_the_listed_extents() {
+    run_on_two_mounts(async |local, remote| {
+        write_blocks(remote, "a", [1 << 19, 3 << 20]).await;
+        let (file, mut offset) = (local.open_file("f", O_RDONLY).await.unwrap(), 0);
+        for whence in [Whence::Data, Whence::Hole, Whence::Data] {
+            offset = Box::pin(local.volume.seek_extent(file.handle, offset, whence)).await.unwrap();
+        }
+        assert!(file.read_bytes(0, 1 << 20).await.unwrap().contains(&b'a'));
+        remote.write_file("f", &"b".repeat(4 << 20)).await.unwrap();
+        assert_eq!(file.read_bytes(offset, 1).await.unwrap(), "a");
+    });
+}
