@@ -19,4 +19,4 @@ description lock from a process's.
 
 **Test.** `lock_ends::late_release_keeps_the_lock_of_a_new_descriptor_with_the_same_owner` (simulated) and
 `releases::many_releases_do_not_block_the_write_back` (processes).
-The second needs 3.3 GiB of disk, mostly because its twelve logs grow to 192 MiB. It took 35 s at a load of 70 on 32 cores, and exceeded its 300 s at a load of 160, so it runs alone.
+The second needs 3.3 GiB of disk, mostly because its twelve logs grow to 192 MiB. Its timeout on a loaded machine showed [another bug](new-lock-renewals-fill-queues.md).

@@ -12,7 +12,8 @@ Repeating a seek from a hole ends it, so a program that polls for data sees a re
 
 **What failed.** The first version also accepted such repetitions, which then reported the old hole forever. A model reviewer found it; see `repeated_seek_from_a_hole_sees_a_rewrite`.
 The model tester `breakmount` found that a file that starts with a hole still mixed, because the first aligned read began before the seek's result.
-Such a read now continues the pass; see `aligned_read_that_starts_in_a_skipped_hole_continues_the_pass`.
+Such a read now continues the pass; see `aligned_read_that_starts_in_a_skipped_hole_continues_the_pass`. The model tester `retest` found the same for a read at 0;
+see `aligned_read_of_a_leading_hole_keeps_the_listed_extents`.
 
 **Cost.** A copy that ends in a hole keeps its pin until its `close`. A program whose threads read out of order still makes no pass.
 

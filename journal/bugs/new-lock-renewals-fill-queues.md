@@ -7,9 +7,9 @@
 **Cause.** The fix of bug 54 renews every lock before each commit to another file. Each commit sent its own renewals, so their number was the product of the two counts.
 
 **Fix.** Concurrent verifications of a lease share a renewal. A success serves only the calls that began before it did, so each call still finds every earlier break.
-A failure serves all waiting calls, so none waits for two timeouts. The process test also runs alone now, with its limits unchanged.
+A failure serves all waiting calls, so none waits for two timeouts. On two cores of a loaded machine, the process test took over 200 s in two runs before the fix, and 43 s in one after it.
 
-**What failed.** Nothing.
+**What failed.** We first made the test run alone, which only hid the bug, and undid that.
 
 **Cost.** A verification that arrives during a renewal waits for that one and the next. Each commit still needs a renewal of every locked file.
 
