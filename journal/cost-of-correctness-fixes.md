@@ -153,6 +153,6 @@ CPU in a job's rows is for one operation. Write amplification is the bytes writt
 | Whole run, vCPU wait for the host, s | 9.47, 7.19, 18.52 | 47.34, 0.78, 3.18 | 0.34 | below |
 
 - The first run of fbabbb2 had the longest vCPU wait, and is its slowest in most loads. No run is omitted.
-- Every run of fbabbb2 is slower than every run of 3e0ac0a in lone writes, the rate of sequential writes, `put` and all seven loads of the mount.
+- Every run of fbabbb2 is slower than every run of 3e0ac0a in lone writes, the rate of sequential writes and all seven loads of the mount.
 - The rates of the other six NBD jobs have overlapping ranges, so their higher medians are no claim.
-- The ranges of `get` overlap too, and its ratio was 0.88 in the previous series.
+- The ranges of `put` and `get` overlap too, and the ratio of `get` was 0.88 in the previous series.
