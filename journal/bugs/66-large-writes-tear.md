@@ -21,7 +21,9 @@ before that reply a crash loses the acknowledged call, and with one it tears the
 and calls beside other threads.
 
 **Cost.** Each append of over 1,020 KiB takes and releases the lease, and starts a thread. One that lasts longer than `--busy-timeout` fails
-other machines' writes with `EBUSY`, and one whose mount dies blocks them for 12 s. A single write of over about 192 MiB passes through the local disk.
+other machines' writes with `EBUSY`, and one whose mount dies blocks them for 12 s. A single write of over about 192 MiB passes through the local disk,
+and is committed in parts if that disk is full.
 
-**Test.** `large_writes.rs` in `crates/mount/tests/simulated`, where `large_append_is_committed_whole` is an expected failure.
+**Test.** `large_writes.rs` in `crates/mount/tests/simulated`, where `large_append_is_committed_whole` and
+`large_write_is_committed_whole_if_the_local_disk_is_full` are expected failures.
 `atomicity::one_large_write_becomes_one_version` and `appends_from_page_aligned_buffers_do_not_interleave` in `crates/cli/tests/mount`.

@@ -15,3 +15,4 @@ the truncation commits without a copy, unless the mount has seen a kill.
 outside the PID namespace even if it is killed.
 
 **Test.** `capacity::redirection_empties_a_file_whose_copy_does_not_fit` in `crates/cli/tests/mount`, and `rewrite_ends` in `crates/mount/tests/simulated`.
+There, `redirected_command_without_output_keeps_the_old_version_on_full_servers` is an expected failure.

@@ -284,10 +284,9 @@ impl Volume {
             open_file.session.refresh_pages(node.number).await;
             let is_truncating = has_flag(flags, OFlags::TRUNC);
             // A logger would keep an emptied log's space in use.
-            if open_file.can_write
-                && !has_flag(flags, OFlags::APPEND)
-                && !(is_truncating && open_file.session.get_size() > 0)
-            {
+            if has_flag(flags, OFlags::APPEND) {
+                open_file.copy_state.mark_appending();
+            } else if open_file.can_write && !(is_truncating && open_file.session.get_size() > 0) {
                 self.write_back
                     .trash_copies
                     .continue_save(node.get_file_id(), &open_file.copy_state);

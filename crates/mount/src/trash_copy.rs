@@ -45,6 +45,8 @@ const MAX_INITIAL_ATTEMPT_COUNT: usize = 3;
 const MAX_HEADER_BYTES: u64 = 4096;
 /// An optional copy of this size first asks the servers for their free space.
 const MIN_CAPACITY_CHECK_BYTES: u64 = 4 << 20;
+/// How long a copy whose size exceeds the free space may scan the hash tree for holes.
+const HOLE_SCAN_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a replaced version without a copy stays pinned after a release, for the save's next step.
 const REOPEN_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most recently rewritten files that keep such a pin.
@@ -186,6 +188,8 @@ struct CopyProgress {
     /// Whether a process other than the opener has closed the descriptor.
     is_inherited: bool,
     has_ended_rewrite: bool,
+    /// Whether the descriptor was opened with `O_APPEND`.
+    is_appending: bool,
 }
 
 /// One descriptor's part in the copies.
@@ -204,6 +208,10 @@ impl CopyState {
         Self { opener_pid, ..Self::default() }
     }
 
+    pub(crate) fn mark_appending(&self) {
+        self.progress.lock().is_appending = true;
+    }
+
     /// Follows the end of the descriptor's rewrite of `node`, at `size` bytes, by a call that requires
     /// `min_timing`.
     pub(crate) fn request_copy(
@@ -213,9 +221,10 @@ impl CopyState {
         min_timing: Option<CopyTiming>,
     ) -> Option<CopyRequest> {
         let progress = &mut *self.progress.lock();
-        // A log's later truncations would each keep a pin until the release.
+        // A log's truncations would each keep a pin until the release.
         let is_first = !std::mem::replace(&mut progress.has_ended_rewrite, true);
-        let min_timing = min_timing.or(is_first.then_some(CopyTiming::AfterKill));
+        let needs_pin = is_first && !progress.is_appending;
+        let min_timing = min_timing.or(needs_pin.then_some(CopyTiming::AfterKill));
         let timing = progress.requested_timing.take().max(min_timing)?;
         progress.has_request = true;
         // The program has only emptied the file, which frees space.
@@ -368,9 +377,20 @@ impl PendingCopy {
         if data_bytes < MIN_CAPACITY_CHECK_BYTES {
             return false;
         }
-        let segment_count = data_bytes / encoding.segment_bytes() as u64;
         let (_, free_bytes) = self.write_back.directories.get_client().measure_capacity().await;
-        free_bytes > 0 && free_bytes / (encoding.stored_segment_bytes() as u64) < segment_count
+        let free_segment_count = free_bytes / encoding.stored_segment_bytes() as u64;
+        let is_too_large =
+            |bytes: u64| free_segment_count < bytes / encoding.segment_bytes() as u64;
+        if free_bytes == 0 || !is_too_large(data_bytes) {
+            return false;
+        }
+        if data_bytes < status.size {
+            return true;
+        }
+        // After this mount's own commit, `data_bytes` includes the holes.
+        let ranges = self.reader.list_data_ranges(0, status.size, usize::MAX);
+        let Ok(Ok(ranges)) = timeout(HOLE_SCAN_TIMEOUT, ranges).await else { return true };
+        is_too_large(ranges.iter().map(|range| range.end - range.start).sum())
     }
 
     async fn store_copy(&self) -> Result<TrashId, Error> {

@@ -437,3 +437,26 @@ fn staged_extents_match_a_byte_vector() {
         }
     });
 }
+
+/// A known bug: the call exceeds the memory budget, and a failed spill commits its buffered part.
+#[test]
+#[should_panic(expected = "part of the call is committed")]
+fn large_write_is_committed_whole_if_the_local_disk_is_full() {
+    run_with_page_cache(async |mounts| {
+        // A regular file at `recovery_directory` fails each spill, as a full disk does.
+        let recovery_directory = mounts.fixture.recovery_directory.path();
+        std::fs::remove_dir_all(recovery_directory).unwrap();
+        std::fs::write(recovery_directory, "").unwrap();
+        mounts.create_file("image", "").await;
+        let (file, observer) =
+            (mounts.open_file("image", O_WRONLY).await, mounts.open_with_library("image").await);
+        let _guard = mounts.pages.inode_lock.lock().await;
+        let data = Bytes::from(vec![1; MAX_REQUEST_BYTES]);
+        for index in 0..270 {
+            file.write_bytes(index * MIB, data.clone()).await.unwrap();
+        }
+        sleep(2 * SECOND).await;
+        std::fs::remove_file(recovery_directory).unwrap();
+        assert_eq!(observer.get_status().await.unwrap().size, 0, "part of the call is committed");
+    });
+}

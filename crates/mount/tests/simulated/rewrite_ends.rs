@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use fuser::{Errno, FallocateFlags, LockOwner, LockType, OpenFlags, WriteFlags};
+use fuser::{Errno, FallocateFlags, LockOwner, LockType, OpenFlags, SetAttr, WriteFlags};
 use libc::{O_APPEND, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
 use tokio::time::sleep;
 use truckee_mount::{LockKind, LockRequest, ThreadId, Volume};
@@ -580,5 +580,79 @@ fn killed_appender_of_an_emptied_log_makes_no_copy() {
         Process::new(&volume, 1).write_at("file", O_WRONLY | O_APPEND, 0, "line").await.unwrap();
         sleep(SECOND).await;
         assert_eq!(count_trash_entries(mounts).await, 0);
+    });
+}
+
+#[test]
+fn synced_ftruncate_with_o_append_does_not_pin_the_old_version() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        let log = Process::new(&volume, 1).open_file("file", O_WRONLY | O_APPEND).await.unwrap();
+        log.set_size(0).await.unwrap();
+        volume.sync_file(log.handle).await.unwrap();
+        log.write_bytes(0, "line").await.and(log.close_file().await).unwrap();
+        sleep(SECOND).await;
+        assert_eq!(mounts.read_remotely("file").await, "line");
+        assert_eq!(count_trash_entries(mounts).await, 0);
+    });
+}
+
+#[test]
+fn sparse_file_that_is_larger_than_the_free_space_gets_a_trash_copy() {
+    run_with_page_cache(async |mounts| {
+        let (saver, grid) = (Process::new(&mounts.local, 1), &mounts.fixture.grid);
+        for disk in grid.list_servers().into_iter().map(|server| grid.get_disk(server)) {
+            disk.set_capacity(disk.get_allocated_bytes() + (1 << 30));
+        }
+        let file = saver.open_file("file", O_WRONLY).await.unwrap();
+        let inode = file.number;
+        file.set_size(20 << 30).await.and(file.close_file().await).unwrap();
+        // A lookup would fetch the segment count, but the kernel has cached the entry.
+        let mut request = SetAttr::default();
+        request.size = Some(0);
+        Box::pin(mounts.local.set_attributes(inode, request, None, saver.caller)).await.unwrap();
+        assert_eq!(count_trash_entries(mounts).await, 1);
+        assert_eq!(read_trash(mounts, "file").await[0].trim_end_matches('\0'), "old");
+    });
+}
+
+/// A known bug: Linux reports no `mmap`, so a new mapping's page read equals that of the earlier one.
+#[test]
+#[should_panic(expected = "the new mapping raises SIGBUS")]
+fn new_mapping_of_a_descriptor_that_has_mapped_a_dropped_rewrite_reads_the_old_contents() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        let (output, reader) =
+            (begin_rewrite(&volume, 1).await, Process::new(&volume, SURVIVOR_PID));
+        let file = reader.open_file("file", O_RDONLY).await.unwrap();
+        let read_mapping = async || {
+            volume.get_attributes(file.number, Some(file.handle), reader.caller).await.unwrap();
+            volume.read_pages(file.handle, 0, 3, reader.caller).await.map_err(|it| it.0)
+        };
+        assert_eq!(read_mapping().await.unwrap(), "pre");
+        _ = output.close_file().await;
+        let result = read_mapping().await;
+        assert!(result != Err(Errno::ESTALE), "the new mapping raises SIGBUS");
+        assert_eq!(result.unwrap(), "old");
+    });
+}
+
+/// A known bug: `: > file` sends the same requests, and must free space on full servers.
+#[test]
+#[should_panic(expected = "the file is emptied without a trash copy")]
+fn redirected_command_without_output_keeps_the_old_version_on_full_servers() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        fill_disks(mounts);
+        let shell = Process::new(&volume, DUPLICATING_PID);
+        let output = shell.open_file("file", O_WRONLY | O_TRUNC).await.unwrap();
+        // A shell ignores the result of each `close`.
+        _ = (output.flush_file().await, output.close_file().await);
+        sleep(SECOND).await;
+        let (contents, copies) =
+            (mounts.read_remotely("file").await, read_trash(mounts, "file").await);
+        let is_lost = contents.is_empty() && copies.is_empty();
+        assert!(!is_lost, "the file is emptied without a trash copy");
+        assert!(contents == "old" || copies == ["old"], "{contents:?}, trash {copies:?}");
     });
 }
