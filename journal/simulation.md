@@ -367,3 +367,11 @@ Of 146,000 new seeds, 3 failed. Unless a row says otherwise, they ran on commit 
 
 On commit 995a60e, 18 of the model's 18 families ran 100,000 seeds each, from 1,000,000. None violated safety. Three seeds violated progress:
 one by [a certified root](bugs/new-certified-root-lacked-corroboration.md), and two by [a second move](bugs/new-second-move-outran-the-data.md).
+
+After the last change to the sync, 55,000 more seeds ran on a release build of commit 8525d9a.
+
+| Mode | First seed | Seeds | Failed |
+|---|---|---|---|
+| Plain | 112000000 | 50,000 | [112049229](bugs/new-unfinished-write-stays-undecided.md) |
+| Managed | 113000000 | 1,000 | [113000085](bugs/new-two-full-disks-refuse-a-write.md) |
+| Old disks | 114000000 | 4,000 | [114002522](bugs/new-repeated-rollbacks-hide-a-write.md) |

@@ -141,3 +141,24 @@ fn harness_describes_a_file_whose_racks_change_during_its_creation() {
 fn write_outlasts_a_lease_on_one_server_beside_a_liar() {
     run_seed(102_057_869).unwrap();
 }
+
+/// Open: journal/bugs/new-repeated-rollbacks-hide-a-write.md.
+#[test]
+#[should_panic(expected = "two writes won version 12")]
+fn repeated_rollbacks_hide_no_acknowledged_write() {
+    run_old_disk_seed(114_002_522).unwrap();
+}
+
+/// Open: journal/bugs/new-two-full-disks-refuse-a-write.md.
+#[test]
+#[should_panic(expected = "2 of the file's servers have a full disk")]
+fn two_full_disks_refuse_no_write() {
+    run_managed_seed(113_000_085).unwrap();
+}
+
+/// Open: journal/bugs/new-unfinished-write-stays-undecided.md.
+#[test]
+#[should_panic(expected = "deciding an unfinished write did not finish")]
+fn unfinished_write_is_decided_when_all_servers_answer() {
+    run_seed(112_049_229).unwrap();
+}
