@@ -61,6 +61,20 @@ impl MetadataUpdate {
     }
 }
 
+/// When an edit keeps the version that it replaces as an automatic [`crate::RetainedVersion`].
+///
+/// No mode retains an empty file, or a version of which the edit leaves every byte in place.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Retention {
+    /// The replaced bytes are freed.
+    #[default]
+    Never,
+    /// If the edit truncates the file, or is this client's first overwrite after another client's change.
+    AfterOtherClient,
+    /// If the edit truncates the file or overwrites any byte. Use it for the first edit of a save.
+    Always,
+}
+
 /// Changes that [`crate::File::commit`] applies in order, all in one version or not at all.
 ///
 /// An edit holds up to [`MAX_EDIT_BYTES`], in up to 2,048 aligned power-of-two runs of segments.
@@ -75,6 +89,8 @@ pub struct Edit {
     pub(crate) deletes_file: bool,
     pub(crate) ignores_leases: bool,
     pub(crate) uses_reserve: bool,
+    pub(crate) retention: Retention,
+    pub(crate) frees_space_if_full: bool,
     pub(crate) priority: Priority,
     pub(crate) staged: Option<std::sync::Arc<StagedBlocks>>,
 }
@@ -88,6 +104,8 @@ pub struct WriteReceipt {
     pub size: u64,
     /// The contents of `version`.
     pub content_id: ContentId,
+    /// The parent of `version`, if the commit has retained it. A resolved write reports none.
+    pub retained_version: Option<Version>,
 }
 
 impl Edit {
@@ -162,6 +180,18 @@ impl Edit {
     /// It is meant for edits that lead to freeing space, such as the removal of a directory entry.
     pub fn use_reserve(mut self) -> Self {
         self.uses_reserve = true;
+        self
+    }
+
+    /// Sets when the version that the edit replaces stays restorable. The default is [`Retention::Never`].
+    pub fn retain_parent(mut self, retention: Retention) -> Self {
+        self.retention = retention;
+        self
+    }
+
+    /// Makes a truncation to size 0 retain nothing if over f of the file's servers are nearly full.
+    pub fn free_space_if_full(mut self) -> Self {
+        self.frees_space_if_full = true;
         self
     }
 

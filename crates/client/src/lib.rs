@@ -58,7 +58,7 @@ pub use cache::{DEFAULT_CACHE_BYTES, MAX_CACHE_BYTES};
 pub use check::{CheckReport, ShareHealth, ShareState};
 pub use client::{Client, ClientOptions, MAX_TIMEOUT};
 pub use data_map::ExtentFinder;
-pub use edit::{Edit, MAX_EDIT_BYTES, WriteReceipt};
+pub use edit::{Edit, MAX_EDIT_BYTES, Retention, WriteReceipt};
 pub use error::{Error, PendingWrite, Result};
 pub use file::{ContentId, File, FileStatus, ShareLocation};
 pub use lease::{Lease, LeaseHolder};

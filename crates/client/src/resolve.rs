@@ -68,6 +68,7 @@ impl File {
             version,
             size,
             content_id,
+            retained_version: None,
         }))
     }
 

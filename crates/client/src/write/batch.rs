@@ -47,7 +47,7 @@ impl DecidedBatch {
         let pending = PendingWrite::new(self.root.file_id, version, self.root.write_id);
         for (sender, size) in self.callers {
             let _ = sender.send(match result {
-                Ok(()) => Ok(WriteReceipt { version, size, content_id }),
+                Ok(()) => Ok(WriteReceipt { version, size, content_id, retained_version: None }),
                 Err(cause) => Err(Error::Indeterminate { pending, cause: cause.clone() }),
             });
         }
