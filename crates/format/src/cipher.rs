@@ -20,8 +20,12 @@ pub(crate) const SEAL_OVERHEAD_BYTES: usize = SALT_BYTES + TAG_BYTES;
 pub const MAX_METADATA_BYTES: usize = 128;
 pub(crate) const MAX_SEALED_METADATA_BYTES: usize = MAX_METADATA_BYTES + SEAL_OVERHEAD_BYTES;
 
-/// The position under which metadata is sealed. No segment has this index.
+/// The longest plaintext of a [`SealedName`].
+pub const MAX_NAME_BYTES: usize = 64;
+
+/// The positions under which metadata and names are sealed. No segment has these indexes.
 const METADATA_POSITION: u64 = u64::MAX;
+const NAME_POSITION: u64 = u64::MAX - 1;
 
 /// The ciphertext was not sealed with this read key at this position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,19 +40,40 @@ pub struct ReadKey(pub(crate) Zeroizing<[u8; 32]>);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize)]
 pub struct EncryptedMetadata(pub Vec<u8>);
 
+/// Reads a length prefix of at most `max_bytes`, and then that many bytes.
+fn read_sealed_bytes(reader: &mut impl Read, field: &str, max_bytes: usize) -> io::Result<Vec<u8>> {
+    let length = u32::deserialize_reader(reader)? as usize;
+    if length > max_bytes {
+        let message = format!("the {field} has {length} bytes; the limit is {max_bytes}");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    let mut bytes = vec![0; length];
+    reader.read_exact(&mut bytes)?;
+    Ok(bytes)
+}
+
 impl BorshDeserialize for EncryptedMetadata {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let length = u32::deserialize_reader(reader)? as usize;
-        if length > MAX_SEALED_METADATA_BYTES {
-            let message = format!(
-                "the metadata has {length} bytes; the limit is {MAX_SEALED_METADATA_BYTES}"
-            );
-            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-        }
-        let mut bytes = vec![0; length];
-        reader.read_exact(&mut bytes)?;
-        Ok(Self(bytes))
+        read_sealed_bytes(reader, "metadata", MAX_SEALED_METADATA_BYTES).map(Self)
     }
+}
+
+/// The sealed name of a writer or of a retained version, with at most [`MAX_NAME_BYTES`] of UTF-8.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize)]
+pub struct SealedName(Vec<u8>);
+
+impl BorshDeserialize for SealedName {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        read_sealed_bytes(reader, "sealed name", MAX_NAME_BYTES + SEAL_OVERHEAD_BYTES).map(Self)
+    }
+}
+
+/// A name has more than [`MAX_NAME_BYTES`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the name has {byte_count} bytes; the limit is {MAX_NAME_BYTES}")]
+pub struct NameLengthError {
+    /// The length of the name in UTF-8.
+    pub byte_count: usize,
 }
 
 impl ReadKey {
@@ -94,13 +119,31 @@ impl ReadKey {
         cipher.open_in_place(nonce, Aad::empty(), text).map_err(|_| DecryptionError)
     }
 
-    /// Seals `plaintext` under a fresh salt.
-    pub fn encrypt_metadata(&self, plaintext: &[u8], entropy: &Entropy) -> EncryptedMetadata {
+    fn seal_bytes(&self, position: u64, plaintext: &[u8], entropy: &Entropy) -> Vec<u8> {
         let mut salt = [0; SALT_BYTES];
         entropy.fill_salts(&mut salt, plaintext);
         let mut buffer = [&salt, plaintext, &[0; TAG_BYTES]].concat();
-        self.seal_in_place(METADATA_POSITION, &mut buffer);
-        EncryptedMetadata(buffer)
+        self.seal_in_place(position, &mut buffer);
+        buffer
+    }
+
+    /// Seals `name` under a fresh salt.
+    pub fn seal_name(&self, name: &str, entropy: &Entropy) -> Result<SealedName, NameLengthError> {
+        if name.len() > MAX_NAME_BYTES {
+            return Err(NameLengthError { byte_count: name.len() });
+        }
+        Ok(SealedName(self.seal_bytes(NAME_POSITION, name.as_bytes(), entropy)))
+    }
+
+    /// Opens `name`, and replaces invalid UTF-8. The result may contain control characters.
+    pub fn open_name(&self, name: &SealedName) -> Result<String, DecryptionError> {
+        let mut buffer = name.0.clone();
+        Ok(String::from_utf8_lossy(self.open_in_place(NAME_POSITION, &mut buffer)?).into_owned())
+    }
+
+    /// Seals `plaintext` under a fresh salt.
+    pub fn encrypt_metadata(&self, plaintext: &[u8], entropy: &Entropy) -> EncryptedMetadata {
+        EncryptedMetadata(self.seal_bytes(METADATA_POSITION, plaintext, entropy))
     }
 
     /// Opens `metadata`. Every root has some, so this also detects a wrong read key.

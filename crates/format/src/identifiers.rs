@@ -56,6 +56,22 @@ impl fmt::Display for Version {
     }
 }
 
+/// The highest snapshot serial that a version's writer had seen, or 0. It never falls within a file.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct Stamp(pub u64);
+
 /// Which of a segment's N blocks a share holds.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,

@@ -16,6 +16,7 @@ mod identifiers;
 mod keys;
 mod range;
 mod records;
+mod retained;
 mod segment;
 mod signed_root;
 mod tree;
@@ -24,17 +25,24 @@ mod version_byte;
 pub use blob::Blob;
 pub use block_tree::{compute_run_hashes, compute_segment_hashes, compute_source_hashes};
 pub use capability::{Capability, CapabilityError, WriteKey};
-pub use cipher::{DecryptionError, EncryptedMetadata, MAX_METADATA_BYTES, ReadKey};
+pub use cipher::{
+    DecryptionError, EncryptedMetadata, MAX_METADATA_BYTES, MAX_NAME_BYTES, NameLengthError,
+    ReadKey, SealedName,
+};
 pub use encoding::{Encoding, EncodingError, MAX_FILE_BYTES, MAX_SHARE_COUNT};
 pub use entropy::Entropy;
 pub use extension::{read_extension, write_extension};
 pub use hash::{Hash, hash_children, hash_level, hash_record};
-pub use identifiers::{FileId, ShareIndex, StagingId, Version, WriteId};
+pub use identifiers::{FileId, ShareIndex, StagingId, Stamp, Version, WriteId};
 pub use keys::{KeyParseError, PublicKey, Signable, Signature, Signed, SigningKey};
 pub use range::{Payload, RangeData, RecordRun, View};
 pub use records::{
     Ballot, MAX_CHANGE_COUNT, Proposal, ProposalBody, ProposalError, Root, SignedBallot,
     SignedProposal,
+};
+pub use retained::{
+    AutomaticRetention, MAX_AUTOMATIC_VERSIONS, MAX_NAMED_VERSIONS, MAX_RETAINED_VERSIONS,
+    MAX_SNAPSHOT_VERSIONS, RetainedEntry, RetainedList, RetainedListError, StampRange,
 };
 pub use segment::{DecodeError, EncodedSegments, SegmentCodec};
 pub use signed_root::{
