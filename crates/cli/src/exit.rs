@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use rustix::process::Signal;
 use truckee_client::{Error, Unavailable};
 use truckee_directory::Error as DirectoryError;
+pub use truckee_target::UsageError;
 
 use crate::output::print_message;
 use crate::signals::Interrupted;
@@ -27,11 +28,6 @@ Exit codes:
   3  Conflict: not applied
   4  Unavailable: refused and not applied, or the read failed
   5  Indeterminate: may or may not be applied; see `truckee resolve`";
-
-/// An invalid combination of arguments that the parser cannot detect.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct UsageError(pub String);
 
 /// The target of `recover` is not the version that the changes were made to, for this reason.
 #[derive(Debug, thiserror::Error)]

@@ -1,6 +1,5 @@
 //! The `truckee` command. `docs/cli.md` is its manual.
 
-mod aliases;
 mod commands;
 mod copy;
 mod directories;
@@ -11,12 +10,10 @@ mod metrics;
 mod options;
 mod output;
 mod progress;
-mod redact;
 mod runtime;
 mod session;
 mod signals;
 mod standard_streams;
-mod target;
 mod transfer;
 mod units;
 mod unnamed;
@@ -26,6 +23,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use truckee_target::{aliases, redact, target};
 
 use crate::commands::Command;
 use crate::options::GlobalOptions;

@@ -9,7 +9,7 @@ use tempfile::TempPath;
 use truckee_client::{Capability, Client};
 use truckee_config::{create_secret_file, get_user_directory};
 
-use crate::exit::UsageError;
+use crate::UsageError;
 use crate::target::read_capability;
 
 const MAX_ALIAS_BYTES: usize = 64;
@@ -48,6 +48,7 @@ impl AliasStore {
         Ok(Self { directory: get_user_directory()?.join(name).join(authority) })
     }
 
+    /// Returns the path of the file for the alias `name`, which need not exist.
     pub fn get_path(&self, name: &str) -> Result<PathBuf> {
         let message = "an alias has up to 64 letters, digits, '.', '_' or '-', starts with a letter \
                        or digit, and does not start with tk1";
@@ -67,11 +68,13 @@ impl AliasStore {
         Ok(())
     }
 
+    /// Returns the capability of the alias `name`.
     pub fn load_alias(&self, name: &str) -> Result<Capability> {
         let path = self.get_existing_path(name)?;
         read_capability(&path).with_context(|| format!("cannot read {}", path.display()))
     }
 
+    /// Durably stores `capability` as the new alias `name`.
     pub fn add_alias(&self, name: &str, capability: &Capability) -> Result<()> {
         self.check_vacancy(name)?;
         Ok(create_secret_file(&self.get_path(name)?, &capability.expose_text())?)
@@ -84,6 +87,7 @@ impl AliasStore {
         Ok(TempPath::try_from_path(self.get_path(&name)?)?)
     }
 
+    /// Durably removes the alias `name`. Its file on the grid is unchanged.
     pub fn remove_alias(&self, name: &str) -> Result<()> {
         fs::remove_file(self.get_existing_path(name)?)?;
         Ok(fs::File::open(&self.directory)?.sync_all()?)

@@ -10,9 +10,8 @@ use anyhow::{Context, Result, bail};
 use truckee_client::{Capability, Client};
 use truckee_directory::{Directories, Directory, split_path};
 
+use crate::UsageError;
 use crate::aliases::{AliasStore, is_alias_name};
-use crate::directories::build_directories;
-use crate::exit::UsageError;
 
 /// Far above the longest capability with surrounding white space.
 const MAX_CAPABILITY_FILE_BYTES: u64 = 64 << 10;
@@ -60,6 +59,15 @@ impl Target {
         is_local.then_some(self.0.as_ref())
     }
 
+    /// Returns the target without its path.
+    pub fn to_origin(&self) -> Self {
+        match self.split_origin().0 {
+            Origin::Literal(text) => Self(OsStr::from_bytes(text).into()),
+            Origin::File(_) => self.clone(),
+            Origin::Alias(name) => Self(format!("{name}:").into()),
+        }
+    }
+
     /// Returns the text as it was given.
     pub fn expose_bytes(&self) -> &[u8] {
         self.0.as_bytes()
@@ -93,7 +101,7 @@ impl Target {
 
     /// Returns the capability at the end of the path.
     pub async fn resolve_capability(&self, client: &Client) -> Result<Capability> {
-        match self.open_parent(&build_directories(client)).await? {
+        match self.open_parent(&Directories::new(client.clone(), Default::default())).await? {
             Some((parent, name)) => Ok(parent.get_entry(&name).await?.get_capability()?),
             None => self.split_origin().0.load_capability(Some(client)),
         }
