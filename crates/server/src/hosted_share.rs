@@ -141,7 +141,7 @@ impl LockedShare<'_> {
         {
             return Ok(());
         }
-        // A share retains the parent of a certified root only if it has applied it.
+        // A share pins the parent of a certified root only if it has applied it.
         let parent = RootCertificate::from_root(root).and_then(|certificate| certificate.parent);
         if let Some(parent) = parent
             && self.store.get_accepted_digest() == Some(parent.proposal_digest)

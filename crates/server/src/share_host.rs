@@ -98,7 +98,7 @@ impl ShareHost for LockedShare<'_> {
         self.state.space_refusals.is_catch_up_blocked(|| self.server.get_status().free_bytes)
     }
 
-    fn get_retained_version(&self) -> Option<Version> {
+    fn get_pinned_parent(&self) -> Option<Version> {
         self.store.get_permanent_pin()
     }
 
@@ -157,13 +157,13 @@ impl ShareHost for LockedShare<'_> {
             self.store.record_root(root.clone())?;
         }
         self.hosted.head_change.notify_waiters();
-        if self.has_retained_parent() {
+        if self.has_pinned_parent() {
             self.restart_recovery_timer();
         }
         Ok(())
     }
 
-    fn log_retained_version(&mut self, version: Option<Version>) -> Result<(), StoreError> {
+    fn log_pinned_parent(&mut self, version: Option<Version>) -> Result<(), StoreError> {
         self.store.set_permanent_pin(version)
     }
 

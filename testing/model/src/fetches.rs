@@ -74,17 +74,17 @@ impl Transition<'_> {
         require(root.size == 0 || share.has_space(root.version))?;
         // A certificate carries its parent's root, which a server applies first.
         let held_version = share.accepted.as_ref().map(|held| held.body.version);
-        let retained_version = held_version
+        let pinned_parent = held_version
             .filter(|version| {
                 self.model.has_full_disks()
                     && root.is_certified()
                     && version.get_next() == root.version
             })
-            .or(share.retained_version);
+            .or(share.pinned_parent);
         let share = MemoryShare {
             applied_root: Some(root),
             accepted: None,
-            retained_version,
+            pinned_parent,
             ..share.clone()
         };
         self.log_share(server, store_share(share));

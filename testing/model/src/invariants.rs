@@ -54,7 +54,7 @@ type HolderPredicate = fn(&MemoryShare, &SignedRoot) -> bool;
 /// Returns whether `share` has every block of `root`, which a later version may have replaced.
 fn holds_exact_version(share: &MemoryShare, root: &SignedRoot) -> bool {
     get_root_version(share.applied_root.as_ref()) == root.version
-        || share.retained_version == Some(root.version)
+        || share.pinned_parent == Some(root.version)
         || holds_proposal(share, root.write_id)
 }
 

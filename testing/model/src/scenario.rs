@@ -105,6 +105,8 @@ pub struct Scenario {
     pub manager_ballot_count: u8,
     /// Whether former members free their data.
     pub has_release: bool,
+    /// Whether they do so as early as they would for a move's target that replaces them.
+    pub replaces_retired_shares: bool,
     /// The shares that may lose their disk, expire, or never be created.
     pub wipe_count: u8,
     /// The servers that may die and be marked lost in the roster.

@@ -158,6 +158,11 @@ fn file_stays_readable_when_two_racks_fail_during_a_drain() {
 }
 
 #[test]
+fn target_may_replace_a_retired_share_before_its_successor_has_joined() {
+    check_randomly("replacements", 3000, &[Release, SurvivorHandover, SecondMove, Deletion]);
+}
+
+#[test]
 fn restarts_block_nothing_with_three_silent_servers() {
     check_randomly("restarts", 2000, &[LostRoot, SyncRecovery, FinishedMove, FinalWrite]);
 }

@@ -2,7 +2,7 @@
 
 mod audit;
 mod coordinator;
-mod retention;
+mod pinned_parent;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -119,7 +119,7 @@ impl LockedShare<'_> {
     /// Restarts the wait after which the share recovers its pending proposal, or tries to free its
     /// retained parent.
     pub(crate) fn restart_recovery_timer(&mut self) {
-        if self.get_pending_proposal().is_some() || self.has_retained_parent() {
+        if self.get_pending_proposal().is_some() || self.has_pinned_parent() {
             self.state.recovery.wait_start_time = Some(Instant::now());
             self.watch_share();
         }
@@ -153,7 +153,7 @@ impl LockedShare<'_> {
             return false;
         }
         let membership_state = self.get_membership_state();
-        if (!self.needs_recovery() && !self.has_retained_parent())
+        if (!self.needs_recovery() && !self.has_pinned_parent())
             || !matches!(membership_state, MembershipState::Voting | MembershipState::Joining)
             || self.hosted.store_share.is_removed()
             || self.check_fork().is_err()
@@ -205,9 +205,9 @@ pub(crate) async fn run_recoveries(server: &Server) {
 }
 
 async fn run_attempt(server: &Server, hosted: Arc<HostedShare>) {
-    let has_retained_parent = hosted.lock(server).has_retained_parent();
+    let has_pinned_parent = hosted.lock(server).has_pinned_parent();
     let is_released =
-        !has_retained_parent || Box::pin(retention::release_parent(server, &hosted)).await;
+        !has_pinned_parent || Box::pin(pinned_parent::release_parent(server, &hosted)).await;
     if !hosted.lock(server).needs_recovery() {
         return hosted.lock(server).state.recovery.finish_attempt(!is_released);
     }

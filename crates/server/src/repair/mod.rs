@@ -30,7 +30,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 use truckee_format::{ShareIndex, SignedRoot, Version};
 use truckee_protocol::machine::repair::{
-    HandoverMachine, ReleaseMachine, RepairOutcome, SyncMachine,
+    FreeingReason, HandoverMachine, ReleaseMachine, RepairOutcome, SyncMachine,
 };
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{Fork, MembershipState, get_root_version};
@@ -311,8 +311,9 @@ impl Repair<'_> {
     }
 
     async fn release_if_replaced(&self) -> RepairResult {
+        let reason = FreeingReason::Moved(self.hosted.store_share.get_share_index());
         let attempt = self.run_machine(|share, actions| {
-            ReleaseMachine::start(share, share.get_live_shares(), actions)
+            ReleaseMachine::start(share, share.get_live_shares(), reason, actions)
         });
         check_outcome(attempt.await?.1)
     }

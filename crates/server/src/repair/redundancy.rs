@@ -1,11 +1,13 @@
-//! Verifies that a file no longer needs a share that does not vote: a lost, retired or abandoned one.
+//! Drives the [`RedundancyCheck`] of a share that no repair task owns: a lost, replaced or abandoned one.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use truckee_format::{FileId, Version};
-use truckee_protocol::{FileRequest, Reply, ShareSet, SignedPlacement, SyncState};
+use truckee_format::FileId;
+use truckee_protocol::machine::repair::{FreeingReason, RedundancyCheck, RedundancyVerdict};
+use truckee_protocol::{FileRequest, Reply, ShareSet, SignedPlacement};
 use truckee_quorum::{Event, RemoteFile, Round};
 use truckee_transport::Lane;
 
@@ -16,37 +18,28 @@ const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
 /// A check takes two rounds, and starts again when it finds a newer placement.
 const MAX_ROUND_COUNT: usize = 6;
 
-enum RoundOutcome {
-    /// A member has shown a signed deletion.
-    Deleted,
-    /// A quorum of members has applied the required version.
-    Quorum,
-    NewerPlacement,
-    TooFewHolders,
-}
-
 impl Server {
-    /// Returns whether the file has a signed deletion, or a write quorum of its other members has
-    /// applied its latest version. That is the durability of an acknowledged write.
+    /// Returns whether the file has a tombstone, or its other members make this share redundant.
     pub(crate) async fn is_share_redundant(&self, placement: Arc<SignedPlacement>) -> bool {
         let remote = RemoteFile::new(self.pool.clone(), self.entropy.clone(), placement);
         if let Ok(Some(hosted)) = self.find_share(remote.get_file_id()) {
             hosted.store_share.lock().get_latest_root().inspect(|root| remote.remember_root(root));
         }
-        // The first round learns the version. The second lets the members of a busy file apply it.
-        let mut required_version = None;
+        let mut check = self.start_redundancy_check(&remote);
         for _ in 0..MAX_ROUND_COUNT {
-            match self.inspect_members(&remote, required_version.unwrap_or(Version(0))).await {
+            match self.inspect_members(&remote, &mut check).await {
                 _ if remote.get_fork().is_some() => return false,
-                RoundOutcome::Quorum if required_version.is_none() => {
-                    required_version = Some(remote.get_highest_version());
-                }
-                RoundOutcome::Quorum | RoundOutcome::Deleted => return true,
-                RoundOutcome::NewerPlacement => required_version = None,
-                RoundOutcome::TooFewHolders => return false,
+                RedundancyVerdict::Repeat => {}
+                verdict => return verdict == RedundancyVerdict::Redundant,
             }
         }
         false
+    }
+
+    fn start_redundancy_check(&self, remote: &RemoteFile) -> RedundancyCheck {
+        let placement = remote.get_placement();
+        let live_shares = placement.get_live_shares(&self.pool.get_roster());
+        RedundancyCheck::new(placement, live_shares, FreeingReason::Unusable)
     }
 
     /// Like [`Self::is_share_redundant`], for a share that has lost its placement.
@@ -63,40 +56,37 @@ impl Server {
     async fn inspect_members(
         &self,
         remote: &RemoteFile,
-        required_version: Version,
-    ) -> RoundOutcome {
+        check: &mut RedundancyCheck,
+    ) -> RedundancyVerdict {
         let placement = remote.get_placement();
         let live_shares = placement.get_live_shares(&self.pool.get_roster());
         let own_share: ShareSet = placement.find_share_index(&self.id).into_iter().collect();
         let mut round = Round::new(remote, Lane::Interactive, Instant::now() + ROUND_TIMEOUT)
             .with_single_attempt(&placement);
         round.send_to_shares(live_shares.difference(own_share), &FileRequest::Inspect);
-        let mut holders = ShareSet::default();
-        while !placement.quorums.is_recovery_quorum(&placement.encoding, holders, live_shares) {
-            let (index, report) = match round.receive_event(None).await {
-                Event::Reply(_, Reply::PeerShare { sync_state: SyncState::RolledBack, .. }) => {
-                    continue;
+        let mut reports = BTreeMap::new();
+        loop {
+            let (index, report, sync_state) = match round.receive_event(None).await {
+                Event::Reply(index, Reply::PeerShare { report, sync_state, .. }) => {
+                    (index, report, sync_state)
                 }
-                Event::Reply(index, Reply::PeerShare { report, .. }) => (index, report),
                 Event::Failed(_, failure) if failure.get_tombstone().is_some() => {
-                    return RoundOutcome::Deleted;
+                    return RedundancyVerdict::Redundant;
                 }
-                Event::Ended => return RoundOutcome::TooFewHolders,
+                Event::Ended => return RedundancyVerdict::Needed,
                 _ => continue,
             };
             if remote.adopt_placement(&report.placement) {
-                return RoundOutcome::NewerPlacement;
+                *check = self.start_redundancy_check(remote);
+                return RedundancyVerdict::Repeat;
             }
-            if remote.authenticate_report(&report.acceptor, None)
-                && report.has_voted_in(&placement, index)
-                && report.acceptor.applied_version >= required_version
-            {
-                holders.insert(index);
+            if remote.authenticate_report(&report.acceptor, None) {
+                reports.insert(index, (*report, sync_state));
             }
-            if remote.get_highest_root().is_some_and(|root| root.deleted) {
-                return RoundOutcome::Deleted;
+            let verdict = check.judge_round(remote.get_highest_root().as_ref(), &reports);
+            if verdict != RedundancyVerdict::Needed {
+                return verdict;
             }
         }
-        RoundOutcome::Quorum
     }
 }

@@ -12,7 +12,7 @@ use crate::{Availability, Bodies, Move, Rollbacks, Scenario};
 pub type ScenarioBuilder = fn(u64) -> Scenario;
 
 /// The named families of random scenarios.
-pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 18] = [
+pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 19] = [
     ("small-grids", build_small_scenario),
     ("4-racks", |seed| build_default_scenario(4, seed)),
     ("5-racks", |seed| build_default_scenario(5, seed)),
@@ -28,6 +28,7 @@ pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 18] = [
     ("stagings", build_staging_scenario),
     ("legacy-proposals", |seed| Scenario { bodies: Bodies::Legacy, ..draw_any_scenario(seed) }),
     ("drains", build_drain_scenario),
+    ("replacements", |seed| Scenario { replaces_retired_shares: true, ..draw_any_scenario(seed) }),
     ("full-disks", build_full_disk_scenario),
     ("truncations", |seed| Scenario {
         has_deletion: true,

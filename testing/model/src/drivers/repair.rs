@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use truckee_format::{ShareIndex, SignedProposal, Version};
 use truckee_protocol::machine::repair::{
-    HandoverMachine, ReleaseMachine, RepairAction, RepairEvent, RepairMachine, RepairOutcome,
-    SyncMachine,
+    FreeingReason, HandoverMachine, ReleaseMachine, RepairAction, RepairEvent, RepairMachine,
+    RepairOutcome, SyncMachine,
 };
 use truckee_protocol::machine::share::{MemoryShare, ShareHost};
 use truckee_protocol::{
@@ -122,7 +122,12 @@ impl RepairDriver {
                     )))
                 }
                 (MembershipState::Retired, _) => {
-                    Machine::Release(Box::new(ReleaseMachine::start(share, live_shares, actions)))
+                    let reason = match context.model.scenario.replaces_retired_shares {
+                        true => FreeingReason::Unusable,
+                        false => FreeingReason::Moved(share.index),
+                    };
+                    let machine = ReleaseMachine::start(share, live_shares, reason, actions);
+                    Machine::Release(Box::new(machine))
                 }
                 _ => Machine::Sync(Box::new(SyncMachine::start(share, live_shares, actions))),
             });

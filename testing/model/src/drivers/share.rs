@@ -76,7 +76,7 @@ impl Model {
                 }
                 // Without full disks, the retained version would only multiply the states.
                 if !self.has_full_disks() || self.has_mutation(Mutation::ParentIsNotRetained) {
-                    share.retained_version = None;
+                    share.pinned_parent = None;
                 }
                 response
             });

@@ -8,6 +8,7 @@ mod handover;
 mod inspection;
 mod peers;
 mod read_access;
+mod redundancy;
 mod release;
 mod sync;
 
@@ -16,6 +17,7 @@ use std::sync::Arc;
 pub use handover::HandoverMachine;
 pub use inspection::InspectionMachine;
 pub use peers::PeerRound;
+pub use redundancy::{FreeingReason, RedundancyCheck, RedundancyVerdict};
 pub use release::ReleaseMachine;
 pub use sync::SyncMachine;
 use truckee_format::{ShareIndex, SignedProposal};

@@ -1,21 +1,17 @@
 //! Frees a former member's data once the new placement no longer needs it.
-//!
-//! The share may hold an acknowledged version only as its accepted proposal. Each honest voter of the
-//! new placement has that version's root, or has adopted the proposal with its blocks. So the first
-//! inspection learns every root that matters, and the second lets the members of a busy file apply it.
 
-use truckee_format::Version;
-
-use super::{InspectionMachine, RepairAction, RepairEvent, RepairMachine, RepairOutcome};
+use super::{
+    FreeingReason, InspectionMachine, RedundancyCheck, RedundancyVerdict, RepairAction,
+    RepairEvent, RepairMachine, RepairOutcome,
+};
 use crate::machine::share::{Control, ShareHost};
-use crate::{MembershipState, ShareSet, get_root_version};
+use crate::{MembershipState, ShareSet};
 
 /// One attempt to release a retired share.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ReleaseMachine {
     inspection: InspectionMachine,
-    /// The share's latest version after the first inspection.
-    required_version: Option<Version>,
+    check: RedundancyCheck,
 }
 
 impl ReleaseMachine {
@@ -23,10 +19,13 @@ impl ReleaseMachine {
     pub fn start(
         host: &impl ShareHost,
         live_shares: ShareSet,
+        reason: FreeingReason,
         actions: &mut Vec<RepairAction>,
     ) -> Self {
-        let inspection = InspectionMachine::start(host, live_shares, actions);
-        Self { inspection, required_version: None }
+        Self {
+            inspection: InspectionMachine::start(host, live_shares, actions),
+            check: RedundancyCheck::new(host.get_control().placement.clone(), live_shares, reason),
+        }
     }
 
     fn evaluate_reports(
@@ -37,30 +36,22 @@ impl ReleaseMachine {
         if host.get_membership_state() != MembershipState::Retired {
             return Some(RepairOutcome::Moved);
         }
-        let (peers, control) = (self.inspection.get_round(), host.get_control());
-        let (placement, voters) = (&control.placement, peers.select_voters());
-        if !placement.quorums.is_write_quorum(voters) {
-            return Some(RepairOutcome::TooFewPeers);
+        let reports = &self.inspection.get_round().reports;
+        match self.check.judge_round(host.get_acceptor().latest_root, reports) {
+            RedundancyVerdict::Needed => Some(RepairOutcome::TooFewPeers),
+            RedundancyVerdict::Repeat => {
+                self.inspection.restart_inspection(host, actions);
+                None
+            }
+            RedundancyVerdict::Redundant => {
+                let Control { placement, incarnation, .. } = host.get_control();
+                let mut released =
+                    Control::new(placement.clone(), *incarnation, host.get_boot_id());
+                released.is_released = true;
+                actions.push(RepairAction::Release(Box::new(released)));
+                Some(RepairOutcome::Done)
+            }
         }
-        let Some(version) = self.required_version else {
-            self.required_version = Some(get_root_version(host.get_acceptor().latest_root));
-            self.inspection.restart_inspection(host, actions);
-            return None;
-        };
-        let holders = peers.select_shares(|report| report.acceptor.applied_version >= version);
-        let holders = holders.intersection(voters);
-        let joiners =
-            peers.select_shares(|report| report.membership_state == MembershipState::Joining);
-        if !placement.quorums.is_write_quorum(holders)
-            || !holders.contains(host.get_identity().1)
-            || joiners.count_shares() > placement.encoding.tolerated_liars()
-        {
-            return Some(RepairOutcome::TooFewPeers);
-        }
-        let mut released = Control::new(placement.clone(), control.incarnation, host.get_boot_id());
-        released.is_released = true;
-        actions.push(RepairAction::Release(Box::new(released)));
-        Some(RepairOutcome::Done)
     }
 }
 

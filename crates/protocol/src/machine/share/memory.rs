@@ -37,7 +37,7 @@ pub struct MemoryShare {
     /// The root of the share's data.
     pub applied_root: Option<Arc<SignedRoot>>,
     /// The version whose records outlast their replacement.
-    pub retained_version: Option<Version>,
+    pub pinned_parent: Option<Version>,
     /// The first version for whose blocks the disk has no space.
     pub full_version: Option<Version>,
 }
@@ -60,7 +60,7 @@ impl MemoryShare {
             accepted,
             latest_root,
             applied_root,
-            retained_version: None,
+            pinned_parent: None,
             full_version: None,
         }
     }
@@ -133,8 +133,8 @@ impl ShareHost for MemoryShare {
         !self.has_space(get_root_version(self.latest_root.as_ref()))
     }
 
-    fn get_retained_version(&self) -> Option<Version> {
-        self.retained_version
+    fn get_pinned_parent(&self) -> Option<Version> {
+        self.pinned_parent
     }
 
     fn get_read_grant(&self) -> Option<ReadGrant> {
@@ -191,8 +191,8 @@ impl ShareHost for MemoryShare {
         Ok(())
     }
 
-    fn log_retained_version(&mut self, version: Option<Version>) -> Result<(), Refusal> {
-        self.retained_version = version;
+    fn log_pinned_parent(&mut self, version: Option<Version>) -> Result<(), Refusal> {
+        self.pinned_parent = version;
         Ok(())
     }
 

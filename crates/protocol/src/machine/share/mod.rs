@@ -56,8 +56,8 @@ pub trait ShareHost: Sized {
     fn is_healing(&self) -> bool;
     /// Returns whether the disk has no space for the blocks of the latest root.
     fn is_catch_up_blocked(&self) -> bool;
-    /// Returns the last logged retained version.
-    fn get_retained_version(&self) -> Option<Version>;
+    /// Returns the last logged pinned parent.
+    fn get_pinned_parent(&self) -> Option<Version>;
     /// Returns the last grant of a handover.
     fn get_read_grant(&self) -> Option<ReadGrant>;
 
@@ -83,7 +83,7 @@ pub trait ShareHost: Sized {
     fn log_root(&mut self, root: &Arc<SignedRoot>) -> Result<(), Self::Error>;
     /// Keeps the records of the applied `version` after a later one replaces them. `None` frees them,
     /// which a driver logs once W shares store a later version.
-    fn log_retained_version(&mut self, version: Option<Version>) -> Result<(), Self::Error>;
+    fn log_pinned_parent(&mut self, version: Option<Version>) -> Result<(), Self::Error>;
     /// Starts the work that lets the share vote. With `needs_resync`, it asks its peers even if synced.
     fn request_repair(&mut self, needs_resync: bool);
     /// Returns the refusal that reports `error`.
@@ -232,14 +232,13 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         }
         // A certificate does not show how many of its voters have the blocks.
         if root.is_certified() {
-            self.retain_parent(root.version)?;
+            self.pin_parent(root.version)?;
         }
         self.retain_vote_before_root(root)?;
         self.host.log_root(root)?;
         // No proposal leaves before W shares store its parent.
-        if self.host.get_retained_version().is_some_and(|version| root.version > version.get_next())
-        {
-            self.host.log_retained_version(None)?;
+        if self.host.get_pinned_parent().is_some_and(|version| root.version > version.get_next()) {
+            self.host.log_pinned_parent(None)?;
         }
         let Control { fast_votes: votes, trailer, .. } = self.host.get_control();
         if votes.list_subjects().next().is_none()
@@ -258,11 +257,11 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         })
     }
 
-    /// Retains the applied version if it is the parent of `version`, which may have fewer than W holders.
-    fn retain_parent(&mut self, version: Version) -> Result<(), H::Error> {
+    /// Pins the applied version if it is the parent of `version`, which may have fewer than W holders.
+    fn pin_parent(&mut self, version: Version) -> Result<(), H::Error> {
         match self.host.get_acceptor().applied_root.map(|root| root.version) {
             Some(applied) if applied.get_next() == version => {
-                self.host.log_retained_version(Some(applied))
+                self.host.log_pinned_parent(Some(applied))
             }
             _ => Ok(()),
         }

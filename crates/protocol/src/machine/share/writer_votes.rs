@@ -55,7 +55,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         proposal: &Arc<SignedProposal>,
     ) -> Result<(), Refusal> {
         self.log_acceptance(epoch, proposal, None)?;
-        self.retain_parent(proposal.body.version).map_err(|error| self.host.convert_error(error))
+        self.pin_parent(proposal.body.version).map_err(|error| self.host.convert_error(error))
     }
 
     fn log_acceptance(

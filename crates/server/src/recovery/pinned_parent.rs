@@ -1,4 +1,4 @@
-//! Frees the retained parent of a version that was decided without the blocks of some voters.
+//! Frees the pinned parent of a version that was decided without the blocks of some voters.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,14 +13,14 @@ use crate::Server;
 use crate::hosted_share::{HostedShare, LockedShare};
 
 impl LockedShare<'_> {
-    /// Returns whether the share retains a version before its latest root.
-    pub(crate) fn has_retained_parent(&self) -> bool {
+    /// Returns whether the share pins a version before its latest root.
+    pub(crate) fn has_pinned_parent(&self) -> bool {
         let latest_version = get_root_version(self.store.get_latest_root());
-        self.get_retained_version().is_some_and(|version| version < latest_version)
+        self.get_pinned_parent().is_some_and(|version| version < latest_version)
     }
 }
 
-/// Frees the retained parent if W shares store the latest version, and returns whether it is gone.
+/// Frees the pinned parent if W shares store the latest version, and returns whether it is gone.
 pub(super) async fn release_parent(server: &Server, hosted: &Arc<HostedShare>) -> bool {
     let (placement, root) = {
         let share = hosted.lock(server);
@@ -33,6 +33,6 @@ pub(super) async fn release_parent(server: &Server, hosted: &Arc<HostedShare>) -
         return false;
     }
     let mut share = hosted.lock(server);
-    let retained_version = share.get_retained_version().filter(|version| *version >= root.version);
-    share.log_retained_version(retained_version).is_ok()
+    let pinned_parent = share.get_pinned_parent().filter(|version| *version >= root.version);
+    share.log_pinned_parent(pinned_parent).is_ok()
 }
