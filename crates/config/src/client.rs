@@ -39,11 +39,12 @@ struct CredentialTable {
 }
 
 #[derive(Serialize, Deserialize)]
-#[serde(remote = "Role", rename_all = "lowercase")]
+#[serde(remote = "Role", rename_all = "kebab-case")]
 pub(crate) enum RoleName {
     Client,
     Manager,
     Server,
+    HistoryClient,
 }
 
 /// Returns `truckee` in the user's configuration directory.

@@ -54,6 +54,8 @@ pub enum View {
     Accepted(Hash),
     /// The records that an upload has sent so far, and holes elsewhere.
     Staged(StagingId),
+    /// A version in the file's retained list. A plain reader may not address it.
+    Retained(Version),
 }
 
 /// One share's answer for a range of segments.

@@ -97,9 +97,10 @@ impl FileRequest {
     /// Returns the root that the share records before it carries out the request.
     pub fn get_root(&self) -> Option<&Arc<SignedRoot>> {
         match self {
-            Self::Commit { root, .. } | Self::PublishRoot { root, .. } | Self::Pin { root, .. } => {
-                Some(root)
-            }
+            Self::Commit { root, .. }
+            | Self::PublishRoot { root, .. }
+            | Self::Pin { root, .. }
+            | Self::GetRetainedList(root) => Some(root),
             Self::Propose { parent: root, .. }
             | Self::ReadRange { root, .. }
             | Self::GetNodes { root, .. } => root.as_ref(),

@@ -12,6 +12,8 @@ pub enum Role {
     Manager,
     /// A member of the roster. No credential grants this role.
     Server,
+    /// A client that may also read the retained versions of files whose write capability it lacks.
+    HistoryClient,
 }
 
 /// Admits the holder of one key to the grid.

@@ -28,6 +28,7 @@ mod quorums;
 mod refusal;
 mod register;
 mod request_cost;
+mod retention;
 mod roster;
 mod selection;
 mod sync;
@@ -72,6 +73,7 @@ pub use register::{
     SignedPlacementProposal,
 };
 pub use request_cost::DiskAccess;
+pub use retention::RetentionReport;
 pub use roster::{
     MAX_ROSTER_SERVERS, Roster, RosterError, ServerEntry, ServerId, ServerState, SignedRoster,
     VerifiedRoster,

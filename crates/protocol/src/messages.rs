@@ -7,8 +7,9 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use strum::{EnumDiscriminants, VariantNames};
 use truckee_format::{
-    Encoding, FileId, Hash, NodeId, Payload, RangeData, RecordRun, SegmentRange, ShareIndex,
-    Signature, Signed, SignedBallot, SignedProposal, SignedRoot, StagingId, Version, View,
+    Encoding, FileId, Hash, NodeId, Payload, RangeData, RecordRun, RetainedList, SegmentRange,
+    ShareIndex, Signature, Signed, SignedBallot, SignedProposal, SignedRoot, StagingId, Version,
+    View,
 };
 
 use crate::{
@@ -176,6 +177,12 @@ pub enum FileRequest {
         /// The most roots to return.
         count: u32,
     },
+    /// Records the root, and asks for its [`Reply::RetainedList`].
+    GetRetainedList(Arc<SignedRoot>),
+    /// Asks for [`Reply::Roots`] with only the root of this retained version.
+    GetRetainedRoot(Version),
+    /// Like [`FileRequest::Scrub`], in this retained version.
+    ScrubRetained(Version, SegmentRange),
     /// Asks for [`Reply::Time`].
     GetTime,
     /// Keeps a version readable for [`PIN_LIFETIME`], or renews such a pin.
@@ -287,6 +294,8 @@ pub enum StagingStep {
     Seal,
     /// Frees it, unless an accepted proposal needs it.
     Discard,
+    /// Creates it sealed, with the whole tree of this retained version. It works on a full disk.
+    BeginFromRetained(Version),
 }
 
 /// A server's answer to one request.
@@ -311,6 +320,11 @@ pub enum Reply {
         report: AcceptorReport,
         /// Whether the server has room for more data. A writer does not propose what cannot fit.
         has_space: bool,
+        /// The unverified list of the share's applied root, unless it is empty. Only the first
+        /// N - W + 1 shares send it, of which every write quorum has one.
+        retained_list: Option<Arc<RetainedList>>,
+        /// The server's wall-clock time in milliseconds since 1970.
+        unix_ms: u64,
     },
     /// The parent root and the proposal are durable.
     Accepted {
@@ -325,6 +339,8 @@ pub enum Reply {
     Nodes(Vec<Hash>),
     /// Roots of consecutive versions, in descending order, as far as the share's history goes.
     Roots(Vec<Arc<SignedRoot>>),
+    /// The requested root's retained list.
+    RetainedList(Arc<RetainedList>),
     /// The server's wall-clock time.
     Time {
         /// The milliseconds since 1970.
@@ -499,6 +515,8 @@ pub struct ShareReport {
     pub shared_ballot: Option<SignedBallot>,
     /// Its unexpired leases.
     pub leases: crate::LeaseRecord,
+    /// The retained versions that it stores and lacks.
+    pub retention: crate::RetentionReport,
 }
 
 impl ShareReport {

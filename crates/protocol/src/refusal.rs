@@ -100,6 +100,12 @@ pub enum Refusal {
     /// Too few peers have reported this lease to rule out a lie, so the share waits for its expiry.
     #[error("awaits the expiry of a possible lease of {} on {}", escape_text(&.0.credential.name), escape_text(&.0.host))]
     LeaseUnproven(Arc<LeaseClaim>),
+    /// The share's retained list does not name the version, or the share has freed it at its expiry.
+    #[error("{}", if *.is_expired { "reports that the version has expired" } else { "reports that the version is not retained" })]
+    NotRetained {
+        /// Whether the list still names it.
+        is_expired: bool,
+    },
 }
 
 pub(crate) fn escape_text(text: &str) -> String {

@@ -79,6 +79,8 @@ impl FileRequest {
             | Self::Inspect
             | Self::ReportFork(_)
             | Self::GetTime
+            | Self::GetRetainedList(_)
+            | Self::GetRetainedRoot(_)
             | Self::ListUploads
             | Self::Lease { .. } => DiskAccess::None,
             // A request that waits for a root must not hold a turn at the disk meanwhile.
@@ -92,7 +94,9 @@ impl FileRequest {
             | Self::GetNodes { .. }
             | Self::GetVotes(_)
             | Self::GetRoots { .. } => DiskAccess::Read(self.estimate_reply_bytes()),
-            Self::Scrub(range) => DiskAccess::Read(estimate_range_bytes(range)),
+            Self::Scrub(range) | Self::ScrubRetained(_, range) => {
+                DiskAccess::Read(estimate_range_bytes(range))
+            }
             Self::Propose { payload, .. } => {
                 DiskAccess::Write(payload.runs.iter().map(|run| run.records.len()).sum())
             }
@@ -103,7 +107,11 @@ impl FileRequest {
                 DiskAccess::Write(0)
             }
             Self::Stage {
-                step: StagingStep::Begin | StagingStep::Seal | StagingStep::Discard,
+                step:
+                    StagingStep::Begin
+                    | StagingStep::BeginFromRetained(_)
+                    | StagingStep::Seal
+                    | StagingStep::Discard,
                 ..
             }
             | Self::Promise { .. }
@@ -152,6 +160,7 @@ impl FileRequest {
             | Self::Unpin { .. }
             | Self::Stage { .. }
             | Self::Scrub(_)
+            | Self::ScrubRetained(..)
             | Self::PrepareTarget { .. }
             | Self::PromisePlacement(_)
             | Self::ProposePlacement(_)
@@ -161,6 +170,8 @@ impl FileRequest {
             | Self::CatchUpInReserve
             | Self::ReportFork(_)
             | Self::GetTime
+            | Self::GetRetainedList(_)
+            | Self::GetRetainedRoot(_)
             | Self::ListUploads
             | Self::Lease { .. } => 0,
         }

@@ -157,7 +157,7 @@ impl RemoteFile {
                 round = round.with_fixed_placement(placement);
             }
             // A false holder of a proposal must not delay the takeover that follows a failed fetch.
-            if matches!(source.view, View::Version(_)) {
+            if matches!(source.view, View::Version(_) | View::Retained(_)) {
                 round.wait_for_busy_servers(fetch.count_missing_replies());
             }
             let placement = round.get_placement();
@@ -196,6 +196,9 @@ impl RemoteFile {
                         root.inspect(|root| _ = self.authenticate_root(root));
                         denying_shares.insert(index);
                     }
+                    Event::Failed(index, Failure::Refused(Refusal::NotRetained { .. })) => {
+                        denying_shares.insert(index);
+                    }
                     // A damaged or wiped share may have voted, so it must not count as a non-holder.
                     Event::Failed(..) => {}
                     Event::Timer => late = round.get_awaited_shares(),
@@ -224,7 +227,11 @@ impl RemoteFile {
                     }
                 }
                 // Waiting for silent shares is pointless once the others have dropped this version.
-                let is_superseded = !matches!(source.view, View::Version(version) if version >= self.get_highest_version());
+                let is_superseded = match source.view {
+                    View::Version(version) => version < self.get_highest_version(),
+                    View::Retained(_) => false,
+                    View::Accepted(_) | View::Staged(_) => true,
+                };
                 if is_superseded
                     && unasked.is_empty()
                     && denying_shares.count_shares() > placement.encoding.tolerated_liars()
@@ -297,11 +304,13 @@ impl RemoteFile {
             {
                 shares.iter().for_each(|index| self.penalize_server(&placement, index, penalty));
             }
-            self.notify_shares(
-                &placement,
-                corrupt_shares,
-                &FileRequest::Scrub(collector.get_range()),
-            );
+            let request = match source.view {
+                View::Retained(version) => {
+                    FileRequest::ScrubRetained(version, collector.get_range())
+                }
+                _ => FileRequest::Scrub(collector.get_range()),
+            };
+            self.notify_shares(&placement, corrupt_shares, &request);
         }
         result
     }

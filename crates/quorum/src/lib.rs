@@ -22,6 +22,7 @@ mod ranking;
 mod read_answers;
 mod rebuild;
 mod remote_file;
+mod retained;
 mod round;
 mod segment_counts;
 mod shared_round;

@@ -44,6 +44,12 @@ pub struct ServerOptions {
 }
 
 impl ServerOptions {
+    /// Returns the milliseconds since 1970 by `wall_clock`.
+    pub(crate) fn get_unix_ms(&self) -> u64 {
+        let time = self.wall_clock.get_time().duration_since(SystemTime::UNIX_EPOCH);
+        time.unwrap_or_default().as_millis() as u64
+    }
+
     /// Returns the defaults, overridden by the keys that `config` sets.
     pub fn from_config(config: &ServerConfig) -> Self {
         let (defaults, overrides) = (Self::default(), config.maintenance);

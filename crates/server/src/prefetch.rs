@@ -55,7 +55,9 @@ impl Prefetch {
                 (root.as_ref(), matches!(view, View::Accepted(_)).then_some(Detail::AcceptedView))
             }
             FileRequest::Recover(request) => (request.parent.as_ref(), None),
-            FileRequest::Pin { root, .. } => (Some(root), None),
+            FileRequest::Pin { root, .. } | FileRequest::GetRetainedList(root) => {
+                (Some(root), None)
+            }
             FileRequest::GetRoots { newest, count } => {
                 let oldest = newest.0.saturating_sub(u64::from(MAX_ROOT_COUNT.min(*count)));
                 (None, Some(Detail::History(Version(oldest)..=*newest)))

@@ -92,7 +92,7 @@ impl History {
         Ok(match request {
             FileRequest::Promise { ballot, .. } => {
                 report.promised = Some(ballot.clone());
-                Reply::Promised { report, has_space: true }
+                Reply::Promised { report, has_space: true, retained_list: None, unix_ms: 0 }
             }
             FileRequest::Propose { .. } | FileRequest::ProposeHashes { .. } => {
                 match (report.latest_root, report.promised) {
@@ -126,6 +126,7 @@ impl History {
                     displaced_ballots: Default::default(),
                     shared_ballot: None,
                     leases: Default::default(),
+                    retention: Default::default(),
                 });
                 Reply::PeerShare { report, sync_state: SyncState::Synced, caller_position: None }
             }

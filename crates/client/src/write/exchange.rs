@@ -187,7 +187,7 @@ impl Exchange {
         host: &mut Host,
     ) -> Event {
         match (reply, &self.ballot) {
-            (Reply::Promised { mut report, has_space }, Some(ballot))
+            (Reply::Promised { mut report, has_space, .. }, Some(ballot))
                 if self.remote.authenticate_report(&report, Some(ballot)) =>
             {
                 if report.is_catch_up_blocked && host.uses_reserve {

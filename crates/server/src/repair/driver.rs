@@ -143,6 +143,7 @@ impl Repair<'_> {
         if !self.remote.authenticate_report(&report.acceptor, control.promised.as_ref())
             || roster.has_forged_certifier(&placements, &report.acceptor)
             || !report.leases.is_well_formed()
+            || !report.retention.is_well_formed()
             || !report.shared_ballot.iter().all(|ballot| {
                 control.trailer.shared_ballot.as_ref() == Some(ballot)
                     || self.remote.is_valid_ballot(ballot)

@@ -39,7 +39,9 @@ impl Server {
             key: if caller.role == Role::Server { self.id.0 } else { caller.key },
             connection_id: Some(caller.connection_id),
             byte_count,
-            is_foreground: caller.role == Role::Client && class.is_small() && byte_count > 0,
+            is_foreground: matches!(caller.role, Role::Client | Role::HistoryClient)
+                && class.is_small()
+                && byte_count > 0,
         })
     }
 

@@ -15,12 +15,13 @@ mod queue;
 mod reads;
 mod recovery_votes;
 mod reserve;
+mod retained;
 mod root_demand;
 mod uploads;
 mod votes;
 
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 pub(crate) use announcements::Announcements;
 use answer::{Answer, Answered, DelayedRequest};
@@ -64,13 +65,17 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
         | FileRequest::PromisePlacement(_)
         | FileRequest::ListUploads
         | FileRequest::ProposePlacement(_) => caller.role == Role::Manager,
+        FileRequest::ReadRange { view, .. } | FileRequest::GetNodes { view, .. } => {
+            retained::may_read_view(caller, *view)
+        }
         FileRequest::Locate
         | FileRequest::Inspect
         | FileRequest::Commit { .. }
         | FileRequest::PublishRoot { .. }
         | FileRequest::ReadHead(_)
-        | FileRequest::ReadRange { .. }
-        | FileRequest::GetNodes { .. }
+        | FileRequest::GetRetainedList(_)
+        | FileRequest::GetRetainedRoot(_)
+        | FileRequest::ScrubRetained(..)
         | FileRequest::GetRoots { .. }
         | FileRequest::GetVotes(_)
         | FileRequest::ReportFork(_)
@@ -326,9 +331,13 @@ impl Server {
                 drop(share);
                 Ok(Reply::Uploads(self.uploads.list_connected_uploads(hosted.get_file_id())).into())
             }
-            FileRequest::GetTime => {
-                let time = self.options.wall_clock.get_time().duration_since(UNIX_EPOCH);
-                Ok(Reply::Time { unix_ms: time.unwrap_or_default().as_millis() as u64 }.into())
+            FileRequest::GetTime => Ok(Reply::Time { unix_ms: self.options.get_unix_ms() }.into()),
+            FileRequest::GetRetainedList(root) => {
+                share.receive_root(caller, Some(&root))?;
+                Ok(Reply::RetainedList(Arc::default()).into())
+            }
+            FileRequest::GetRetainedRoot(_) | FileRequest::ScrubRetained(..) => {
+                Err(Refusal::NotRetained { is_expired: false })
             }
             FileRequest::Pin { pin_id, root } => {
                 share.receive_root(caller, Some(&root))?;

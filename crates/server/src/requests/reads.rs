@@ -106,7 +106,7 @@ impl LockedShare<'_> {
             {
                 Err(Refusal::DiskFull)
             }
-            View::Accepted(_) | View::Staged(_) | View::Version(_) => Ok(()),
+            View::Accepted(_) | View::Staged(_) | View::Version(_) | View::Retained(_) => Ok(()),
         }
     }
 
@@ -149,7 +149,9 @@ impl LockedShare<'_> {
         omissions: Omissions,
     ) -> Answered {
         let subject = match view {
-            View::Version(version) => ReadSubject::Range(range, version, omissions),
+            View::Version(version) | View::Retained(version) => {
+                ReadSubject::Range(range, version, omissions)
+            }
             View::Accepted(_) | View::Staged(_) => ReadSubject::PendingRange(range),
         };
         self.answer_with_read(view, subject)

@@ -92,7 +92,7 @@ impl Server {
         let (uploads, share, id) =
             (&self.uploads, &hosted.store_share, (hosted.get_file_id(), staging_id));
         uploads.0.lock().remove(&id);
-        if *step == StagingStep::Begin {
+        if matches!(step, StagingStep::Begin | StagingStep::BeginFromRetained(_)) {
             uploads.0.lock().retain(|(_, id), upload| upload.share.lock().has_staging(*id));
             let staging_count = self.options.store.staging_count;
             let server_limit = staging_count - staging_count.div_ceil(REPAIR_RESERVE_DIVISOR);

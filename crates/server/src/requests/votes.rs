@@ -26,7 +26,12 @@ impl LockedShare<'_> {
         self.state.recovery.last_promise_time = Some(Instant::now());
         // The releases then arrive together with the proposal.
         _ = self.recall_cache_leases(ClientId::from_ballot(ballot));
-        Ok(self.answer_durably(Reply::Promised { report, has_space: self.server.has_space() }))
+        Ok(self.answer_durably(Reply::Promised {
+            report,
+            has_space: self.server.has_space(),
+            retained_list: None,
+            unix_ms: self.server.options.get_unix_ms(),
+        }))
     }
 
     /// Tells a preempted writer if its rival's turn has not ended.
@@ -152,6 +157,9 @@ impl LockedShare<'_> {
                 return Err(Refusal::Moved(self.get_control().placement.clone()));
             }
             StagingStep::Seal => self.store.close_staging(staging_id),
+            StagingStep::BeginFromRetained(_) => {
+                return Err(Refusal::NotRetained { is_expired: false });
+            }
             _ if !self.server.has_space() => Err(StoreError::DiskFull),
             StagingStep::Begin => self.store.create_staging(staging_id, StagingBase::Empty),
             StagingStep::Append(run) => self.store.stage_records(staging_id, &run),

@@ -18,7 +18,7 @@ impl ShareGuard<'_> {
     fn open_view(&self, view: View, mode: IoMode) -> Result<TreeView> {
         self.check_intact()?;
         let tree = match view {
-            View::Version(version) => {
+            View::Version(version) | View::Retained(version) => {
                 let applied = self.get_applied_version();
                 self.core
                     .find_tree(version)

@@ -165,7 +165,7 @@ impl WriterDriver {
     fn convert_response(&mut self, response: &Response, context: &mut Context) -> Event {
         let index = context.get_sender();
         match response.clone() {
-            Ok(Reply::Promised { report, has_space }) => {
+            Ok(Reply::Promised { report, has_space, .. }) => {
                 report.latest_root.iter().for_each(|root| self.client.remember_root(root));
                 Event::Promised { index, report: Box::new(report), has_space }
             }

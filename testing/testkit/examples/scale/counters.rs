@@ -41,7 +41,7 @@ impl Interceptor for CountingInterceptor {
         request: Request,
     ) -> Outcome {
         let role = match caller.role {
-            Role::Client => "client",
+            Role::Client | Role::HistoryClient => "client",
             Role::Manager => "manager",
             Role::Server => "server",
         };

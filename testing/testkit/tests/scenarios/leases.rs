@@ -335,7 +335,12 @@ fn lease_taken_while_promisers_catch_up_is_reported_as_a_lease() {
                     {
                         let report =
                             AcceptorReport { promised: Some(ballot), ..Default::default() };
-                        Outcome::Ready(Ok(Reply::Promised { report, has_space: true }))
+                        Outcome::Ready(Ok(Reply::Promised {
+                            report,
+                            has_space: true,
+                            retained_list: None,
+                            unix_ms: 0,
+                        }))
                     }
                     request => handler.handle_request(caller, request),
                 };

@@ -28,6 +28,9 @@ pub enum Action {
         /// Issues a manager's credential, which can also list and move every share
         #[arg(long)]
         manager: bool,
+        /// Lets the client read retained versions with only a read capability, as a backup must
+        #[arg(long, conflicts_with = "manager")]
+        read_history: bool,
         /// The directory to write [default: credentials/NAME in the grid's directory]
         #[arg(long, value_name = "DIR")]
         output: Option<PathBuf>,
@@ -63,15 +66,24 @@ fn parse_name(text: &str) -> Result<String> {
 }
 
 fn get_role_name(role: Role) -> &'static str {
-    if role == Role::Manager { "manager" } else { "client" }
+    match role {
+        Role::Client => "client",
+        Role::HistoryClient => "history-client",
+        Role::Manager => "manager",
+        Role::Server => "server",
+    }
 }
 
 impl Action {
     pub async fn run(self, session: &AdminSession) -> Result<()> {
         let issued = load_credentials(&session.layout.get_credentials_path())?;
         match self {
-            Self::Issue { name, manager, output } => {
-                let role = if manager { Role::Manager } else { Role::Client };
+            Self::Issue { name, manager, read_history, output } => {
+                let role = match (manager, read_history) {
+                    (true, _) => Role::Manager,
+                    (false, true) => Role::HistoryClient,
+                    (false, false) => Role::Client,
+                };
                 // The key depends on the revocations, which a restored roster may lack.
                 let _ = timeout(ROSTER_FETCH_TIMEOUT, session.probe_servers()).await;
                 issue_credential(session, issued, &name, role, output)

@@ -194,6 +194,7 @@ pub trait ShareHost: Sized {
             displaced_ballots: control.trailer.displaced_ballots.clone(),
             shared_ballot: control.trailer.shared_ballot.clone(),
             leases: self.build_lease_record(),
+            retention: crate::RetentionReport::default(),
         }
     }
 }
