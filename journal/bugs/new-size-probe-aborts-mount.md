@@ -15,4 +15,4 @@ Reproduction scripts therefore have to run on a release build too.
 
 **Cost.** A second thread for each probe.
 
-**Test.** `probe_wakes_tasks_from_a_thread_with_descriptors` in `crates/mount/src/size_probe.rs`. It failed with `EBADF` before the fix.
+**Test.** `probe_wakes_tasks_from_a_thread_with_descriptors` in `crates/mount/src/fuse/size_probe.rs`. It failed with `EBADF` before the fix.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `thread_without_descriptors_blocks_signals` in `crates/mount/src/size_probe.rs`.
+**Test.** `thread_without_descriptors_blocks_signals` in `crates/mount/src/fuse/size_probe.rs`.

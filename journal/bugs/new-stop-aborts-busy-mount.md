@@ -12,4 +12,4 @@
 
 **Cost.** One shared lock for each request.
 
-**Test.** `request_after_the_shutdown_is_dropped_without_a_panic` in `crates/mount/src/request_runner.rs`.
+**Test.** `request_after_the_shutdown_is_dropped_without_a_panic` in `crates/mount/src/fuse/request_runner.rs`.

@@ -7,8 +7,8 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use crate::caller::has_fatal_signal;
 use crate::kernel::ThreadId;
-use crate::linux::has_fatal_signal;
 
 const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A shorter wait is taken for a normal round trip.

@@ -1,51 +1,40 @@
 //! Mounts a directory through FUSE. `docs/mount-rules.md` states the semantics.
 //!
-//! `dispatch` turns kernel requests into calls of `namespace`, `attributes`, `listing`, `open_file`
-//! and `file_data`. All descriptors of one file share a `session`, which holds its leases and locks,
-//! buffers `changes`, commits them, and hands them to `recovery` if it cannot.
+//! Each module imports only later ones in this list:
+//!
+//! - `fuse` exchanges requests and notifications with Linux.
+//! - `namespace` serves the requests that name an entry or an inode.
+//! - `file` serves the requests through a descriptor.
+//! - `volume` has the tables of one mount.
+//! - `open_file` has the state of one descriptor.
+//! - `session` has what the descriptors of one file share: leases, locks, pages and the commit queue.
+//! - `conflict` decides whether a save is stale.
+//! - `page_cache` has what is known of the kernel's pages.
+//! - `lock` has the locked ranges and their waiters.
+//! - `unsaved` keeps changes that cannot be committed.
+//! - `write` has the buffered changes.
+//! - `inode` has the inodes that the kernel knows.
+//! - `interrupt` tells a request that its caller is being killed.
+//! - `caller` reads `/proc`.
+//! - `kernel` is the interface to the operating system, which a simulation replaces.
+//! - `errno` converts errors.
 
-mod attribute_change;
-mod attributes;
-mod base_versions;
-mod changes;
-mod create_open;
-mod directory_link;
-mod dispatch;
+mod caller;
+mod conflict;
 mod errno;
-mod file_data;
-mod inode_queue;
+mod file;
+mod fuse;
+mod inode;
 mod interrupt;
 mod kernel;
-mod kernel_cache;
-mod lease_renewal;
-mod linux;
-mod listing;
-mod lock_contention;
-mod lock_file;
-mod lock_reservation;
-mod lock_table;
-mod lock_waits;
-mod locked_files;
-mod lookup;
-mod name_check;
+mod lock;
 mod namespace;
-mod nodes;
 mod open_file;
-mod open_retry;
-mod parallel_writers;
-mod read_pass;
-mod read_run;
-mod recovery;
-mod rename;
-mod request_runner;
+mod page_cache;
 mod session;
-mod size_probe;
-mod trash_copy;
-mod unreported_drops;
 mod unsaved;
 mod volume;
-mod watchdog;
-mod write_back;
+mod write;
 
 use std::io;
 use std::os::fd::AsFd;
@@ -56,35 +45,22 @@ use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
 use tokio::task::{JoinHandle, spawn_blocking};
 use truckee_directory::Directory;
 
-use crate::dispatch::Dispatcher;
 pub use crate::errno::Failure;
+use crate::fuse::dispatch::Dispatcher;
+use crate::fuse::linux::LinuxKernel;
+use crate::fuse::request_runner::{RequestRunner, RuntimeGuard};
+use crate::fuse::size_probe::SizeProbe;
+use crate::fuse::watchdog::Watchdog;
 pub use crate::interrupt::run_with_interrupt;
 pub use crate::kernel::{CloseCause, InodeGuard, Kernel, MAX_REQUEST_BYTES, ProcessId, ThreadId};
-use crate::linux::LinuxKernel;
-pub use crate::listing::ListedEntry;
-pub use crate::lock_table::{LockKind, LockRequest};
-pub use crate::namespace::Creation;
-use crate::request_runner::{RequestRunner, RuntimeGuard};
-use crate::size_probe::SizeProbe;
-pub use crate::unsaved::{BaseComparison, ExtentSource, UnsavedChanges};
-pub use crate::volume::Volume;
-use crate::watchdog::Watchdog;
+pub use crate::lock::table::{LockKind, LockRequest};
+pub use crate::namespace::entries::Creation;
+pub use crate::unsaved::reader::{BaseComparison, ExtentSource, UnsavedChanges};
+pub use crate::volume::listing::ListedEntry;
+pub use crate::volume::{MountOptions, Volume};
 
 /// The threads that read kernel requests. None of them waits for the grid.
 const REQUEST_THREAD_COUNT: usize = 4;
-
-/// Settings of a [`Mount`].
-#[derive(Clone, Debug)]
-pub struct MountOptions {
-    /// Where changes that cannot be committed are kept. It is created when first needed.
-    pub recovery_directory: PathBuf,
-    /// Whether each open file stays at one version.
-    pub pins_open_files: bool,
-    /// Whether to refuse all changes. A directory without a write capability always does.
-    pub is_read_only: bool,
-    /// Whether other users get access, subject to the files' modes.
-    pub allows_other_users: bool,
-}
 
 /// The failure of a [`Mount`].
 #[derive(Debug, thiserror::Error)]

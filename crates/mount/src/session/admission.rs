@@ -16,13 +16,13 @@ use super::job::Job;
 use super::split_calls::EndedCalls;
 use super::state::State;
 use super::upload::WritePattern;
-use crate::attribute_change::AttributeChange;
-use crate::attributes::check_file_size;
-use crate::changes::ChangeSet;
 use crate::errno::{Failure, Result};
 use crate::interrupt::Arrival;
 use crate::kernel::{MAX_REQUEST_BYTES, ThreadId, is_maximal_request};
-use crate::locked_files::LockError;
+use crate::lock::locked_files::LockError;
+use crate::write::attribute_change::AttributeChange;
+use crate::write::changes::ChangeSet;
+use crate::write::changes::check_file_size;
 
 /// The separate ranges of a rewrite, past which its writes fail with `ENOSPC`.
 const MAX_REWRITE_EXTENT_COUNT: usize = 1 << 20;
@@ -91,7 +91,9 @@ impl Change {
 
 impl State {
     pub(super) fn admit_changes(&mut self) {
-        while !(self.is_preparing || self.save_count > 0 || self.commits.has_unqueued_append())
+        while !(self.is_preparing
+            || self.unsaved_job_count > 0
+            || self.commits.has_unqueued_append())
             && let Some(index) = self.find_unblocked_change()
             && let Some(mut waiting) = self.waiting_changes.remove(index)
         {
@@ -237,7 +239,7 @@ impl State {
             let base = self.find_oldest_mapped_base();
             let mut changes = ChangeSet::new(self.get_size().max(base.size));
             changes.write_bytes(offset, data.clone());
-            self.start_save(base, vec![Batch::from_changes(changes)], failure, reason);
+            self.write_unsaved_data(base, vec![Batch::from_changes(changes)], failure, reason);
             return Err(failure);
         }
         let can_buffer = self.exclusive_lease.is_some()

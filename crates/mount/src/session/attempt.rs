@@ -15,16 +15,16 @@ use truckee_client::{
 
 use super::batch::{Batch, BatchKind};
 use super::job::run_disk_operation;
+use super::name_check::commit_through_nodes;
 use super::protection::{INVALID_LOCK_REASON, Protection};
 use super::state::State;
 use super::upload::WritePattern;
-use crate::attribute_change::AttributeChange;
-use crate::changes::{ChangeSet, Chunk};
-use crate::locked_files::{LockError, Renewal};
-use crate::name_check::commit_through_nodes;
-use crate::nodes::Node;
-use crate::trash_copy::{CopyError, CopyRequest};
-use crate::write_back::WriteBack;
+use super::write_back::WriteBack;
+use crate::inode::Node;
+use crate::lock::locked_files::{LockError, Renewal};
+use crate::open_file::trash_copy::{CopyError, CopyRequest};
+use crate::write::attribute_change::AttributeChange;
+use crate::write::changes::{ChangeSet, Chunk};
 
 /// A contiguous batch of this size is streamed, which codes it on several threads.
 pub(super) const MIN_STREAMED_BYTES: usize = 4 << 20;

@@ -10,11 +10,11 @@ use tokio::sync::OwnedSemaphorePermit;
 use super::event::Reply;
 use super::split_calls::PartialWrite;
 use super::upload::WritePattern;
-use crate::attribute_change::AttributeChange;
-use crate::changes::ChangeSet;
 use crate::errno::Result;
-use crate::nodes::Node;
-use crate::trash_copy::CopyRequest;
+use crate::inode::Node;
+use crate::open_file::trash_copy::CopyRequest;
+use crate::write::attribute_change::AttributeChange;
+use crate::write::changes::ChangeSet;
 
 /// The batches that wait for the grid, past which a write waits too.
 const MAX_READY_COUNT: usize = 2;

@@ -13,16 +13,16 @@ use super::attempt::{Attempt, AttemptError, Commit, PendingAttempt, to_source_er
 use super::batch::{Batch, BatchKind};
 use super::descriptor::{Descriptor, Revision};
 use super::event::{Change, ChangeOutcome, FlushScope, Reply};
-use super::job::{Job, Save};
+use super::job::{Job, UnsavedData};
 use super::protection::RetainedLocks;
 use super::state::State;
-use crate::attribute_change::TimeChange;
-use crate::base_versions::Contents;
+use super::write_back::STALL_TIMEOUT;
 use crate::errno::{Failure, Result};
-use crate::locked_files::LockError;
-use crate::recovery::RecoveryOrigin;
-use crate::trash_copy::{CopyError, CopyTiming};
-use crate::write_back::STALL_TIMEOUT;
+use crate::inode::contents::Contents;
+use crate::lock::locked_files::LockError;
+use crate::open_file::trash_copy::{CopyError, CopyTiming};
+use crate::unsaved::writer::RecoveryOrigin;
+use crate::write::attribute_change::TimeChange;
 
 const RECENT_VERSION_COUNT: usize = 16;
 
@@ -306,11 +306,11 @@ impl State {
         };
         self.commits.is_delayed &= start_index > 0;
         (self.recovery, self.queue.drop_count) = (None, self.queue.drop_count + 1);
-        self.start_save((&self.base).into(), batches, failure, reason);
+        self.write_unsaved_data((&self.base).into(), batches, failure, reason);
     }
 
     /// Adds `batches`, which change `base`, to a recovery directory, and then fails their waiters.
-    pub(super) fn start_save(
+    pub(super) fn write_unsaved_data(
         &mut self,
         base: Revision,
         batches: Vec<Batch>,
@@ -324,8 +324,8 @@ impl State {
         // The next lock drops the pages, even if a failed mapping remains.
         self.size_versions.clear();
         self.write_back.unreported_drops.insert_file(file_id, failure);
-        self.save_count += 1;
-        self.jobs.push(Job::Save(Save {
+        self.unsaved_job_count += 1;
+        self.jobs.push(Job::WriteUnsavedData(UnsavedData {
             origin,
             files: self.recovery.take(),
             batches,

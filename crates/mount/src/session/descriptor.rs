@@ -16,9 +16,9 @@ use super::batch::BatchKind;
 use super::event::FlushScope;
 use super::state::State;
 use crate::errno::{Failure, Result};
+use crate::inode::Node;
 use crate::kernel::{Kernel, ProcessId, ThreadId, list_ancestor_pids};
-use crate::nodes::Node;
-use crate::trash_copy::CopyState;
+use crate::open_file::trash_copy::CopyState;
 
 /// The separate ranges that a descriptor remembers. A further one is joined to its nearest neighbour.
 const MAX_RANGE_COUNT: usize = 4096;

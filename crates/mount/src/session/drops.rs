@@ -15,7 +15,7 @@ use super::job::Job;
 use super::state::State;
 use crate::errno::{Failure, Result};
 use crate::kernel::{CloseCause, ThreadId};
-use crate::lock_table::{LockKind, LockRequest, LockTable};
+use crate::lock::table::{LockKind, LockRequest, LockTable};
 
 #[derive(Default)]
 pub(super) struct Drops {
@@ -114,7 +114,7 @@ impl Session {
     /// reports a drop once through each descriptor that was open, and through a later one if no call has.
     pub(crate) async fn sync_descriptor(self: &Arc<Self>, handle: FileHandle) -> Result<()> {
         let result = self.flush_under_inode_lock(handle, FlushScope::AllThrough(handle)).await;
-        self.wait_for_saves().await;
+        self.wait_for_unsaved_data().await;
         let state = &mut *self.state.lock();
         let count = state.drops.count;
         let reported_count =
@@ -154,7 +154,7 @@ impl Session {
             pid = None;
         }
         let result = self.flush_changes(FlushScope::Descriptor { handle, pid }).await;
-        self.wait_for_saves().await;
+        self.wait_for_unsaved_data().await;
         let failure =
             self.inspect_state(|state| state.get_descriptor(handle).map(|it| it.failure))?;
         // No program gets the result of a `close` at its exit.
@@ -173,7 +173,7 @@ impl Session {
         reported_count: Option<u64>,
         result: Result<()>,
     ) -> Result<()> {
-        self.wait_for_saves().await;
+        self.wait_for_unsaved_data().await;
         let state = &mut *self.state.lock();
         let count = state.drops.count;
         state.drops.owner_counts.entry((held.kind, held.owner)).and_modify(|old| *old = count);
@@ -185,7 +185,7 @@ impl Session {
     /// process has a descriptor whose writes were dropped.
     pub(crate) async fn flush_for_rename(self: &Arc<Self>, pid: u32) -> Result<()> {
         let result = self.flush_changes(FlushScope::Process(pid)).await;
-        self.wait_for_saves().await;
+        self.wait_for_unsaved_data().await;
         self.inspect_state(|state| {
             // The release of a closed descriptor may arrive after the process's next request.
             let mut descriptors = (state.descriptors.values())
@@ -199,6 +199,6 @@ impl Session {
         // A program repeats a call after `EINTR`, and the descriptor's failure is final.
         let failure = if failure.0 == Errno::EINTR { Errno::EIO.into() } else { failure };
         self.send_event(Event::ChangeRefused(handle, failure));
-        self.wait_for_saves().await;
+        self.wait_for_unsaved_data().await;
     }
 }

@@ -14,12 +14,12 @@ use super::attempt::{Attempt, AttemptError, Commit};
 use super::descriptor::{Descriptor, Revision};
 use super::locking::LockBlocker;
 use super::split_calls::EndedCalls;
-use crate::attribute_change::AttributeChange;
-use crate::changes::ChangeSet;
 use crate::errno::{Failure, Result};
 use crate::kernel::ProcessId;
-use crate::lock_table::{LockRemoval, LockRequest};
-use crate::recovery::RecoveryFiles;
+use crate::lock::table::{LockRemoval, LockRequest};
+use crate::unsaved::writer::RecoveryFiles;
+use crate::write::attribute_change::AttributeChange;
+use crate::write::changes::ChangeSet;
 
 pub(super) struct Reply<T>(pub(super) oneshot::Sender<T>);
 
@@ -124,7 +124,7 @@ pub(super) enum Event {
     Pause(Reply<Result<CommitPause, Error>>),
     /// The change was committed ahead of the queue.
     AttributesCommitted(AttributeChange),
-    WaitForSaves(Reply<()>),
+    WaitForUnsavedData(Reply<()>),
     /// The mount has stopped.
     Stop(Reply<()>),
 
@@ -153,5 +153,5 @@ pub(super) enum Event {
         original: Arc<ChangeSet>,
         result: io::Result<ChangeSet>,
     },
-    Saved(Option<RecoveryFiles>),
+    UnsavedDataWritten(Option<RecoveryFiles>),
 }

@@ -17,9 +17,9 @@ use super::attempt::Attempt;
 use super::batch::{Batch, BatchKind};
 use super::descriptor::{Comparison, Revision};
 use super::event::Event;
-use crate::changes::ChangeSet;
 use crate::errno::Failure;
-use crate::recovery::{RecoveryFiles, RecoveryOrigin};
+use crate::unsaved::writer::{RecoveryFiles, RecoveryOrigin};
+use crate::write::changes::ChangeSet;
 
 /// How long changes wait for a background commit, and the pause between failed attempts.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,14 +33,14 @@ pub(super) enum Job {
     Compare(FileHandle, Comparison, Revision),
     Commit(Box<Attempt>),
     Spill(Arc<ChangeSet>),
-    Save(Save),
+    WriteUnsavedData(UnsavedData),
     InvalidatePages(INodeNo),
     LockInode(INodeNo),
     RefreshSize(INodeNo),
 }
 
 /// Changes that cannot be committed.
-pub(super) struct Save {
+pub(super) struct UnsavedData {
     pub(super) origin: RecoveryOrigin,
     /// Unless these can take `batches`, the job creates new files and logs `reason`.
     pub(super) files: Option<RecoveryFiles>,
@@ -60,7 +60,7 @@ pub(super) async fn run_disk_operation<T: Send + 'static>(
     }
 }
 
-impl Save {
+impl UnsavedData {
     async fn write_files(self, parent: PathBuf) -> Option<RecoveryFiles> {
         let Self { origin, files, batches, failure, reason } = self;
         let mut batches = Vec::from_iter(batches.into_iter().flat_map(Batch::split_off_pages));
@@ -141,9 +141,9 @@ impl Job {
                     let spill = move || changes.spill_data(|| write_back.create_spill_file());
                     Event::Spilled { original, result: run_disk_operation(spill).await }
                 }
-                Self::Save(save) => {
-                    Event::Saved(save.write_files(write_back.recovery_directory.clone()).await)
-                }
+                Self::WriteUnsavedData(data) => Event::UnsavedDataWritten(
+                    data.write_files(write_back.recovery_directory.clone()).await,
+                ),
                 Self::InvalidatePages(inode) => return session.invalidate_inodes([inode]).await,
                 // After a failure, the next `fstat` or lock corrects the size.
                 Self::RefreshSize(inode) => {

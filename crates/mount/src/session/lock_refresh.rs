@@ -14,8 +14,8 @@ use tokio_util::sync::CancellationToken;
 use super::Session;
 use super::descriptor::Descriptor;
 use super::state::State;
+use super::write_back::STALL_TIMEOUT;
 use crate::errno::Result;
-use crate::write_back::STALL_TIMEOUT;
 
 /// The pauses while other requests make the kernel ignore the size.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);

@@ -15,12 +15,9 @@ use super::state::State;
 use super::{FlushScope, Session};
 use crate::errno::Result;
 use crate::kernel::{ProcessId, ThreadId};
-use crate::lock_contention::acquire_with_blocking;
-use crate::lock_table::{HeldLock, LockKind, LockRemoval, LockRequest, MAX_LOCK_COUNT};
+use crate::lock::contention::{RELEASE_DELAY, acquire_with_blocking};
+use crate::lock::table::{HeldLock, LockKind, LockRemoval, LockRequest, MAX_LOCK_COUNT};
 
-/// How long a request that must not block waits for a holder that may already have closed its
-/// descriptor. The kernel reports the last close only after `close` has returned.
-pub(crate) const RELEASE_DELAY: Duration = Duration::from_millis(100);
 const OUTAGE_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// What keeps a lock from being granted.

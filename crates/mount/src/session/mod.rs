@@ -14,17 +14,23 @@ mod commits;
 mod descriptor;
 mod drops;
 mod event;
+pub(crate) mod inode_queue;
 mod job;
+mod kernel_cache;
 mod lock_refresh;
 mod locking;
+pub(crate) mod name_check;
 mod overwrites;
 mod page_reads;
 mod pages;
+pub(crate) mod pass_pins;
 mod protection;
 mod reading;
+mod save_checks;
 mod split_calls;
 mod state;
 mod upload;
+pub(crate) mod write_back;
 mod writer_inode;
 mod writing;
 
@@ -39,13 +45,12 @@ use truckee_client::{File, FileId, FileStatus, PrefetchBudget};
 pub(crate) use self::descriptor::Descriptor;
 pub(crate) use self::event::{Change, FlushScope, WriteRequest};
 use self::event::{Event, Reply};
-pub(crate) use self::locking::RELEASE_DELAY;
 pub(crate) use self::pages::SizeRequest;
+use self::pass_pins::PassPins;
 pub(crate) use self::split_calls::EndedCalls;
 use self::state::State;
-use crate::lock_reservation::LockReservations;
-use crate::read_pass::PassPins;
-use crate::write_back::WriteBack;
+use self::write_back::WriteBack;
+use crate::lock::reservation::LockReservations;
 
 pub(crate) struct Session {
     write_back: Arc<WriteBack>,

@@ -16,9 +16,9 @@ use truckee_client::{Prefetcher, VersionView};
 use super::Session;
 use super::event::Event;
 use super::pages::{PageVerdict, SizeRequest};
-use crate::attributes::Snapshot;
-use crate::base_versions::Contents;
 use crate::errno::Result;
+use crate::inode::attributes::InodeAttributes;
+use crate::inode::contents::Contents;
 use crate::kernel::{ThreadId, list_ancestor_pids};
 
 /// How often the first page is read while its version is replaced before the read returns.
@@ -106,7 +106,11 @@ impl Session {
     }
 
     /// Serves a lookup that has found `inode` with `snapshot`. Returns whether it must get a new inode.
-    pub(crate) fn detach_stale_inode(self: &Arc<Self>, inode: INodeNo, snapshot: Snapshot) -> bool {
+    pub(crate) fn detach_stale_inode(
+        self: &Arc<Self>,
+        inode: INodeNo,
+        snapshot: InodeAttributes,
+    ) -> bool {
         self.update_pages(|state| state.detach_stale_inode(inode, snapshot))
     }
 

@@ -18,12 +18,12 @@ use truckee_client::{ContentId, FileStatus, Prefetcher, ReadSource, VersionView}
 use super::batch::Batch;
 use super::descriptor::{Descriptor, Revision};
 use super::job::Job;
-use super::locking::RELEASE_DELAY;
 use super::state::State;
-use crate::attributes::Snapshot;
-use crate::base_versions::Contents;
 use crate::errno::Result;
+use crate::inode::attributes::InodeAttributes;
+use crate::inode::contents::Contents;
 use crate::kernel::ThreadId;
+use crate::lock::contention::RELEASE_DELAY;
 
 /// How long a reply may stay in flight to its thread, and then displace a newer one.
 const MAX_REPLY_DELAY: Duration = Duration::from_secs(1);
@@ -291,7 +291,7 @@ impl State {
         }
     }
 
-    pub(super) fn detach_stale_inode(&mut self, inode: INodeNo, snapshot: Snapshot) -> bool {
+    pub(super) fn detach_stale_inode(&mut self, inode: INodeNo, snapshot: InodeAttributes) -> bool {
         // If only this mount's changes have overtaken the lookup, the kernel ignores its size.
         let is_overtaken = snapshot.version.is_some_and(|it| it < self.last_foreign_change.version);
         let keeps_pages = (is_overtaken || self.has_stale_pages(inode))

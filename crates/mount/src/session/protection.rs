@@ -8,8 +8,10 @@ use tokio::time::Instant;
 use truckee_client::{Edit, Error, FileId, LeaseMode};
 
 use super::state::State;
-use crate::locked_files::{ChangeScope, LockError, LockedFile, LockedFiles, Renewal, verify_locks};
-use crate::write_back::{STALL_TIMEOUT, WriteBack};
+use super::write_back::{STALL_TIMEOUT, WriteBack};
+use crate::lock::locked_files::{
+    ChangeScope, LockError, LockedFile, LockedFiles, Renewal, verify_locks,
+};
 
 /// The reason with which [`Protection::require_valid_locks`] rejects an edit.
 pub(super) const INVALID_LOCK_REASON: &str = "a lock of this mount needs a renewal";

@@ -14,10 +14,10 @@ use super::batch::Batch;
 use super::descriptor::Revision;
 use super::event::Event;
 use super::state::State;
-use crate::attributes::Snapshot;
+use crate::inode::attributes::InodeAttributes;
 
 /// Returns a function that adds `batch` to a snapshot of the contents before it.
-fn capture_attributes(state: &State, batch: &Batch) -> impl Fn(&mut Snapshot) + use<> {
+fn capture_attributes(state: &State, batch: &Batch) -> impl Fn(&mut InodeAttributes) + use<> {
     let (change, size, base_time) = (batch.attributes, batch.changes.get_size(), state.base_time);
     move |snapshot| {
         change.update_attributes(&mut snapshot.attributes, base_time);
@@ -86,7 +86,7 @@ impl Session {
     }
 
     /// Returns the size and attributes of the latest version of `file`, with the buffered changes.
-    pub(crate) async fn fetch_snapshot(self: &Arc<Self>, file: &File) -> Result<Snapshot> {
+    pub(crate) async fn fetch_attributes(self: &Arc<Self>, file: &File) -> Result<InodeAttributes> {
         let fetch_view = || async { Ok((file.fetch_latest_view().await?, ())) };
         let (view, (), changes) = self.fetch_with_changes(fetch_view, capture_attributes).await?;
         self.extend_pages(&view).await;
@@ -96,9 +96,9 @@ impl Session {
     }
 
     /// Returns the buffered size, and `attributes` with the buffered changes. It asks no server.
-    pub(crate) fn build_snapshot(&self, attributes: Attributes) -> Snapshot {
+    pub(crate) fn build_attributes(&self, attributes: Attributes) -> InodeAttributes {
         self.inspect_state(|state| {
-            let mut snapshot = Snapshot { attributes, ..(&state.base).into() };
+            let mut snapshot = InodeAttributes { attributes, ..(&state.base).into() };
             for batch in &state.queue.batches {
                 capture_attributes(state, batch)(&mut snapshot);
             }

@@ -19,10 +19,10 @@ use super::batch::{Batch, BatchKind, COMMIT_THRESHOLD_BYTES};
 use super::event::{Change, Event, WriteRequest};
 use super::job::Job;
 use super::state::State;
-use crate::changes::MAX_NODE_COUNT;
+use super::write_back::STALL_TIMEOUT;
+use crate::inode::Location;
 use crate::kernel::{ThreadId, is_maximal_request, may_have_successor};
-use crate::nodes::Location;
-use crate::write_back::STALL_TIMEOUT;
+use crate::write::changes::MAX_NODE_COUNT;
 
 /// How long a series of maximal requests delays its background commit, before that asks for their end.
 const PARTIAL_WRITE_TIMEOUT: Duration = Duration::from_secs(5);

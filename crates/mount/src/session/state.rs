@@ -18,15 +18,15 @@ use super::descriptor::{Descriptor, Revision};
 use super::drops::Drops;
 use super::event::Event;
 use super::job::Job;
-use super::locking::RELEASE_DELAY;
-use super::overwrites::Overwrites;
 use super::pages::CachedPages;
 use super::split_calls::EndedCalls;
+use super::write_back::WriteBack;
 use crate::errno::Result;
 use crate::kernel::ThreadId;
-use crate::lock_table::LockTable;
-use crate::recovery::RecoveryFiles;
-use crate::write_back::WriteBack;
+use crate::lock::contention::RELEASE_DELAY;
+use crate::lock::table::LockTable;
+use crate::page_cache::overwrites::Overwrites;
+use crate::unsaved::writer::RecoveryFiles;
 
 pub(crate) struct State {
     pub(super) write_back: Arc<WriteBack>,
@@ -57,7 +57,7 @@ pub(crate) struct State {
     pub(super) commits: CommitState,
     pub(super) drops: Drops,
     /// The running jobs that write to the recovery directory.
-    pub(super) save_count: usize,
+    pub(super) unsaved_job_count: usize,
     /// The files of the last permanent failure, which also take the mapped pages that follow it.
     pub(super) recovery: Option<RecoveryFiles>,
     pub(super) exclusive_lease: Option<Arc<Lease>>,
@@ -104,7 +104,7 @@ impl State {
             queue: BatchQueue::default(),
             commits: CommitState::default(),
             drops: Drops::default(),
-            save_count: 0,
+            unsaved_job_count: 0,
             recovery: None,
             exclusive_lease: None,
             shared_lease: None,
@@ -156,7 +156,7 @@ impl State {
             }
             Event::LeaseLost(..) => self.commits.is_in_doubt(),
             Event::Pause(_) => self.commits.is_in_doubt() || self.commits.is_paused,
-            Event::Flush(..) | Event::WaitForSaves(_) => self.save_count > 0,
+            Event::Flush(..) | Event::WaitForUnsavedData(_) => self.unsaved_job_count > 0,
             Event::Stop(_) => self.commits.is_running,
             _ => false,
         }
@@ -249,7 +249,7 @@ impl State {
                     .iter_mut()
                     .for_each(|batch| batch.attributes.remove_fields(change));
             }
-            Event::WaitForSaves(reply) => reply.send(()),
+            Event::WaitForUnsavedData(reply) => reply.send(()),
             Event::Stop(reply) => {
                 reply.send(());
                 self.drop_batches(0, Errno::ENOTCONN.into(), "the mount was stopped");
@@ -288,7 +288,9 @@ impl State {
             }
             Event::Committed(attempt, result) => self.finish_commit(&attempt, result),
             Event::Spilled { original, result } => self.finish_spill(&original, result),
-            Event::Saved(files) => (self.recovery, self.save_count) = (files, self.save_count - 1),
+            Event::UnsavedDataWritten(files) => {
+                (self.recovery, self.unsaved_job_count) = (files, self.unsaved_job_count - 1)
+            }
         }
     }
 

@@ -15,7 +15,7 @@ use truckee_client::{Edit, File, Result, StreamPosition};
 use super::attempt::{MIN_STREAMED_BYTES, load_chunk};
 use super::batch::BatchKind;
 use super::state::State;
-use crate::changes::ChangeSet;
+use crate::write::changes::ChangeSet;
 
 /// The start of a file is sent only with the commit, because many programs fill in a header last.
 const HEADER_BYTES: u64 = 256 << 10;

@@ -11,8 +11,8 @@ use fuser::OpenAccMode;
 use super::Session;
 use super::descriptor::Descriptor;
 use super::state::State;
+use crate::inode::Node;
 use crate::kernel::ThreadId;
-use crate::nodes::Node;
 
 /// The threads that may be repeating an `open` of one file. A killed one never does.
 const MAX_REDIRECT_COUNT: usize = 1024;

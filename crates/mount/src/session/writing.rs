@@ -11,11 +11,11 @@ use super::Session;
 use super::admission::WaitingChange;
 use super::event::{Change, ChangeOutcome, Event, FlushScope, WriteRequest};
 use super::state::State;
-use crate::attribute_change::AttributeChange;
 use crate::errno::Result;
 use crate::interrupt::Arrival;
 use crate::kernel::ThreadId;
-use crate::locked_files::Renewal;
+use crate::lock::locked_files::Renewal;
+use crate::write::attribute_change::AttributeChange;
 
 /// How long the lease that came with a file's creation waits for a write or a lock.
 const CREATION_LEASE_DURATION: Duration = Duration::from_millis(50);
@@ -247,7 +247,7 @@ impl Session {
         }
         if !self.apply_change((handle, caller), Change::Write(request)).await? && is_durable {
             let result = self.flush_under_inode_lock(handle, FlushScope::AllThrough(handle)).await;
-            self.wait_for_saves().await;
+            self.wait_for_unsaved_data().await;
             self.inspect_state(|state| {
                 state.report_writer_failure(handle).and(result).and(state.check_writer(handle))
             })?;
@@ -323,14 +323,14 @@ impl Session {
     }
 
     /// Returns once all refused data is in the recovery directory.
-    pub(crate) async fn wait_for_saves(self: &Arc<Self>) {
-        self.send_request(Event::WaitForSaves).await;
+    pub(crate) async fn wait_for_unsaved_data(self: &Arc<Self>) {
+        self.send_request(Event::WaitForUnsavedData).await;
     }
 
     /// Moves the changes that are still buffered to the recovery directory, and releases the leases.
     pub(crate) async fn shut_down(self: &Arc<Self>) {
         self.send_request(Event::Stop).await;
-        self.wait_for_saves().await;
+        self.wait_for_unsaved_data().await;
         self.release_unused_leases().await;
     }
 }

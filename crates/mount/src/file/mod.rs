@@ -1,0 +1,5 @@
+//! Serves the requests that go through a descriptor of a regular file.
+
+mod descriptors;
+mod reads;
+mod writes;

@@ -1,0 +1,103 @@
+//! Writes through a descriptor.
+
+use bytes::Bytes;
+use fuser::{Errno, FallocateFlags, FileHandle, OpenFlags, WriteFlags};
+use rustix::fs::OFlags;
+
+use crate::errno::Result;
+use crate::kernel::ThreadId;
+use crate::open_file::{OpenFile, has_flag};
+use crate::session::{Change, WriteRequest};
+use crate::volume::Volume;
+use crate::write::changes::check_file_size;
+
+impl Volume {
+    /// Writes `data` at `offset`.
+    pub async fn write_file(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        data: Bytes,
+        (flags, write_flags): (OpenFlags, WriteFlags),
+        caller: ThreadId,
+    ) -> Result<()> {
+        let open_file = self.open_files.get_handle(handle)?;
+        let OpenFile { node, session, base, .. } = &*open_file;
+        if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            let result = open_file.apply_change(caller, Change::Pages { offset, data }).await;
+            if result.is_err() {
+                session.wait_for_unsaved_data().await;
+            }
+            return result;
+        }
+        open_file.end_reads();
+        let (is_append, is_synchronous) =
+            (has_flag(flags, OFlags::APPEND), has_flag(flags, OFlags::SYNC));
+        match is_append {
+            true => open_file.check_copy_space().await?,
+            false => open_file.check_edit().await?,
+        }
+        let end = offset.saturating_add(data.len() as u64);
+        node.record_extension(end);
+        let request = WriteRequest {
+            offset,
+            data,
+            is_append,
+            is_synchronous,
+            drops_privileges: write_flags.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID),
+        };
+        let kind = base.classify_write(offset, end, session.get_size()).filter(|_| !is_append);
+        open_file.begin_save(caller, offset..end, kind).await?;
+        if offset == 0
+            && !is_append
+            && !session.inspect_state(|state| state.is_locked_by(base.process.pid))
+            && base.may_begin_unchecked_save(&session.get_base())
+        {
+            open_file.apply_change(caller, Change::Claim(Some(offset..end))).await?;
+            if base.may_lack_changes(&session.get_base()) {
+                Box::pin(open_file.copy_foreign_version()).await?;
+            }
+        }
+        if caller == ThreadId::UNMAPPED {
+            open_file.check_unmapped_caller(None).await?;
+        }
+        let result = session.write_data((handle, caller), request).await;
+        session.invalidate_overwrites().await;
+        if result.is_ok() {
+            session.refresh_pages(node.number).await;
+        }
+        result
+    }
+
+    /// Extends the file or zeroes a range. The grid reserves no space.
+    pub async fn allocate_range(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        length: u64,
+        mode: FallocateFlags,
+        caller: ThreadId,
+    ) -> Result<()> {
+        let (open_file, end) = (self.open_files.get_handle(handle)?, offset.saturating_add(length));
+        if !FallocateFlags::all().contains(mode) {
+            return Err(Errno::EOPNOTSUPP.into());
+        }
+        open_file.check_edit().await?;
+        let keeps_size = mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
+        let min_size = if keeps_size { 0 } else { check_file_size(end)? };
+        open_file.node.record_extension(min_size);
+        let zeroing = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE;
+        let zeros = if mode.intersects(zeroing) { offset..end } else { 0..0 };
+        let (base, size) = (&open_file.base, open_file.session.get_size());
+        let kind = match zeros.is_empty() {
+            true => {
+                base.classify_resize(size, size.max(min_size), false).filter(|_| min_size > size)
+            }
+            false => base.classify_write(offset, end, size),
+        };
+        open_file.begin_save(caller, zeros.clone(), kind).await?;
+        let result = open_file.apply_change(caller, Change::Allocate { min_size, zeros }).await;
+        open_file.session.invalidate_overwrites().await;
+        result
+    }
+}

@@ -1,0 +1,93 @@
+//! The [`Kernel`] of a real mount.
+
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use fuser::{INodeNo, Notifier};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use crate::caller;
+use crate::fuse::size_probe::SizeProbe;
+use crate::kernel::{CloseCause, InodeGuard, Kernel, ProcessId, ThreadId};
+
+/// The limit of a search for duplicates, which could wait for an `exec` that waits for the `close`.
+const DUPLICATE_SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) struct LinuxKernel {
+    /// It is set before the first request is read.
+    pub(crate) notifier: OnceLock<Notifier>,
+    pub(crate) size_probe: Arc<SizeProbe>,
+}
+
+impl Kernel for LinuxKernel {
+    fn invalidate_attributes(&self, number: INodeNo) -> io::Result<()> {
+        // A negative offset leaves the page cache alone.
+        self.notifier.wait().inval_inode(number, -1, 0)
+    }
+
+    fn extend_size(
+        &self,
+        number: INodeNo,
+        size: u64,
+        last_byte: u8,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        let notifier = self.notifier.wait().clone();
+        async move { spawn_blocking(move || notifier.store(number, size - 1, &[last_byte])).await? }
+            .boxed()
+    }
+
+    fn refresh_size(&self, number: INodeNo) -> BoxFuture<'static, io::Result<Option<u64>>> {
+        self.size_probe.clone().refresh_size(number).map(|size| size.map(Some)).boxed()
+    }
+
+    fn lock_inode(&self, number: INodeNo) -> BoxFuture<'static, io::Result<InodeGuard>> {
+        self.size_probe.clone().lock_inode(number).boxed()
+    }
+
+    fn invalidate_pages(&self, number: INodeNo) -> BoxFuture<'static, io::Result<()>> {
+        // A length of 0 reaches the end of the file.
+        self.invalidate_range(number, 0..0)
+    }
+
+    fn invalidate_range(
+        &self,
+        number: INodeNo,
+        bytes: Range<u64>,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        let (notifier, offset) = (self.notifier.wait().clone(), bytes.start as i64);
+        let length = bytes.end.min(i64::MAX as u64) as i64 - offset;
+        async move { spawn_blocking(move || notifier.inval_inode(number, offset, length)).await? }
+            .boxed()
+    }
+
+    fn get_parent_pid(&self, pid: u32) -> Option<u32> {
+        caller::get_parent_pid(pid)
+    }
+
+    fn get_process_id(&self, thread_id: ThreadId) -> ProcessId {
+        caller::get_process_id(thread_id)
+    }
+
+    fn find_close_cause(&self, thread_id: ThreadId) -> CloseCause {
+        caller::find_close_cause(thread_id)
+    }
+
+    fn may_have_duplicate(
+        &self,
+        ThreadId(thread_id): ThreadId,
+        stat_number: INodeNo,
+        other_count: usize,
+    ) -> BoxFuture<'static, bool> {
+        let search = spawn_blocking(move || {
+            caller::search_for_duplicate(thread_id, stat_number, other_count)
+        });
+        timeout(DUPLICATE_SEARCH_TIMEOUT, search)
+            .map(|result| !matches!(result, Ok(Ok(false))))
+            .boxed()
+    }
+}

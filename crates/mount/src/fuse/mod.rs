@@ -1,0 +1,8 @@
+//! Exchanges requests and notifications with Linux.
+
+pub(crate) mod dispatch;
+pub(crate) mod linux;
+mod parallel_writers;
+pub(crate) mod request_runner;
+pub(crate) mod size_probe;
+pub(crate) mod watchdog;

@@ -1,0 +1,255 @@
+//! Makes Linux adopt the current size of an inode, by looking the inode up from inside the mount.
+//!
+//! No notification lowers a size, and the one that raises it overwrites a cached byte. The reply to a
+//! lookup does both. A thread of the mount therefore looks up a name that only it can resolve.
+//!
+//! A first lookup waits for its directory's lock, which a rename can hold for seconds. So the names are
+//! in a directory of their own, which the kernel caches from the start of the mount.
+//!
+//! Such a thread can also take the inode's lock, by removing an extended attribute. Linux holds that
+//! lock until the mount replies.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use fuser::{Errno, FileAttr, INodeNo, ReplyEmpty};
+use parking_lot::Mutex;
+use rustix::fs::{AtFlags, CWD, StatxFlags, lremovexattr, statx};
+use tokio::sync::oneshot;
+
+use crate::errno::Result;
+use crate::inode::attributes::InodeAttributes;
+use crate::kernel::{InodeGuard, ThreadId};
+use crate::volume::Volume;
+
+const DIRECTORY_NAME: &str = ".truckee-inodes";
+/// It is above the number of every node.
+const DIRECTORY_NUMBER: INodeNo = INodeNo(i64::MAX as u64);
+/// Linux checks no permission for a name in this namespace.
+const ATTRIBUTE_NAME: &str = "system.truckee";
+
+/// The reply to a request to remove an extended attribute. Dropping it unlocks the inode.
+pub(crate) struct RemovalReply(pub(crate) Option<ReplyEmpty>);
+
+impl Drop for RemovalReply {
+    fn drop(&mut self) {
+        if let Some(reply) = self.0.take() {
+            reply.error(Errno::EOPNOTSUPP);
+        }
+    }
+}
+
+struct Probe {
+    target: INodeNo,
+    guard_sender: Option<oneshot::Sender<InodeGuard>>,
+}
+
+pub(crate) struct SizeProbe {
+    mount_point: PathBuf,
+    /// The task of each running thread.
+    probes: Mutex<BTreeMap<u32, Probe>>,
+}
+
+/// Gives the calling thread an empty table of descriptors, and returns its ID.
+///
+/// A killed thread keeps waiting for a request that the mount has read. If it shared the descriptor of
+/// `/dev/fuse`, the connection would never be aborted, and the process would never end.
+///
+/// The thread also blocks all signals, because a handler reports its signal through a descriptor.
+#[expect(unsafe_code, reason = "rustix has no close_range")]
+fn detach_thread() -> io::Result<u32> {
+    // SAFETY: `signals` is initialized before its use.
+    unsafe {
+        let mut signals = std::mem::zeroed();
+        libc::sigfillset(&mut signals);
+        libc::pthread_sigmask(libc::SIG_SETMASK, &signals, std::ptr::null_mut());
+    }
+    // SAFETY: the call closes no descriptor of another thread, and this one uses none afterwards.
+    match unsafe { libc::syscall(libc::SYS_close_range, 0, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } {
+        // SAFETY: the call has no precondition.
+        0 => Ok(unsafe { libc::gettid() } as u32),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// Runs `call` on a thread without descriptors, with that thread's ID, and waits for its result.
+///
+/// `call` must not log or wake a task, which dropping a channel's sender also does: both write to a descriptor.
+fn run_detached<T: Send>(call: impl FnOnce(u32) -> T + Send) -> io::Result<T> {
+    std::thread::scope(|scope| {
+        let thread =
+            std::thread::Builder::new().spawn_scoped(scope, || detach_thread().map(call))?;
+        thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))
+    })
+}
+
+impl SizeProbe {
+    pub(crate) fn new(mount_point: PathBuf) -> Self {
+        Self { mount_point, probes: Mutex::default() }
+    }
+
+    /// Returns the inode that `caller` looks up, if it is a probing thread.
+    pub(crate) fn find_target(&self, caller: ThreadId) -> Option<INodeNo> {
+        Some(self.probes.lock().get(&caller.0)?.target)
+    }
+
+    /// Starts a thread that runs `call` on the path of the target of `probe`.
+    fn run_probe<T: Send + 'static>(
+        self: Arc<Self>,
+        probe: Probe,
+        call: fn(&Path) -> rustix::io::Result<T>,
+    ) -> impl Future<Output = io::Result<T>> {
+        let (sender, receiver) = oneshot::channel();
+        let run_call = move || {
+            let number = probe.target;
+            let mut path = self.mount_point.join(DIRECTORY_NAME);
+            path.extend((number != DIRECTORY_NUMBER).then(|| number.0.to_string()));
+            // The probe returns to this thread, which drops its sender.
+            let mut probe = Some(probe);
+            let result = run_detached(|thread_id| {
+                self.probes.lock().extend(probe.take().map(|probe| (thread_id, probe)));
+                let result = call(&path);
+                probe = self.probes.lock().remove(&thread_id);
+                result
+            });
+            Ok(result??)
+        };
+        let thread = std::thread::Builder::new().spawn(move || _ = sender.send(run_call()));
+        async move {
+            thread?;
+            receiver.await.map_err(io::Error::other)?
+        }
+    }
+
+    /// Returns once no call holds the lock of inode `number`, and holds it instead.
+    pub(crate) async fn lock_inode(self: Arc<Self>, number: INodeNo) -> io::Result<InodeGuard> {
+        let (sender, receiver) = oneshot::channel();
+        let probe = Probe { target: number, guard_sender: Some(sender) };
+        let removal = self.run_probe(probe, |path| lremovexattr(path, ATTRIBUTE_NAME));
+        match receiver.await {
+            Ok(guard) => Ok(guard),
+            Err(error) => removal.await.and(Err(io::Error::other(error))),
+        }
+    }
+
+    /// Serves a request by `caller` to remove an extended attribute, of which the mount has none.
+    pub(crate) fn serve_removal(&self, caller: ThreadId, reply: RemovalReply) {
+        let sender = self.probes.lock().get_mut(&caller.0).and_then(|it| it.guard_sender.take());
+        if let Some(sender) = sender {
+            _ = sender.send(Box::new(reply));
+        }
+    }
+
+    /// Makes the kernel cache the directory. If that fails, the first probe does.
+    pub(crate) async fn cache_directory(self: Arc<Self>) {
+        _ = self.refresh_size(DIRECTORY_NUMBER).await;
+    }
+
+    /// Looks up inode `number`, and returns the size that the kernel has afterwards.
+    pub(crate) async fn refresh_size(self: Arc<Self>, number: INodeNo) -> io::Result<u64> {
+        let get_size = |path: &Path| {
+            let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
+            Ok(statx(CWD, path, flags, StatxFlags::SIZE)?.stx_size)
+        };
+        self.run_probe(Probe { target: number, guard_sender: None }, get_size).await
+    }
+}
+
+impl Volume {
+    /// Returns whether the attributes of inode `number` are known without a server.
+    pub(crate) fn can_describe_node(&self, number: INodeNo) -> bool {
+        number == DIRECTORY_NUMBER
+            || self.get_node(number).is_ok_and(|node| !node.state.lock().recent_sizes.is_empty())
+    }
+
+    /// Answers a probing thread's request for the attributes of inode `number`. It asks no server.
+    pub(crate) fn describe_node(&self, number: INodeNo) -> Result<FileAttr> {
+        if number == DIRECTORY_NUMBER {
+            let root = self.describe_node(INodeNo::ROOT)?;
+            return Ok(FileAttr { ino: number, uid: self.user_id, perm: 0o100, ..root });
+        }
+        let node = self.get_node(number)?;
+        let (attributes, size) = {
+            let state = node.state.lock();
+            (state.attributes, state.recent_sizes.front().copied().unwrap_or(0))
+        };
+        let snapshot = match self.write_back.find_session(node.get_file_id()) {
+            Some(session) => {
+                let snapshot = session.build_attributes(attributes);
+                InodeAttributes { size: session.get_kernel_size(number, snapshot.size), ..snapshot }
+            }
+            None => InodeAttributes { size, attributes, ..InodeAttributes::default() },
+        };
+        Ok(self.build_file_attr(&node, snapshot))
+    }
+
+    /// Answers a probing thread's lookup in `parent`, on its way to inode `number`.
+    pub(crate) fn look_up_node(&self, parent: INodeNo, number: INodeNo) -> Result<FileAttr> {
+        if parent == INodeNo::ROOT {
+            return self.describe_node(DIRECTORY_NUMBER);
+        }
+        let file_attr = self.describe_node(number)?;
+        self.nodes.lock().count_lookup(number)?;
+        Ok(FileAttr { ino: number, ..file_attr })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::pin::pin;
+    use std::sync::{Barrier, mpsc};
+    use std::task::{Context, Wake, Waker};
+
+    use super::*;
+
+    /// Writes to a descriptor, as Tokio's waker does, and reports the result.
+    struct DescriptorWaker {
+        writer: io::PipeWriter,
+        result_sender: mpsc::Sender<io::Result<()>>,
+    }
+
+    impl Wake for DescriptorWaker {
+        fn wake(self: Arc<Self>) {
+            _ = self.result_sender.send((&self.writer).write_all(&[1]));
+        }
+    }
+
+    #[test]
+    fn thread_without_descriptors_blocks_signals() {
+        let read_status = |_| std::fs::read_to_string("/proc/thread-self/status");
+        let status = run_detached(read_status).unwrap().unwrap();
+        let mask = status.lines().find_map(|line| line.strip_prefix("SigBlk:")).unwrap();
+        let mask = u64::from_str_radix(mask.trim(), 16).unwrap();
+        for signal in [libc::SIGHUP, libc::SIGINT, libc::SIGTERM] {
+            assert_ne!(mask & (1 << (signal - 1)), 0, "signal {signal} is not blocked");
+        }
+    }
+
+    #[test]
+    fn probe_wakes_tasks_from_a_thread_with_descriptors() {
+        static POLL_BARRIER: Barrier = Barrier::new(2);
+        let (_reader, writer) = io::pipe().unwrap();
+        let (result_sender, result_receiver) = mpsc::channel();
+        let waker = Waker::from(Arc::new(DescriptorWaker { writer, result_sender }));
+        let mut context = Context::from_waker(&waker);
+        let (guard_sender, guard_receiver) = oneshot::channel();
+        let probe = Probe { target: INodeNo::ROOT, guard_sender: Some(guard_sender) };
+        let mut completion =
+            pin!(Arc::new(SizeProbe::new(PathBuf::new())).run_probe(probe, |_| {
+                POLL_BARRIER.wait();
+                Ok(())
+            }));
+        let mut guard_receiver = pin!(guard_receiver);
+        assert!(completion.as_mut().poll(&mut context).is_pending());
+        assert!(guard_receiver.as_mut().poll(&mut context).is_pending());
+
+        POLL_BARRIER.wait();
+
+        for _ in 0..2 {
+            result_receiver.recv().unwrap().expect("the waker's descriptor is open");
+        }
+    }
+}

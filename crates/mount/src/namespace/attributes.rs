@@ -1,0 +1,269 @@
+//! `stat`, `chmod`, `chown`, `utimens` and `truncate`.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::SystemTime;
+
+use fuser::{
+    Errno, FileAttr, FileHandle, FileType, INodeNo, OpenAccMode, Owner, SetAttr, TimeOrNow,
+};
+use truckee_client::File;
+use truckee_directory::{Attributes, FileKind};
+
+use crate::errno::Result;
+use crate::inode::Node;
+use crate::inode::attributes::InodeAttributes;
+use crate::kernel::ThreadId;
+use crate::open_file::OpenFile;
+use crate::open_file::trash_copy::CopyTiming;
+use crate::session::{Change, FlushScope, Session, SizeRequest};
+use crate::volume::Volume;
+use crate::write::attribute_change::{AttributeChange, SET_GROUP_ID, TimeChange};
+use crate::write::changes::check_file_size;
+
+/// `st_blksize`, by which programs size their buffers. Each read request costs a round trip.
+const PREFERRED_IO_BYTES: u32 = 1 << 20;
+const RECENT_SIZE_COUNT: usize = 16;
+
+pub(crate) fn to_file_type(kind: FileKind) -> FileType {
+    match kind {
+        FileKind::File => FileType::RegularFile,
+        FileKind::Directory => FileType::Directory,
+        FileKind::Symlink => FileType::Symlink,
+    }
+}
+
+/// The mounting user's own identifier is not stored, since it differs between machines.
+fn to_stored_id(id: u32, own_id: u32) -> Option<u32> {
+    (id != own_id).then_some(id)
+}
+
+impl Volume {
+    /// Returns the latest state of `file`, with this mount's buffered changes.
+    pub(crate) async fn fetch_attributes(
+        &self,
+        file: &File,
+    ) -> truckee_client::Result<InodeAttributes> {
+        let result = match self.write_back.find_session(file.get_capability().get_file_id()) {
+            Some(session) => Box::pin(session.fetch_attributes(file)).await,
+            None => file.get_status().await.map(|status| InodeAttributes::from(&status)),
+        };
+        match result {
+            Err(truckee_client::Error::Deleted) => {
+                Ok(InodeAttributes { is_deleted: true, ..InodeAttributes::default() })
+            }
+            result => result,
+        }
+    }
+
+    pub(crate) fn build_file_attr(&self, node: &Node, snapshot: InodeAttributes) -> FileAttr {
+        let (InodeAttributes { size, attributes, .. }, mut state) = (snapshot, node.state.lock());
+        state.attributes = attributes;
+        state.recent_sizes.truncate(RECENT_SIZE_COUNT - 1);
+        state.recent_sizes.push_front(size);
+        // An older count could make a dense file look sparse, which `cp` reads in several steps.
+        let data_bytes = snapshot.version.and_then(|version| node.file.get_data_bytes(version));
+        let file_attr = FileAttr {
+            ino: node.stat_number,
+            size,
+            blocks: data_bytes.unwrap_or(size).div_ceil(512),
+            atime: attributes.access_time,
+            mtime: attributes.modification_time,
+            ctime: attributes.change_time,
+            crtime: attributes.change_time,
+            kind: to_file_type(node.kind),
+            perm: attributes.mode,
+            nlink: u32::from(!state.is_unlinked),
+            uid: attributes.user_id.unwrap_or(self.user_id),
+            gid: attributes.group_id.unwrap_or(self.group_id),
+            rdev: 0,
+            blksize: PREFERRED_IO_BYTES,
+            flags: 0,
+        };
+        let Some(target) = node.find_virtual_target() else { return file_attr };
+        let size = target.len() as u64;
+        FileAttr { kind: FileType::Symlink, perm: 0o777, size, blocks: 0, ..file_attr }
+    }
+
+    /// Returns the attributes of a new entry of `parent`.
+    pub(crate) fn build_new_attributes(
+        &self,
+        parent: &Node,
+        kind: FileKind,
+        mode: u16,
+        owner: Owner,
+    ) -> Attributes {
+        let mut attributes = Attributes {
+            mode,
+            user_id: to_stored_id(owner.uid, self.user_id),
+            group_id: to_stored_id(owner.gid, self.group_id),
+            ..Attributes::new(kind)
+        };
+        let inherited = parent.state.lock().attributes;
+        if inherited.mode & SET_GROUP_ID != 0 {
+            attributes.group_id = inherited.group_id;
+            attributes.mode |= if kind == FileKind::Directory { SET_GROUP_ID } else { 0 };
+        }
+        attributes
+    }
+
+    /// Returns the current attributes of inode `number`. The kernel passes `handle` only when it
+    /// needs the size itself, as for `SEEK_END`.
+    pub async fn get_attributes(
+        &self,
+        number: INodeNo,
+        handle: Option<FileHandle>,
+        caller: ThreadId,
+    ) -> Result<FileAttr> {
+        let node = self.get_node(number)?;
+        let follows_lookup = self.recent_paths.lock().take_lookup(caller, number);
+        // The program may write at the end that `SEEK_END` has found.
+        if let Some(open_file) = handle.and_then(|handle| self.open_files.get_handle(handle).ok())
+            && let Some(drop_flag) = open_file.find_rewrite_drop_flag()
+            && open_file.can_write
+            && !open_file.base.has_read_dropped_rewrite()
+        {
+            open_file.base.record_rewrite_read(u64::MAX, Some(drop_flag));
+        }
+        let snapshot = match node.get_pin() {
+            Some(pin) => pin.get_status().into(),
+            None => {
+                let file = node.file.to_cached();
+                let (snapshot, ()) = tokio::join!(biased; self.fetch_attributes(&file), self.renew_path(caller, &node, None));
+                snapshot?
+            }
+        };
+        // The kernel would adopt the size 0, and `sendfile` would report the end of the file.
+        if snapshot.is_deleted && node.kind != FileKind::Directory {
+            return Err(Errno::ESTALE.into());
+        }
+        let file_attr = self.build_file_attr(&node, snapshot);
+        if let Some(session) = self.write_back.find_session(node.get_file_id()) {
+            if handle.is_some() && node.get_pin().is_none() && !session.has_pages(number) {
+                Box::pin(node.report_growth(&session, file_attr.size)).await?;
+            }
+            let (size, is_seek) = (file_attr.size, handle.is_some());
+            let is_sparse_status = !follows_lookup && file_attr.blocks < size / 512;
+            let handles = session.inspect_state(|it| it.list_thread_handles(number, caller));
+            for open_file in handles.iter().flat_map(|it| self.open_files.get_handle(*it)) {
+                open_file.passes.observe_version(snapshot.version);
+                if is_sparse_status
+                    && let Some(view) = node.file.get_newest_view()
+                    && Some(view.get_status().version) == snapshot.version
+                {
+                    let write_count = session.write_count.load(Ordering::Relaxed);
+                    open_file.passes.record_sparse_status(view, write_count);
+                }
+            }
+            let request = SizeRequest { inode: number, size, caller, is_seek, follows_lookup };
+            Box::pin(session.prepare_size_reply(request)).await?;
+        }
+        Ok(file_attr)
+    }
+
+    fn build_attribute_change(&self, request: &SetAttr) -> AttributeChange {
+        let now = SystemTime::now();
+        let resolve_time = |time| match time {
+            TimeOrNow::SpecificTime(time) => time,
+            TimeOrNow::Now => now,
+        };
+        AttributeChange {
+            mode: request.mode.map(|mode| mode.bits()),
+            user_id: request.uid.map(|id| to_stored_id(id, self.user_id)),
+            group_id: request.gid.map(|id| to_stored_id(id, self.group_id)),
+            access_time: request.atime.map(resolve_time),
+            modification_time: request.mtime.map(resolve_time).map(TimeChange::Explicit),
+            change_time: Some(now),
+            ..AttributeChange::default()
+        }
+    }
+
+    /// Applies `request`. If the caller has the file open for writing, it is buffered with the writes.
+    pub async fn set_attributes(
+        &self,
+        number: INodeNo,
+        request: SetAttr,
+        handle: Option<FileHandle>,
+        caller: ThreadId,
+    ) -> Result<FileAttr> {
+        let (node, change) = (self.get_node(number)?, self.build_attribute_change(&request));
+        if !node.is_writable() {
+            return Err(Errno::EACCES.into());
+        }
+        let session = self.write_back.find_session(node.get_file_id());
+        // The write-back of an earlier store would replace the time. During a truncation it would block.
+        if let Some(session) = &session
+            && request.mtime.is_some()
+            && request.size.is_none()
+        {
+            Box::pin(session.write_back_mappings()).await;
+        }
+        let session = match (request.size.map(check_file_size).transpose()?, handle, session) {
+            (Some(size), Some(handle), _) => {
+                Some(self.open_files.get_handle(handle)?.truncate_file(caller, size, change).await?)
+            }
+            (Some(size), None, _) => Some(self.truncate_path(&node, caller, size, change).await?),
+            (None, _, Some(session)) => match session.find_writer(caller).await? {
+                Some(handle) => {
+                    session.apply_change((handle, caller), Change::Attributes(change)).await?;
+                    Some(session)
+                }
+                None => session.commit_attributes(&node.file, change).await.map(|()| None)?,
+            },
+            (None, _, None) => change.commit_alone(&node.file).await.map(|_| None)?,
+        };
+        let mut attributes = node.state.lock().attributes;
+        change.update_attributes(&mut attributes, SystemTime::UNIX_EPOCH);
+        let snapshot = match session {
+            Some(session) => session.build_attributes(attributes),
+            None => self.fetch_attributes(&node.file).await?,
+        };
+        let session = self.write_back.find_session(node.get_file_id());
+        let size = session.map_or(snapshot.size, |it| it.get_kernel_size(number, snapshot.size));
+        let size = node.get_pin().map_or(size, |pin| pin.get_status().size);
+        Ok(self.build_file_attr(&node, InodeAttributes { size, ..snapshot }))
+    }
+
+    /// Serves a `truncate` by path, which is durable when it returns.
+    async fn truncate_path(
+        &self,
+        node: &Arc<Node>,
+        caller: ThreadId,
+        size: u64,
+        change: AttributeChange,
+    ) -> Result<Arc<Session>> {
+        let open_file =
+            self.register_open_file(node.clone(), OpenAccMode::O_WRONLY, caller, None).await?;
+        let truncate = async {
+            self.check_unpinned(node)?;
+            // It may be the first step of a save. Without the lease, other clients' appends go on.
+            if size == 0 && !open_file.base.is_database_journal() {
+                Box::pin(open_file.copy_before_save(CopyTiming::BeforeTruncation)).await?;
+            }
+            open_file.apply_change(caller, Change::Claim(None)).await?;
+            let session = open_file.truncate_file(caller, size, change).await?;
+            session.flush_changes(FlushScope::AllThrough(open_file.handle)).await.map(|()| session)
+        };
+        let result = truncate.await;
+        self.release_file(open_file.handle).await;
+        result
+    }
+}
+
+impl OpenFile {
+    async fn truncate_file(
+        &self,
+        caller: ThreadId,
+        size: u64,
+        change: AttributeChange,
+    ) -> Result<Arc<Session>> {
+        if size > 0 {
+            self.check_edit().await?;
+        }
+        let (old_size, has_locks) =
+            (self.session.get_size(), self.session.inspect_state(|state| state.has_locks()));
+        self.begin_save(caller, 0..0, self.base.classify_resize(old_size, size, has_locks)).await?;
+        self.apply_change(caller, Change::Truncate(size)).await?;
+        self.apply_change(caller, Change::Attributes(change)).await.map(|()| self.session.clone())
+    }
+}

@@ -1,0 +1,67 @@
+//! Lists a directory.
+
+use fuser::{FileHandle, FileType, INodeNo};
+use tokio::sync::Mutex;
+use truckee_directory::{FileKind, MAX_LIST_ENTRIES};
+
+use crate::errno::Result;
+use crate::inode::directory_link::is_directory_link;
+use crate::inode::scan::Scan;
+use crate::namespace::attributes::to_file_type;
+use crate::volume::Volume;
+use crate::volume::listing::{Entries, ListedEntry, Listing};
+
+/// The number of entries before the first stored one: `.` and `..`.
+const DOT_ENTRY_COUNT: usize = 2;
+
+impl Volume {
+    /// Opens the directory `number` for listing.
+    pub fn open_listing(&self, number: INodeNo) -> Result<FileHandle> {
+        let node = self.get_node(number)?;
+        Ok(self.listings.insert_handle(Listing { node, entries: Mutex::default() }))
+    }
+
+    /// Ends `handle`.
+    pub fn release_listing(&self, handle: FileHandle) {
+        self.listings.remove_handle(handle);
+    }
+
+    /// Passes the entries from `offset` on to `add_entry`, until it returns true for a full buffer.
+    /// An `offset` of 0 starts a new listing.
+    pub async fn read_listing(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        add_entry: impl FnMut(&ListedEntry) -> bool,
+    ) -> Result<()> {
+        let (listing, offset) = (self.listings.get_handle(handle)?, offset as usize);
+        let (node, mut guard) = (&listing.node, listing.entries.lock().await);
+        let Entries { entries, is_complete } = &mut *guard;
+        if offset == 0 || entries.is_empty() {
+            let file_type = FileType::Directory;
+            let parent = node.get_location().parent;
+            let parent_number = self.get_node(parent).map_or(parent, |parent| parent.stat_number);
+            let dots = [(node.stat_number, "."), (parent_number, "..")];
+            *entries = dots
+                .map(|(number, name)| ListedEntry { number, file_type, name: name.into() })
+                .into();
+            *is_complete = false;
+        }
+        while !*is_complete && entries.len() <= offset.max(DOT_ENTRY_COUNT) {
+            let after = entries[DOT_ENTRY_COUNT..].last().map_or(&[][..], |entry| &entry.name);
+            let directory = node.get_directory()?.to_cached();
+            let page = directory.list_entries(after, MAX_LIST_ENTRIES).await?;
+            directory.check_active().await?;
+            node.state.lock().scan = Some(Scan::new(entries.len() + page.len()));
+            *is_complete = page.len() < MAX_LIST_ENTRIES;
+            let nodes = self.nodes.lock();
+            entries.extend(page.into_iter().map(|entry| {
+                let number = nodes.compute_stat_number(&node.build_child_key(&entry));
+                let kind = if is_directory_link(&entry) { FileKind::Symlink } else { entry.kind };
+                ListedEntry { number, file_type: to_file_type(kind), name: entry.name }
+            }));
+        }
+        entries.iter().skip(offset).any(add_entry);
+        Ok(())
+    }
+}

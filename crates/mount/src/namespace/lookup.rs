@@ -1,0 +1,240 @@
+//! Resolves names to inodes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::{Errno, FileAttr, INodeNo};
+use truckee_directory::{Directory, Entry, Error, FileKind, MAX_NAME_BYTES};
+
+use crate::errno::{Failure, Result};
+use crate::inode::attributes::InodeAttributes;
+use crate::inode::directory_link::{is_directory_link, parse_target_name};
+use crate::inode::{Content, Location, Node};
+use crate::kernel::ThreadId;
+use crate::volume::Volume;
+
+/// The longest target of a symbolic link that the kernel accepts.
+const MAX_LINK_TARGET_BYTES: u64 = 4095;
+
+type FetchedEntry = (Entry, Content, InodeAttributes);
+
+impl Volume {
+    /// Counts one lookup of `name` in `parent`, which has found `entry`. The `ino` of the result is the
+    /// node's number. With `may_alias`, a file gets another node under each other entry, because
+    /// Linux would skip a rename between a file's owning entry and its link.
+    pub(crate) fn register_node(
+        &self,
+        (parent, name): (&Node, &[u8]),
+        (entry, content, snapshot): FetchedEntry,
+        may_alias: bool,
+    ) -> (Arc<Node>, FileAttr) {
+        let (key, location) = (parent.build_child_key(&entry), parent.locate_child(name));
+        let key = match content.kind {
+            FileKind::Symlink if snapshot.is_deleted => key.to_deleted(),
+            _ if name == entry.name => key,
+            _ => key.to_link_target(),
+        };
+        let mut nodes = self.nodes.lock();
+        if let Some(node) = nodes.find_node(&key)
+            && self.needs_new_node(&node, (&location, entry.is_owner), snapshot)
+        {
+            nodes.detach_node(&node);
+        }
+        let is_alias =
+            may_alias && nodes.find_node(&key).is_some_and(|node| node.has_other_entry(&location));
+        let node = nodes.register_lookup(key, content, &location, is_alias);
+        node.record_location(location, entry.is_owner);
+        let file_attr = FileAttr { ino: node.number, ..self.build_file_attr(&node, snapshot) };
+        (node, file_attr)
+    }
+
+    /// Returns whether a lookup that has found `snapshot` at `location` must not return `node`.
+    fn needs_new_node(
+        &self,
+        node: &Node,
+        (location, is_owner): (&Location, bool),
+        snapshot: InodeAttributes,
+    ) -> bool {
+        let modes = self.list_access_modes(node);
+        // Writable mappings must share their pages, and another link is rarely a renamed one.
+        let may_be_mapped = modes.iter().any(|(_, can_read, can_write)| *can_read && *can_write);
+        // These readers were opened beside a writer, and keep the inode from having a pin.
+        let has_unpinned_readers = self.options.pins_open_files
+            && node.get_pin().is_none()
+            && modes.iter().all(|(.., can_write)| !can_write);
+        (node.is_renamed_to(location, is_owner) && (is_owner || !may_be_mapped))
+            || (!modes.is_empty() && has_unpinned_readers)
+            || self.has_old_pages(node, snapshot)
+    }
+
+    /// Gives the file of `entry` a new node if it is closed and has another entry. That stands in for an
+    /// alias, which needs the caller's thread ID.
+    fn detach_closed_node(&self, parent: &Node, entry: &Entry) {
+        if let Some(node) = self.find_entry_node(parent, entry)
+            && node.has_other_entry(&parent.locate_child(&entry.name))
+            && self.list_access_modes(&node).is_empty()
+        {
+            self.nodes.lock().detach_node(&node);
+        }
+    }
+
+    /// The kernel keeps one size and one page cache for an inode, so each version in use needs its own.
+    fn has_old_pages(&self, node: &Node, snapshot: InodeAttributes) -> bool {
+        let session = self.write_back.find_session(node.get_file_id());
+        node.get_pin().is_some_and(|pin| Some(pin.get_status().version) != snapshot.version)
+            || session.is_some_and(|session| session.detach_stale_inode(node.number, snapshot))
+    }
+
+    /// Reads the entry `name` and the status of its file, in at most one round trip if the entry is
+    /// cached. A deleted file appears as a dangling symbolic link, which can be listed and removed.
+    async fn fetch_entry(&self, directory: &Directory, name: &[u8]) -> Result<FetchedEntry, Error> {
+        let fetch_content = |entry: Entry| async move {
+            let content = match entry.kind {
+                FileKind::Directory => directory.open_directory(&entry).await.map(Content::from),
+                kind => (directory.open_file(&entry).await).map(|file| Content {
+                    kind,
+                    file,
+                    directory: None,
+                }),
+            };
+            match content {
+                // A tombstone has no placement, and so no handle.
+                Err(error) if error.is_deleted() => {}
+                content => {
+                    let content = content?;
+                    let snapshot = self.fetch_attributes(&content.file.to_cached()).await?;
+                    if !snapshot.is_deleted || entry.kind == FileKind::Directory {
+                        return Ok((entry, content, snapshot));
+                    }
+                }
+            }
+            let (kind, file) = (FileKind::Symlink, directory.get_file().clone());
+            let snapshot = InodeAttributes { is_deleted: true, ..InodeAttributes::default() };
+            Ok((entry, Content { kind, file, directory: None }, snapshot))
+        };
+        directory.follow_entry(name, fetch_content).await
+    }
+
+    /// Like [`Self::fetch_entry`], but also finds the unlisted target of a directory link.
+    async fn fetch_child(&self, directory: &Directory, name: &[u8]) -> Result<FetchedEntry> {
+        if let Some(link_name) = parse_target_name(name) {
+            match self.fetch_entry(directory, link_name).await {
+                Ok(link) if is_directory_link(&link.0) => return Ok(link),
+                Ok(_) | Err(Error::NotFound(_)) if name.len() <= MAX_NAME_BYTES => {}
+                Ok(_) => return Err(Errno::ENOENT.into()),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(self.fetch_entry(directory, name).await?)
+    }
+
+    /// Like [`Self::fetch_child`], but repeats a lookup that this mount's own rename has overtaken. Its
+    /// node would have the old name, and take that rename for another client's.
+    async fn fetch_current_child(
+        &self,
+        directory: &Directory,
+        name: &[u8],
+    ) -> Result<FetchedEntry> {
+        let (bases, key) = (&self.write_back.bases, (directory.get_file_id(), name.to_vec()));
+        let namespace_sequence_number = bases.lock().namespace_sequence_number;
+        let fetched_entry = self.fetch_child(directory, name).await?;
+        if bases.lock().is_reassigned(&key, fetched_entry.0.file_id, namespace_sequence_number) {
+            return Box::pin(self.fetch_child(directory, name)).await;
+        }
+        Ok(fetched_entry)
+    }
+
+    /// Resolves `name` in `parent`. The kernel then holds one more reference to the inode.
+    pub async fn look_up_entry(
+        &self,
+        parent: INodeNo,
+        name: &[u8],
+        caller: ThreadId,
+    ) -> Result<FileAttr> {
+        let parent = self.get_node(parent)?;
+        let directory = parent.get_directory()?;
+        let unleased_entry = (directory.find_last_seen_entry(name))
+            .filter(|entry| !self.directories.get_client().has_cache_lease(entry.file_id));
+        // A file without a lease needs a round anyway. Including its directory spares `open` one.
+        let is_cached = unleased_entry.as_ref().is_none_or(|entry| entry.kind != FileKind::File);
+        let needs_lease = is_cached || !parent.has_cache_lease();
+        let directory = if needs_lease { &directory.to_cached() } else { directory };
+        let (result, (), ()) = tokio::join!(
+            biased;
+            self.fetch_current_child(directory, name),
+            self.renew_path(caller, &parent, unleased_entry.as_ref().map(|entry| entry.file_id)),
+            self.lease_scanned_entries(&parent, unleased_entry),
+        );
+        if needs_lease {
+            parent.record_lease_outcome();
+        }
+        // A failed walk is not repeated again, also if it ends with a creation or a rename.
+        let fetched_entry = result.inspect_err(|_| {
+            if self.refused_opens.lock().pop(&caller.0).is_some() {
+                self.repeated_changes.lock().put(caller.0, ());
+            }
+        })?;
+        // A working directory may be in a tree that went to the trash with all its entries.
+        directory.check_active().await?;
+        let may_alias = self.can_repeat_open(caller, parent.number, fetched_entry.0.file_id);
+        if caller == ThreadId::UNMAPPED {
+            self.detach_closed_node(&parent, &fetched_entry.0);
+        }
+        let (node, file_attr) = self.register_node((&parent, name), fetched_entry, may_alias);
+        node.record_lease_outcome();
+        node.state.lock().is_lookup_cached = is_cached;
+        self.recent_paths.lock().record_lookup(caller, parent.number, node.number);
+        if node.kind == FileKind::File {
+            self.file_lookups.lock().put(caller.0, (node.number, parent.locate_child(name)));
+        }
+        Ok(file_attr)
+    }
+
+    /// Repeats a cached lookup of the regular file `node` without leases, in one round, for its `open`.
+    ///
+    /// If another client has taken the name from the file, it fails with `ESTALE`, and Linux walks the
+    /// path once more. That walk cannot fail likewise: a directory gets no lease just after a change.
+    pub(crate) async fn validate_lookup(&self, node: &Node) -> Result<()> {
+        if !node.state.lock().is_lookup_cached {
+            return Ok(());
+        }
+        let Location { entry: (_, ref name), parent, .. } = *node.get_location();
+        let is_node =
+            |entry: Option<Entry>| entry.is_some_and(|entry| entry.file_id == node.get_file_id());
+        let check_entry = async {
+            let Ok(parent) = self.get_node(parent) else { return Ok(()) };
+            let directory = parent.get_directory()?;
+            let was_leased = !parent.state.lock().is_lease_declined;
+            // This mount's own changes keep the directory's lease.
+            if was_leased
+                && is_node(directory.find_last_seen_entry(name))
+                && !is_node(directory.find_entry(name).await?)
+                && !parent.has_cache_lease()
+            {
+                return Err(Errno::ESTALE.into());
+            }
+            Ok(())
+        };
+        let check_file =
+            async { Ok::<_, Failure>(self.fetch_attributes(&node.file.to_uncached()).await?) };
+        tokio::try_join!(biased; check_entry, check_file).map(drop)
+    }
+
+    /// Drops `count` of the kernel's references to inode `number`.
+    pub fn forget_lookups(&self, number: INodeNo, count: u64) {
+        self.nodes.lock().forget_lookups(number, count);
+    }
+
+    /// Returns the target of the symbolic link `number`.
+    pub async fn read_link(&self, number: INodeNo) -> Result<Bytes> {
+        let node = self.get_node(number)?;
+        if let Some(target) = node.find_virtual_target() {
+            return Ok(target.into());
+        }
+        let result = node.file.to_cached().read(0, MAX_LINK_TARGET_BYTES).await?;
+        if result.size > MAX_LINK_TARGET_BYTES {
+            return Err(Errno::ENAMETOOLONG.into());
+        }
+        Ok(result.data)
+    }
+}

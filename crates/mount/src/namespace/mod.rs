@@ -1,0 +1,12 @@
+//! Serves the requests that name an entry or an inode: lookups, listings, creations, renames and attributes.
+
+pub(crate) mod attributes;
+mod create_open;
+pub(crate) mod entries;
+mod lease_renewal;
+mod listing;
+mod lock_file;
+mod lookup;
+mod missing_save;
+mod open_retry;
+mod rename;

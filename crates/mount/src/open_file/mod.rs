@@ -1,0 +1,159 @@
+//! One open regular file: its reads in progress, and the checks of its saves.
+
+pub(crate) mod base_tracker;
+pub(crate) mod read_pass;
+pub(crate) mod read_run;
+pub(crate) mod trash_copy;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use fuser::{Errno, FileHandle, LockOwner, OpenFlags};
+use parking_lot::Mutex;
+use rustix::fs::OFlags;
+use truckee_client::{ExtentFinder, Prefetcher};
+use truckee_directory::FileHold;
+
+use crate::conflict::SaveKind;
+use crate::errno::Result;
+use crate::inode::Node;
+use crate::kernel::ThreadId;
+use crate::open_file::base_tracker::BaseTracker;
+use crate::open_file::read_pass::PassTracker;
+use crate::open_file::read_run::RunTracker;
+use crate::open_file::trash_copy::CopyState;
+use crate::session::write_back::WriteBack;
+use crate::session::{Change, FlushScope, Session};
+use crate::write::attribute_change::AttributeChange;
+
+pub(crate) struct OpenFile {
+    pub(crate) handle: FileHandle,
+    pub(crate) write_back: Arc<WriteBack>,
+    pub(crate) node: Arc<Node>,
+    pub(crate) session: Arc<Session>,
+    pub(crate) reader: Prefetcher,
+    /// It fills the page cache instead of `reader`, if that has a pin which the inode lacks.
+    pub(crate) page_reader: Option<Prefetcher>,
+    pub(crate) extents: ExtentFinder,
+    pub(crate) runs: RunTracker,
+    pub(crate) passes: PassTracker,
+    pub(crate) base: BaseTracker,
+    pub(crate) copy_state: Arc<CopyState>,
+    pub(crate) can_write: bool,
+    /// The lock owners of the unmapped processes that have written it since their last `close`.
+    pub(crate) foreign_namespace_writers: Mutex<BTreeSet<LockOwner>>,
+    pub(crate) _hold: FileHold,
+}
+
+impl OpenFile {
+    pub(crate) async fn apply_change(&self, caller: ThreadId, change: Change) -> Result<()> {
+        if matches!(change, Change::Truncate(_) | Change::Rewrite | Change::Allocate { .. }) {
+            self.end_reads();
+        }
+        let is_emptied = matches!(change, Change::Truncate(0));
+        if is_emptied {
+            self.session.record_truncation(self.handle, false);
+        }
+        self.session.apply_change((self.handle, caller), change).await?;
+        // SQLite commits by emptying its journal. Held back as a rewrite, the old journal would make the
+        // next holder of the database's lock undo that commit.
+        if is_emptied && self.base.is_database_journal() {
+            Box::pin(self.session.flush_changes(FlushScope::AllThrough(self.handle))).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails with `ESTALE` unless the opening process may begin a save of `kind` in place.
+    pub(crate) async fn check_save(&self, kind: SaveKind) -> Result<()> {
+        self.node
+            .check_name(&self.write_back.entry_changes, &self.session.get_base(), false)
+            .await?;
+        let mut verdict = self.base.check_save(kind, &self.session.get_base(), false)?;
+        if verdict.needs_copy {
+            Box::pin(self.copy_foreign_version()).await?;
+            verdict = self.base.check_save(kind, &self.session.get_base(), true)?;
+        }
+        if verdict.is_blind {
+            self.session.mark_blind_writer(self.handle);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn find_rewrite_drop_flag(&self) -> Option<Arc<AtomicBool>> {
+        self.session.inspect_state(|state| state.find_rewrite_drop_flag())
+    }
+
+    /// Fails with `ESTALE` if a read or seek at `offset` would continue the reads of a dropped rewrite.
+    pub(crate) fn check_read_offset(&self, offset: u64) -> Result<()> {
+        // The writer of dropped data has its own error, and may read what is stored instead.
+        if offset == 0
+            || !self.base.has_read_dropped_rewrite()
+            || self.session.inspect_state(|state| state.has_failed(self.handle))
+        {
+            return Ok(());
+        }
+        let (pid, path) = (self.base.process.pid, &self.node.get_location().path);
+        tracing::warn!("process {pid} must read {path} again: it has read a dropped overwrite");
+        Err(Errno::ESTALE.into())
+    }
+
+    /// Precedes a change at an offset, or of the size to more than 0.
+    pub(crate) async fn check_edit(&self) -> Result<()> {
+        self.check_copy_space().await?;
+        // A descriptor that has failed reports its own error.
+        match self.session.inspect_state(|state| state.has_failed(self.handle)) {
+            true => Ok(()),
+            false => self.base.check_rewrite_read(),
+        }
+    }
+
+    /// Takes the lease for a change of `target`, and checks the save that it begins, if any.
+    pub(crate) async fn begin_save(
+        &self,
+        caller: ThreadId,
+        target: Range<u64>,
+        kind: Option<SaveKind>,
+    ) -> Result<()> {
+        let Some(kind) = kind else { return Ok(()) };
+        self.apply_change(caller, Change::Claim(Some(target))).await?;
+        self.check_save(kind).await
+    }
+
+    /// Drops the descriptor's rewrite if the unmapped process that writes or closes it has a stale base.
+    pub(crate) async fn check_unmapped_caller(&self, closer: Option<LockOwner>) -> Result<()> {
+        let result = self.base.check_unmapped_caller(closer);
+        if let Err(failure) = result {
+            self.session.abandon_rewrite(self.handle, failure).await;
+        }
+        result
+    }
+
+    /// Precedes a change of the contents, which the next read through any descriptor must get.
+    pub(crate) fn end_reads(&self) {
+        self.runs.end_runs();
+        self.session.write_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Serves `O_TRUNC`.
+    pub(crate) async fn begin_rewrite(&self, caller: ThreadId) -> Result<()> {
+        // An empty file needs no lease, so a lock file can be opened while another client locks it.
+        let stored_size = self.node.file.get_newest_view().map(|view| view.get_status().size);
+        let change = if stored_size == Some(0) && self.session.get_size() == 0 {
+            self.session.defer_rewrite(self.handle);
+            Change::Attributes(AttributeChange::from_write(false))
+        } else {
+            self.apply_change(caller, Change::Claim(None)).await?;
+            Change::Rewrite
+        };
+        self.session.record_truncation(self.handle, true);
+        self.check_save(SaveKind::Replacement).await?;
+        self.apply_change(caller, change).await
+    }
+}
+
+/// `O_SYNC` includes the bit of `O_DSYNC`, so any common bit counts.
+pub(crate) fn has_flag(flags: OpenFlags, flag: OFlags) -> bool {
+    flags.0 as u32 & flag.bits() != 0
+}

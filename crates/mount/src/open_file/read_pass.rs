@@ -1,0 +1,327 @@
+//! Keeps a sequential read from offset 0 to the end of the file, a *pass*, out of a later rewrite.
+//!
+//! Each request of a pass gets the latest version, unless another client has replaced all contents. The
+//! pass then finishes in the last version that it has read. It may skip holes with `SEEK_DATA`, as `cp` does,
+//! or list extents before it reads them, as `tar --sparse` and `nbdcopy` do.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use fuser::Errno;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use truckee_client::{ExtentFinder, Prefetcher, ReadSource, Version, VersionView};
+use truckee_directory::Attributes;
+
+use crate::errno::Result;
+use crate::kernel::ThreadId;
+use crate::open_file::OpenFile;
+use crate::session::pass_pins::SharedPin;
+
+/// A pass of up to this many bytes also continues in a rewrite that has kept them.
+const MAX_HASHED_BYTES: u64 = 256 << 10;
+
+/// A buffered reader consumes the first empty read with its last bytes, and reads once more.
+const MAX_EMPTY_READ_COUNT: usize = 2;
+
+/// How long a copy that skips holes takes from its `fstat` to its first seek, and on to its first read.
+/// Servers normally retain a replaced version for longer. Otherwise the reads of the pass fail.
+const MAX_START_DELAY: Duration = Duration::from_secs(1);
+
+/// The holes that a pass may list ahead of its reads.
+const MAX_LISTED_HOLE_COUNT: usize = 1 << 20;
+
+/// Serves a pass whose version was rewritten.
+struct OwnVersion {
+    reader: Prefetcher,
+    extents: ExtentFinder,
+}
+
+#[derive(Clone)]
+struct Pass {
+    view: VersionView,
+    /// It keeps `view` readable, unless the pass has reached its end or the mount had a lease.
+    pin: Option<Arc<SharedPin>>,
+    own_version: Option<Arc<OwnVersion>>,
+    /// The number of bytes returned or skipped.
+    end: u64,
+    /// The highest result of a seek. A seek between `end` and it lists extents ahead of the reads.
+    listed_end: u64,
+    /// The offset after the last read and the last seek.
+    min_seek_offset: u64,
+    /// Whether the last seek has found nothing.
+    is_last_seek_empty: bool,
+    /// Whether such a seek has found a hole, so that the program depends on the extents of `view`.
+    has_listed_holes: bool,
+    /// Those holes that no read has skipped yet, in ascending order.
+    listed_holes: Arc<Mutex<VecDeque<Range<u64>>>>,
+    /// It has the bytes before `end`, if they are at most [`MAX_HASHED_BYTES`].
+    hasher: Box<blake3::Hasher>,
+    /// The `end` and `hasher` before the holes that were skipped since the last read.
+    state_before_skip: Option<(u64, Box<blake3::Hasher>)>,
+    is_superseded: bool,
+    /// When a seek has started it. Its program then pads the copy to the size from `fstat`.
+    seek_time: Option<Instant>,
+    /// The reads at `end` that have returned nothing.
+    empty_read_count: usize,
+    /// The session's count at its start. Any write on this mount ends it.
+    write_count: u64,
+}
+
+/// The unfinished pass of one descriptor.
+#[derive(Default)]
+pub(crate) struct PassTracker {
+    current: Mutex<Option<Pass>>,
+    /// The version with holes that the last `fstat` has described, its time and the session's write count.
+    last_status: Mutex<Option<(VersionView, Instant, u64)>>,
+}
+
+impl PassTracker {
+    pub(crate) fn end_pass(&self) {
+        self.current.lock().take();
+        self.last_status.lock().take();
+    }
+
+    /// Follows an `fstat` that has described `view`, which has holes.
+    pub(crate) fn record_sparse_status(&self, view: VersionView, write_count: u64) {
+        *self.last_status.lock() = Some((view, Instant::now(), write_count));
+    }
+
+    /// Follows a reply from `version`, after which no pass may start in another one.
+    pub(crate) fn observe_version(&self, version: Option<Version>) {
+        self.last_status.lock().take_if(|(view, ..)| Some(view.get_status().version) != version);
+    }
+}
+
+fn get_rewrite_time(view: &VersionView) -> Option<SystemTime> {
+    Attributes::from_metadata(&view.get_status().metadata).rewrite_time
+}
+
+impl Pass {
+    /// Returns whether `newer`, another client's version, has been rewritten with other bytes.
+    async fn is_superseded_by(&self, newer: &VersionView) -> Result<bool> {
+        let needs_size =
+            self.seek_time.is_some_and(|it| self.end > 0 || it.elapsed() < MAX_START_DELAY);
+        Ok(get_rewrite_time(newer) != get_rewrite_time(&self.view)
+            && (self.end > MAX_HASHED_BYTES
+                || self.has_listed_holes
+                || (needs_size && newer.get_status().size != self.view.get_status().size)
+                || blake3::hash(&newer.read(0, self.end).await?) != self.hasher.finalize()))
+    }
+
+    /// Returns what serves a superseded pass, or `None` if that has reached its end.
+    fn get_own_version(&self) -> Result<Option<&OwnVersion>> {
+        match &self.own_version {
+            _ if self.end >= self.view.get_status().size => Ok(None),
+            Some(own_version) => Ok(Some(own_version)),
+            None => Err(Errno::ESTALE.into()),
+        }
+    }
+
+    fn add_bytes(&mut self, data: &[u8]) {
+        self.state_before_skip = None;
+        self.end += data.len() as u64;
+        self.min_seek_offset = self.min_seek_offset.max(self.end);
+        self.empty_read_count = if data.is_empty() { self.empty_read_count + 1 } else { 0 };
+        if self.end <= MAX_HASHED_BYTES {
+            self.hasher.update(data);
+        }
+    }
+
+    fn skip_hole(&mut self, end: u64) {
+        self.state_before_skip.get_or_insert_with(|| (self.end, self.hasher.clone()));
+        if end <= MAX_HASHED_BYTES {
+            self.hasher.update(&vec![0; (end - self.end) as usize]);
+        }
+        self.end = end;
+    }
+
+    /// Prepares a read at `offset`, and returns whether that continues the pass.
+    fn advance_to_read(&mut self, offset: u64) -> bool {
+        // An aligned read starts before the data that a seek has found.
+        let is_in_hole = |start: u64| (start..self.end).contains(&offset);
+        if let Some(state) = self.state_before_skip.take_if(|(start, _)| is_in_hole(*start)) {
+            (self.end, self.hasher) = state;
+            self.skip_hole(offset);
+        }
+        let hole = {
+            let holes = &mut *self.listed_holes.lock();
+            while holes.pop_front_if(|hole| hole.end <= self.end).is_some() {}
+            holes.front().cloned()
+        };
+        if hole
+            .is_some_and(|hole| hole.start <= self.end && (self.end..=hole.end).contains(&offset))
+        {
+            self.skip_hole(offset);
+        }
+        self.end == offset
+    }
+
+    /// Returns whether a seek at `offset` continues the pass. One at 0 starts a new list of extents.
+    fn is_continued_by_seek(&self, offset: u64) -> bool {
+        let max_offset = self.listed_end.max(self.end);
+        let is_at_boundary = !self.is_last_seek_empty && [self.end, max_offset].contains(&offset);
+        (is_at_boundary || (self.min_seek_offset..=max_offset).contains(&offset))
+            && !(offset == 0 && (self.has_listed_holes || self.end > 0))
+    }
+
+    /// Follows a seek at `offset` with `result`. Returns whether the pass continues.
+    fn record_seek(&mut self, offset: u64, is_data: bool, result: Option<u64>) -> bool {
+        let size = self.view.get_status().size;
+        let extent_end = result.unwrap_or(size);
+        self.listed_end = self.listed_end.max(extent_end);
+        self.min_seek_offset = self.min_seek_offset.max(offset.saturating_add(1));
+        self.is_last_seek_empty = result.is_none();
+        if offset <= self.end {
+            result.filter(|start| is_data && *start > self.end).inspect(|it| self.skip_hole(*it));
+            return offset < size;
+        }
+        let holes = &mut *self.listed_holes.lock();
+        if is_data && offset < extent_end && holes.back().is_none_or(|last| last.end <= offset) {
+            holes.push_back(offset..extent_end);
+            self.has_listed_holes = true;
+        }
+        holes.len() <= MAX_LISTED_HOLE_COUNT
+    }
+}
+
+impl OpenFile {
+    /// Returns the pass that `is_continued` accepts, and ends any other.
+    fn find_pass(&self, is_continued: impl FnOnce(&mut Pass) -> bool) -> Option<Pass> {
+        let slot = &mut *self.passes.current.lock();
+        let write_count = self.session.write_count.load(Ordering::Relaxed);
+        slot.take_if(|pass| pass.write_count != write_count || !is_continued(pass));
+        slot.clone()
+    }
+
+    fn begin_pass(&self, view: &VersionView) -> Pass {
+        Pass {
+            view: view.clone(),
+            pin: None,
+            own_version: None,
+            end: 0,
+            listed_end: 0,
+            min_seek_offset: 0,
+            is_last_seek_empty: false,
+            has_listed_holes: false,
+            listed_holes: Arc::default(),
+            hasher: Box::default(),
+            state_before_skip: None,
+            is_superseded: false,
+            seek_time: None,
+            empty_read_count: 0,
+            write_count: self.session.write_count.load(Ordering::Relaxed),
+        }
+    }
+
+    /// Moves `pass` to `latest`, unless that is another client's rewrite.
+    async fn follow_version(&self, pass: &mut Pass, latest: &VersionView) -> Result<()> {
+        pass.is_superseded = !self.session.is_current(pass.view.get_status())
+            && Box::pin(pass.is_superseded_by(latest)).await?;
+        if pass.is_superseded {
+            let pin = pass.pin.as_ref().and_then(|pin| pin.reader.lock().clone());
+            pass.own_version = pin.map(ReadSource::Pinned).map(|source| {
+                let reader = Prefetcher::new(source.clone(), self.session.get_prefetch_budget());
+                Arc::new(OwnVersion { reader, extents: ExtentFinder::new(source) })
+            });
+        } else {
+            pass.pin
+                .take_if(|_| pass.view.get_status().content_id != latest.get_status().content_id);
+            pass.view = latest.clone();
+        }
+        Ok(())
+    }
+
+    /// Keeps `pass` for the next request, and pins its version.
+    fn store_pass(&self, mut pass: Pass) {
+        let (view, session) = (&pass.view, &self.session);
+        if pass.pin.is_none()
+            && !pass.is_superseded
+            && pass.end < view.get_status().size
+            && !session.inspect_state(|state| state.has_lease())
+        {
+            let request_pin =
+                || self.runs.find_pin(view).unwrap_or_else(|| Arc::new(view.request_pin()));
+            pass.pin = Some(session.pass_pins.share_pin(view.get_status().version, request_pin));
+        }
+        *self.passes.current.lock() =
+            Some(pass).filter(|it| it.empty_read_count < MAX_EMPTY_READ_COUNT);
+    }
+
+    /// Serves the request of `thread` for `bytes`.
+    pub(crate) async fn read_in_pass(
+        &self,
+        thread: ThreadId,
+        bytes: Range<u64>,
+    ) -> Result<(VersionView, Bytes)> {
+        let Self { session, reader, runs, .. } = self;
+        let (mut pass, mut data) = match self.find_pass(|pass| pass.advance_to_read(bytes.start)) {
+            Some(pass) if pass.is_superseded => (pass, Bytes::new()),
+            pass => {
+                let (view, data) = runs.read_range(session, reader, thread, bytes.clone()).await?;
+                self.passes.observe_version(Some(view.get_status().version));
+                match pass {
+                    Some(mut pass) => {
+                        self.follow_version(&mut pass, &view).await.map(|()| (pass, data))?
+                    }
+                    None if bytes.start == 0 && !data.is_empty() => (self.begin_pass(&view), data),
+                    None => return Ok((view, data)),
+                }
+            }
+        };
+        if pass.is_superseded {
+            data = match pass.get_own_version()? {
+                Some(own_version) => Box::pin(own_version.reader.read_range(bytes)).await?.1,
+                None => Bytes::new(),
+            };
+        }
+        pass.add_bytes(&data);
+        let view = pass.view.clone();
+        self.store_pass(pass);
+        Ok((view, data))
+    }
+
+    /// Returns the first offset from `offset` on that is data if `is_data`, and otherwise in a hole.
+    pub(crate) async fn seek_in_pass(&self, offset: u64, is_data: bool) -> Result<Option<u64>> {
+        let begin_pass =
+            |view: &VersionView| Pass { seek_time: Some(Instant::now()), ..self.begin_pass(view) };
+        let last_status = self.passes.last_status.lock().take();
+        if let Some((view, time, write_count)) = last_status
+            && write_count == self.session.write_count.load(Ordering::Relaxed)
+            && offset == 0
+            && time.elapsed() < MAX_START_DELAY
+        {
+            self.store_pass(begin_pass(&view));
+        }
+        let (mut pass, mut result) = match self.find_pass(|pass| pass.is_continued_by_seek(offset))
+        {
+            Some(pass) if pass.is_superseded => (pass, None),
+            pass => {
+                let (view, result) = self.extents.find_offset_and_view(offset, is_data).await?;
+                self.session.observe_status(view.get_status()).await?;
+                match pass {
+                    Some(mut pass) => {
+                        self.follow_version(&mut pass, &view).await.map(|()| (pass, result))?
+                    }
+                    None if offset == 0 => (begin_pass(&view), result),
+                    None => return Ok(result),
+                }
+            }
+        };
+        if pass.is_superseded {
+            result = match pass.get_own_version()? {
+                Some(own_version) => own_version.extents.find_offset(offset, is_data).await?,
+                None => None,
+            };
+        }
+        match pass.record_seek(offset, is_data, result) {
+            true => self.store_pass(pass),
+            false => self.passes.end_pass(),
+        }
+        Ok(result)
+    }
+}

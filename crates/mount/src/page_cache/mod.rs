@@ -1,0 +1,3 @@
+//! What the mount knows of the pages that the kernel caches.
+
+pub(crate) mod overwrites;

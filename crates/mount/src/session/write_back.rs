@@ -1,0 +1,215 @@
+//! What the sessions of one mount share: their table, memory budget and shutdown.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use fuser::Errno;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio_util::sync::CancellationToken;
+use truckee_client::{FileId, PrefetchBudget};
+use truckee_directory::Directories;
+
+use super::inode_queue::InodeQueues;
+use super::name_check::EntryChanges;
+use super::{FlushScope, Session};
+use crate::conflict::BaseTable;
+use crate::errno::Result;
+use crate::interrupt::Arrival;
+use crate::kernel::{Kernel, ProcessId};
+use crate::lock::locked_files::{ChangeScope, LockedFiles, Renewal, verify_locks};
+use crate::lock::waits::LockWaits;
+use crate::open_file::trash_copy::TrashCopies;
+use crate::unsaved::unreported_drops::UnreportedDrops;
+use crate::unsaved::writer::create_directories;
+
+/// The uncommitted data of all files that is in memory, past which writes wait.
+const MAX_BUFFERED_BYTES: usize = 256 << 20;
+/// With less free memory than this, data that cannot be committed yet goes to the local disk.
+const MIN_FREE_BYTES: usize = 64 << 20;
+/// The files whose pages are written back at once. Each blocks one of the runtime's 512 blocking
+/// threads until its pages are buffered, which may need another for a spill.
+const MAX_MAPPING_WRITE_BACK_COUNT: usize = 64;
+/// How long a write waits through failed commits before it fails too.
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(crate) struct WriteBack {
+    /// A session removes itself when it is dropped.
+    sessions: Mutex<BTreeMap<FileId, Weak<Session>>>,
+    pub(crate) bases: Arc<Mutex<BaseTable>>,
+    pub(crate) directories: Directories,
+    pub(crate) kernel: Arc<dyn Kernel>,
+    pub(crate) inode_queues: InodeQueues,
+    pub(crate) lock_waits: LockWaits,
+    pub(crate) locked_files: LockedFiles,
+    pub(crate) entry_changes: EntryChanges,
+    pub(crate) mapping_write_backs: Semaphore,
+    pub(crate) recovery_directory: PathBuf,
+    pub(crate) trash_copies: TrashCopies,
+    pub(crate) unreported_drops: UnreportedDrops,
+    pub(crate) prefetch_budget: PrefetchBudget,
+    /// Once it is cancelled, no rewrite is completed, and mapped pages may exceed the budget.
+    pub(crate) unmounting: CancellationToken,
+    pub(crate) shutdown: CancellationToken,
+    /// Signals each failure that will be tried again.
+    transient_failure: Notify,
+    budget: Arc<Semaphore>,
+}
+
+impl WriteBack {
+    pub(crate) fn new(
+        recovery_directory: PathBuf,
+        directories: Directories,
+        kernel: Arc<dyn Kernel>,
+    ) -> Self {
+        Self {
+            sessions: Mutex::default(),
+            bases: Arc::new(BaseTable::new().into()),
+            directories,
+            kernel,
+            inode_queues: InodeQueues::default(),
+            lock_waits: LockWaits::default(),
+            entry_changes: EntryChanges::default(),
+            locked_files: LockedFiles::default(),
+            mapping_write_backs: Semaphore::new(MAX_MAPPING_WRITE_BACK_COUNT),
+            recovery_directory,
+            trash_copies: TrashCopies::new(),
+            unreported_drops: UnreportedDrops::new(),
+            prefetch_budget: PrefetchBudget::default(),
+            unmounting: CancellationToken::new(),
+            shutdown: CancellationToken::new(),
+            transient_failure: Notify::new(),
+            budget: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
+        }
+    }
+
+    pub(crate) fn find_session(&self, file_id: FileId) -> Option<Arc<Session>> {
+        self.sessions.lock().get(&file_id)?.upgrade()
+    }
+
+    pub(crate) fn find_or_insert_session(
+        &self,
+        file_id: FileId,
+        build_session: impl FnOnce() -> Session,
+    ) -> Arc<Session> {
+        let mut sessions = self.sessions.lock();
+        let entry = sessions.entry(file_id).or_default();
+        let session = entry.upgrade().unwrap_or_else(|| Arc::new(build_session()));
+        *entry = Arc::downgrade(&session);
+        session
+    }
+
+    pub(crate) fn remove_session(&self, file_id: FileId) {
+        let mut sessions = self.sessions.lock();
+        if sessions.get(&file_id).is_some_and(|newest| newest.strong_count() == 0) {
+            sessions.remove(&file_id);
+        }
+    }
+
+    fn list_sessions(&self) -> Vec<Arc<Session>> {
+        self.sessions.lock().values().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Checks a rename or removal by `process` of `files`, each given by its path and, if known, its ID.
+    /// It fails if a lock that may protect them is lost, or cannot be renewed.
+    pub(crate) async fn check_lost_locks(
+        &self,
+        process: ProcessId,
+        files: &[(&str, Option<FileId>)],
+    ) -> Result<()> {
+        let scope = ChangeScope { pids: &[process.pid].into(), files, own_file_id: None };
+        let result = verify_locks(self.locked_files.select_files(scope), Renewal::Always).await;
+        result.map_err(|error| error.report_refusal(files[0].0))
+    }
+
+    pub(crate) async fn reserve_memory(&self, byte_count: usize) -> OwnedSemaphorePermit {
+        let permit = self.budget.clone().acquire_many_owned(byte_count as u32).await;
+        permit.expect("the semaphore is never closed")
+    }
+
+    pub(crate) fn is_memory_low(&self) -> bool {
+        self.budget.available_permits() < MIN_FREE_BYTES
+    }
+
+    /// Returns whether a write may be waiting for memory.
+    pub(crate) fn is_memory_exhausted(&self) -> bool {
+        self.budget.available_permits() == 0
+    }
+
+    /// Creates a file that has no name, so that it never outlives the mount. It blocks.
+    pub(crate) fn create_spill_file(&self) -> io::Result<File> {
+        create_directories(&self.recovery_directory)?;
+        tempfile::tempfile_in(&self.recovery_directory)
+    }
+
+    pub(crate) fn record_failure(&self) {
+        self.transient_failure.notify_waiters();
+    }
+
+    /// Waits for `progress`. It fails at the first failed commit after [`STALL_TIMEOUT`] or a signal.
+    pub(crate) async fn wait_for_progress<T>(
+        &self,
+        arrival: &Arrival,
+        progress: impl Future<Output = T>,
+    ) -> Result<T> {
+        let wait_for_failure = async {
+            loop {
+                self.transient_failure.notified().await;
+                if arrival.is_interrupted() {
+                    return Errno::EINTR;
+                } else if arrival.time.elapsed() > STALL_TIMEOUT {
+                    return Errno::EIO;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            value = progress => Ok(value),
+            errno = wait_for_failure => Err(errno.into()),
+        }
+    }
+
+    /// Commits the buffered changes to all files, but no unfinished rewrite.
+    pub(crate) async fn flush_sessions(&self) -> Result<()> {
+        let sessions = self.list_sessions();
+        let flushes = sessions.iter().map(|session| session.flush_changes(FlushScope::Ready));
+        let result = join_all(flushes).await.into_iter().collect();
+        self.unreported_drops.take_volume_failure().map_or(result, Err)
+    }
+
+    /// Commits the changes to `file_id` that a rename by process `pid` acknowledges.
+    pub(crate) async fn flush_for_rename(&self, file_id: FileId, pid: u32) -> Result<()> {
+        if let Some(session) = self.find_session(file_id) {
+            session.flush_for_rename(pid).await?;
+        }
+        match self.unreported_drops.remove_file(file_id) {
+            None => Ok(()),
+            // Linux would repeat the rename after `ESTALE`, which would then succeed.
+            Some(failure) if failure.0 == Errno::ESTALE => Err(Errno::EIO.into()),
+            Some(failure) => Err(failure),
+        }
+    }
+
+    pub(crate) fn begin_unmount(&self) {
+        self.unreported_drops.keep_records();
+        self.unmounting.cancel();
+    }
+
+    /// Refuses further changes, commits the buffered ones and releases all leases. Returns the
+    /// number of files whose changes went to the recovery directory instead, either now or earlier
+    /// without a call that reported it.
+    pub(crate) async fn shut_down(&self) -> usize {
+        self.begin_unmount();
+        self.shutdown.cancel();
+        // Each lock is kept until the files that it may protect are committed.
+        _ = self.flush_sessions().await;
+        join_all(self.list_sessions().iter().map(Session::shut_down)).await;
+        self.trash_copies.wait_for_copies().await;
+        self.unreported_drops.count_files()
+    }
+}

@@ -1,0 +1,4 @@
+//! The changes that a mount buffers.
+
+pub(crate) mod attribute_change;
+pub(crate) mod changes;
