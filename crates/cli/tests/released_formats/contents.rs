@@ -47,6 +47,10 @@ pub const FILES: [StoredFile; 3] = [
 pub const UNCOMMITTED_CAPABILITY_PATH: &str = "files/uncommitted.write";
 /// Since format 2. The servers have certified `UNCOMMITTED_WRITE` as version 3, without the writer.
 pub const RECOVERED_CAPABILITY_PATH: &str = "files/recovered.write";
+/// Since format 4. It has `NOTES_TEXT`, and a client held its exclusive lease when the grid was killed.
+pub const LEASED_CAPABILITY_PATH: &str = "files/leased.write";
+/// Since format 4. A mount has replaced its `TRASHED_TEXT` with `NOTES_TEXT`.
+pub const SAVED_TARGET: &str = "saves:saved.txt";
 pub const COMMITTED_WRITE: Write = Write { offset: 0, length: 4096, seed: 7 };
 pub const UNCOMMITTED_WRITE: Write = Write { seed: 8, ..COMMITTED_WRITE };
 

@@ -4,14 +4,14 @@ use std::fs;
 use std::time::Duration;
 
 use rustix::process::Signal;
-use truckee_client::Error;
+use truckee_client::{Error, LeaseMode};
 use truckee_server::ServerOptions;
 
 use crate::common::Grid;
 use crate::contents::*;
 use crate::{move_share, run_script, start_empty_grid, wait_until_verified};
 
-const MAX_ARCHIVE_BYTES: u64 = 600_000;
+const MAX_ARCHIVE_BYTES: u64 = 800_000;
 /// Above the duration of a checkpoint round.
 const CHECKPOINT_MARGIN: Duration = Duration::from_secs(10);
 
@@ -22,6 +22,16 @@ const ARCHIVE_SCRIPT: &str = r#"
         servers/*/server.pid
     mkdir -p "$(dirname "$1")"
     XZ_OPT=-9e tar --create --xz --sparse --sort=name --owner=0 --group=0 --numeric-owner --file "$1" *
+"#;
+
+/// `$1` is the binary. The mount keeps the contents that the redirection replaces.
+const SAVE_SCRIPT: &str = r#"
+    mkdir mount_point
+    "$1" --config client.toml mount @files/saves.write mount_point --trash-retention=100years &
+    until mountpoint -q mount_point; do sleep 1; done
+    echo 'take two' > mount_point/saved.txt
+    kill $! && wait $!
+    rmdir mount_point
 "#;
 
 fn save_output(grid: &Grid, path: &str, arguments: &[&str]) {
@@ -70,6 +80,14 @@ fn create_certified_root(grid: &Grid) {
     wait_until_verified(grid, &target);
 }
 
+/// Replaces `TRASHED_TEXT` with `NOTES_TEXT` in place, through a mount.
+fn create_saved_file(grid: &Grid) {
+    save_output(grid, "files/saves.write", &["mkdir"]);
+    grid.run(&["alias", "add", "saves", "@files/saves.write"]).expect_text();
+    grid.run_with_input(&["put", "-", SAVED_TARGET], TRASHED_TEXT).expect_text();
+    run_script(grid, SAVE_SCRIPT, env!("CARGO_BIN_EXE_truckee"));
+}
+
 #[test]
 #[ignore = "writes an archive to the absolute path in TRUCKEE_ARCHIVE_PATH"]
 fn generate_archive() {
@@ -109,6 +127,7 @@ fn generate_archive() {
             &["admin", "credential", "revoke", "former-client"],
         ],
     );
+    create_saved_file(&grid);
     create_certified_root(&grid);
     std::thread::sleep(ServerOptions::default().store.checkpoint_interval + CHECKPOINT_MARGIN);
 
@@ -122,6 +141,13 @@ fn generate_archive() {
         wait_until_verified(&grid, &file.get_target());
         save_output(&grid, &file.get_status_path(), &["stat", &file.get_target(), "--json"]);
     }
+    let leased = grid.run_with_input(&["put", "-"], NOTES_TEXT).expect_text();
+    fs::write(grid.get_path(LEASED_CAPABILITY_PATH), &leased).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _lease = runtime.block_on(async {
+        let file = grid.connect_client().open_file(&leased.parse().unwrap()).await.unwrap();
+        file.acquire_lease(LeaseMode::Exclusive).await.unwrap()
+    });
     let servers = grid.list_servers();
     create_uncommitted_proposal(&grid, UNCOMMITTED_CAPABILITY_PATH);
     grid.kill_servers(&servers);

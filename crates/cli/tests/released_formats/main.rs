@@ -165,12 +165,13 @@ fn format_1_grid_is_readable_and_writable() {
     check_common_contents(&grid);
 }
 
-fn check_grid_with_certified_root(format: u8) {
+fn check_grid_with_certified_root(format: u8) -> Grid {
     let grid = start_archived_grid(format);
     // Four non-holders cannot exclude a fast proposal, so the servers recover it.
     check_unsigned_version(&grid, UNCOMMITTED_CAPABILITY_PATH, UNCOMMITTED_WRITE);
     check_unsigned_version(&grid, RECOVERED_CAPABILITY_PATH, UNCOMMITTED_WRITE);
     check_common_contents(&grid);
+    grid
 }
 
 #[test]
@@ -181,4 +182,20 @@ fn format_2_grid_is_readable_and_writable() {
 #[test]
 fn format_3_grid_is_readable_and_writable() {
     check_grid_with_certified_root(3);
+}
+
+#[test]
+fn format_4_grid_is_readable_and_writable() {
+    let grid = check_grid_with_certified_root(4);
+    grid.assert_contents(SAVED_TARGET, NOTES_TEXT);
+    grid.run(&["mv", SAVED_TARGET, "saves:current.txt"]).expect_text();
+    grid.run(&["trash", "restore", SAVED_TARGET]).expect_text();
+    grid.assert_contents(SAVED_TARGET, TRASHED_TEXT);
+
+    let leased_target = format!("@{LEASED_CAPABILITY_PATH}");
+    grid.assert_contents(&leased_target, NOTES_TEXT);
+    wait_until("the stored lease has expired", || {
+        grid.run_with_input(&["put", "-", &leased_target], TRASHED_TEXT).exit_code == Some(0)
+    });
+    grid.assert_contents(&leased_target, TRASHED_TEXT);
 }
