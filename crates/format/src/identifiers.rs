@@ -97,43 +97,6 @@ impl fmt::Display for ShareIndex {
 )]
 pub struct WriteId(pub u128);
 
-impl WriteId {
-    /// The top 40 bits of a fast proposal's identifier.
-    const FAST_PREFIX: u128 = 0xfa_57c0_de02;
-    /// The same for a classic proposal, unless it is [legacy](Self::is_legacy).
-    const CLASSIC_PREFIX: u128 = 0xc1_a551_c002;
-    const RANDOM_BIT_COUNT: u32 = 88;
-
-    /// Builds the identifier of a fast or a classic proposal from `random_bits`.
-    pub fn new(random_bits: u128, is_fast: bool) -> Self {
-        let prefix = if is_fast { Self::FAST_PREFIX } else { Self::CLASSIC_PREFIX };
-        Self(prefix << Self::RANDOM_BIT_COUNT | random_bits & ((1 << Self::RANDOM_BIT_COUNT) - 1))
-    }
-
-    /// Returns an identifier of the same kind for an empty version that replaces its writer's own
-    /// proposal with `digest`. It keeps the low 16 bits, and takes the next 72 from `digest`.
-    pub fn into_withdrawal(self, digest: &crate::Hash) -> Self {
-        let digest_bits =
-            u128::from_le_bytes(*digest.0.first_chunk().expect("a hash has 32 bytes"));
-        Self::new(digest_bits << 16 | u128::from(self.0 as u16), self.is_fast())
-    }
-
-    /// Returns whether this is a result of [`Self::into_withdrawal`] with `digest`.
-    pub fn is_withdrawal_of(self, digest: &crate::Hash) -> bool {
-        self == self.into_withdrawal(digest)
-    }
-
-    /// Returns whether the proposal follows the one-round rules. A classic one takes two rounds.
-    pub fn is_fast(self) -> bool {
-        self.0 >> Self::RANDOM_BIT_COUNT == Self::FAST_PREFIX
-    }
-
-    /// Returns whether the proposal is a classic one of an earlier release, which W acceptances decided.
-    pub fn is_legacy(self) -> bool {
-        !self.is_fast() && self.0 >> Self::RANDOM_BIT_COUNT != Self::CLASSIC_PREFIX
-    }
-}
-
 /// A random name for blocks that are streamed to a server ahead of their proposal.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,

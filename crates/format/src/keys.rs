@@ -1,6 +1,7 @@
 //! Ed25519 keys and the envelope of every signed record.
 
 use std::fmt;
+use std::io::{self, Read, Write};
 use std::ops::Deref;
 use std::str::FromStr;
 
@@ -9,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use data_encoding::HEXLOWER_PERMISSIVE;
 use zeroize::Zeroizing;
 
-use crate::{Entropy, Hash, VersionByte, hash_record};
+use crate::{Entropy, Hash, RecordVersion, VersionByte, hash_record};
 
 /// A key or signature is not hexadecimal text of the right length.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -120,17 +121,29 @@ impl fmt::Debug for SigningKey {
     }
 }
 
-/// The version of signed records. Every signature covers it, so stored records keep theirs.
-pub(crate) type RecordVersion = VersionByte<1>;
-
 /// A record type that can be signed.
 pub trait Signable: BorshSerialize {
     /// Separates this type's signatures from those of every other type.
     const DOMAIN: &'static str;
+    /// Whether the type's encoding starts with its [`RecordVersion`]. Otherwise it has only version 1,
+    /// and [`Signed`] adds that byte.
+    const IS_VERSIONED: bool = false;
+}
+
+/// Encodes as the record version, followed by the record's fields.
+struct VersionedRecord<'a, T>(&'a T);
+
+impl<T: Signable> BorshSerialize for VersionedRecord<'_, T> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if !T::IS_VERSIONED {
+            RecordVersion::V1.serialize(writer)?;
+        }
+        self.0.serialize(writer)
+    }
 }
 
 fn compute_signed_message<T: Signable>(content: &T) -> Hash {
-    hash_record(T::DOMAIN, &(RecordVersion::default(), content))
+    hash_record(T::DOMAIN, &VersionedRecord(content))
 }
 
 pub(crate) fn is_valid_signature(
@@ -143,9 +156,8 @@ pub(crate) fn is_valid_signature(
 }
 
 /// A record and a signature. Decoding does not check the signature: call [`Signed::is_signed_by`].
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Signed<T> {
-    record_version: RecordVersion,
     /// The signed record.
     pub content: T,
     /// The signature over the record's domain, format version and bytes.
@@ -155,12 +167,28 @@ pub struct Signed<T> {
 impl<T: Signable> Signed<T> {
     /// Joins a record and an unchecked signature.
     pub fn from_parts(content: T, signature: Signature) -> Self {
-        Self { record_version: VersionByte, content, signature }
+        Self { content, signature }
     }
 
     /// Returns whether `key` made the signature.
     pub fn is_signed_by(&self, key: &PublicKey) -> bool {
         is_valid_signature(&self.content, &self.signature, key)
+    }
+}
+
+impl<T: Signable> BorshSerialize for Signed<T> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (VersionedRecord(&self.content), &self.signature).serialize(writer)
+    }
+}
+
+impl<T: Signable + BorshDeserialize> BorshDeserialize for Signed<T> {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        if !T::IS_VERSIONED {
+            VersionByte::<{ RecordVersion::V1 as u8 }>::deserialize_reader(reader)?;
+        }
+        let (content, signature) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { content, signature })
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Only [`Entropy::from_system`] does I/O or reads a clock. `docs/format.md` specifies every byte.
 
+mod ballot;
 mod batch;
 mod blob;
 mod block_tree;
@@ -15,6 +16,8 @@ mod hash;
 mod identifiers;
 mod keys;
 mod range;
+mod record_encoding;
+mod record_version;
 mod records;
 mod retained;
 mod segment;
@@ -22,6 +25,7 @@ mod signed_root;
 mod tree;
 mod version_byte;
 
+pub use ballot::{Ballot, BallotRecord, SignedBallot};
 pub use blob::Blob;
 pub use block_tree::{compute_run_hashes, compute_segment_hashes, compute_source_hashes};
 pub use capability::{Capability, CapabilityError, WriteKey};
@@ -36,9 +40,10 @@ pub use hash::{Hash, hash_children, hash_level, hash_record};
 pub use identifiers::{FileId, ShareIndex, StagingId, Stamp, Version, WriteId};
 pub use keys::{KeyParseError, PublicKey, Signable, Signature, Signed, SigningKey};
 pub use range::{Payload, RangeData, RecordRun, View};
+pub use record_version::RecordVersion;
 pub use records::{
-    Ballot, MAX_CHANGE_COUNT, Proposal, ProposalBody, ProposalError, Root, SignedBallot,
-    SignedProposal,
+    EXTENDED_ATTRIBUTE_OFFSET, MAX_CHANGE_COUNT, MAX_EXTENDED_ATTRIBUTE_BYTES, Proposal,
+    ProposalBody, ProposalError, ProposalKind, RetainedUpdate, Root, SignedProposal,
 };
 pub use retained::{
     AutomaticRetention, MAX_AUTOMATIC_VERSIONS, MAX_NAMED_VERSIONS, MAX_RETAINED_VERSIONS,
@@ -46,8 +51,8 @@ pub use retained::{
 };
 pub use segment::{DecodeError, EncodedSegments, SegmentCodec};
 pub use signed_root::{
-    DELETED_HISTORY_LENGTH, DataEffect, HISTORY_LENGTH, MAX_CERTIFICATE_BYTES, RootEffect,
-    RootProof, SignedRoot,
+    DELETED_HISTORY_LENGTH, DataEffect, HISTORY_LENGTH, MAX_CERTIFICATE_BYTES, MAX_ROOT_BYTES,
+    RootEffect, RootProof, SignedRoot,
 };
 pub use tree::{
     Change, NodeId, SEGMENT_LIMIT, SegmentRange, TREE_HEIGHT, compute_changes,

@@ -1,36 +1,57 @@
-//! The records that a file's key signs: ballots, proposals and roots.
+//! Proposals and roots. `record_encoding` has their bytes.
+
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::cipher::MAX_SEALED_METADATA_BYTES;
+use crate::record_encoding::is_v1_withdrawal;
 use crate::{
-    Change, Encoding, EncryptedMetadata, FileId, Hash, MAX_FILE_BYTES, Signable, Signed, Version,
-    WriteId, hash_record,
+    Change, Encoding, EncryptedMetadata, FileId, Hash, MAX_FILE_BYTES, RetainedList,
+    RetainedListError, SealedName, Signable, Signed, SignedBallot, SignedRoot, Stamp, Version,
+    WriteId,
 };
 
 /// The most changes in one proposal.
 pub const MAX_CHANGE_COUNT: usize = 2048;
+/// Where a file's extended attributes start in its hash tree. Every segment size divides it. A file
+/// that has any ends at or before this offset.
+pub const EXTENDED_ATTRIBUTE_OFFSET: u64 = MAX_FILE_BYTES - (1 << 20);
+/// The most bytes of a file's encoded extended attributes.
+pub const MAX_EXTENDED_ATTRIBUTE_BYTES: u32 = 128 << 10;
 
-/// Orders competing writers: first by counter, then by writer id.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
-)]
-pub struct Ballot {
-    /// Higher than any counter that the writer has seen.
-    pub counter: u64,
-    /// Random, so that no two writers use the same ballot.
-    pub writer_id: u128,
+/// The rules by which a proposal is decided, under every ballot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum ProposalKind {
+    /// One round.
+    Fast,
+    /// Two rounds.
+    Classic,
+    /// A classic proposal of an earlier release, which W acceptances decided.
+    Legacy,
 }
 
-impl Signable for Ballot {
-    const DOMAIN: &'static str = "ballot";
+/// The retained list of a proposed version.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum RetainedUpdate {
+    /// It is the parent's list, which has this digest.
+    Unchanged(Hash),
+    /// It is this list.
+    Replaced(Arc<RetainedList>),
 }
 
-/// A ballot signed by the file's key.
-pub type SignedBallot = Signed<Ballot>;
+impl RetainedUpdate {
+    /// Returns the list's digest.
+    pub fn compute_digest(&self) -> Hash {
+        match self {
+            Self::Unchanged(digest) => *digest,
+            Self::Replaced(list) => list.compute_digest(),
+        }
+    }
+}
 
 /// One candidate for a version. It is the same under every ballot that proposes it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct ProposalBody {
     /// The file.
     pub file_id: FileId,
@@ -48,6 +69,18 @@ pub struct ProposalBody {
     pub metadata: EncryptedMetadata,
     /// The replaced subtrees, ascending and disjoint.
     pub changes: Vec<Change>,
+    /// The rules that decide it.
+    pub kind: ProposalKind,
+    /// The digest of its writer's own proposal that this empty version replaces.
+    pub withdrawn_digest: Option<Hash>,
+    /// The highest snapshot serial that its writer has seen.
+    pub stamp: Stamp,
+    /// The earlier versions that shares keep.
+    pub retained: RetainedUpdate,
+    /// Who wrote the contents, by that writer's own statement.
+    pub writer_name: Option<SealedName>,
+    /// The length of the extended attributes at [`EXTENDED_ATTRIBUTE_OFFSET`].
+    pub extended_attribute_bytes: u32,
 }
 
 /// Why a proposal is malformed.
@@ -70,26 +103,129 @@ pub enum ProposalError {
         /// The length of the sealed metadata.
         metadata_bytes: usize,
     },
+    /// The extended attributes are too long, or overlap the contents.
+    #[error(
+        "the file has size {size} and {byte_count} bytes of extended attributes; with those, the limits are \
+         {EXTENDED_ATTRIBUTE_OFFSET} and {MAX_EXTENDED_ATTRIBUTE_BYTES}"
+    )]
+    ExtendedAttributesTooLarge {
+        /// The proposed file size.
+        size: u64,
+        /// The proposed `extended_attribute_bytes`.
+        byte_count: u32,
+    },
+    /// The stamp is below the parent's.
+    #[error("the proposal's stamp is below its parent's")]
+    DecreasingStamp,
+    /// [`RetainedUpdate::Unchanged`] has another digest than the parent.
+    #[error("the proposal omits a retained list that differs from its parent's")]
+    MissingRetainedList,
+    /// The new retained list has a wrong entry.
+    #[error(transparent)]
+    RetainedList(#[from] RetainedListError),
 }
 
-fn is_within_limits(size: u64, metadata: &EncryptedMetadata) -> bool {
-    size <= MAX_FILE_BYTES && metadata.0.len() <= MAX_SEALED_METADATA_BYTES
+fn check_limits(
+    size: u64,
+    metadata: &EncryptedMetadata,
+    extended_attribute_bytes: u32,
+) -> Result<(), ProposalError> {
+    let (metadata_bytes, byte_count) = (metadata.0.len(), extended_attribute_bytes);
+    if size > MAX_FILE_BYTES || metadata_bytes > MAX_SEALED_METADATA_BYTES {
+        return Err(ProposalError::TooLarge { size, metadata_bytes });
+    }
+    if byte_count > MAX_EXTENDED_ATTRIBUTE_BYTES
+        || (byte_count > 0 && size > EXTENDED_ATTRIBUTE_OFFSET)
+    {
+        return Err(ProposalError::ExtendedAttributesTooLarge { size, byte_count });
+    }
+    Ok(())
 }
 
 impl ProposalBody {
+    /// Returns a candidate that follows `parent` and changes nothing. Without a parent, the caller must
+    /// set `metadata`.
+    pub fn from_parent(
+        file_id: FileId,
+        parent: Option<&SignedRoot>,
+        write_id: WriteId,
+        kind: ProposalKind,
+    ) -> Self {
+        Self {
+            file_id,
+            version: parent.map_or(Version(1), |root| root.version.get_next()),
+            parent: parent.map_or(Hash::HOLE, SignedRoot::compute_digest),
+            write_id,
+            size: parent.map_or(0, |root| root.size),
+            deleted: false,
+            metadata: parent.map(|root| root.metadata.clone()).unwrap_or_default(),
+            changes: Vec::new(),
+            kind,
+            withdrawn_digest: None,
+            stamp: parent.map_or(Stamp(0), |root| root.stamp),
+            retained: RetainedUpdate::Unchanged(
+                parent.map_or(Hash::HOLE, |root| root.retained_digest),
+            ),
+            writer_name: parent.and_then(|root| root.writer_name.clone()),
+            extended_attribute_bytes: parent.map_or(0, |root| root.extended_attribute_bytes),
+        }
+    }
+
     /// Returns whether the candidate follows the one-round rules, under every ballot.
     pub fn is_fast(&self) -> bool {
-        self.write_id.is_fast()
+        self.kind == ProposalKind::Fast
     }
 
-    /// Returns whether it deletes the file or truncates it to size 0, and so needs none of its parent's blocks.
+    /// Returns whether it replaces its writer's own proposal with `digest`.
+    pub fn is_withdrawal_of(&self, digest: &Hash) -> bool {
+        self.withdrawn_digest == Some(*digest) || is_v1_withdrawal(self.write_id, digest)
+    }
+
+    /// Returns the retained list, unless it is the parent's.
+    pub fn get_new_retained_list(&self) -> Option<&Arc<RetainedList>> {
+        match &self.retained {
+            RetainedUpdate::Unchanged(_) => None,
+            RetainedUpdate::Replaced(list) => Some(list),
+        }
+    }
+
+    /// Returns whether it adds its parent to the retained list.
+    pub fn retains_parent(&self) -> bool {
+        let newest = self.get_new_retained_list().and_then(|list| list.get_entries().last());
+        newest.is_some_and(|entry| entry.version.get_next() == self.version)
+    }
+
+    /// Returns whether it deletes the file or empties its tree without retaining the parent, and so
+    /// needs none of its parent's blocks.
     pub fn discards_contents(&self) -> bool {
-        self.deleted || (self.size == 0 && !self.changes.is_empty())
+        let empties_tree =
+            self.size == 0 && self.extended_attribute_bytes == 0 && !self.changes.is_empty();
+        (self.deleted || empties_tree) && !self.retains_parent()
     }
 
-    /// Returns the digest that the version's root repeats.
-    pub fn compute_digest(&self) -> Hash {
-        hash_record("proposal-digest", self)
+    /// Checks the stamp and the retained list against `parent`, the root whose digest is `self.parent`.
+    /// The list's older entries need [`RetainedList::check_successor`].
+    pub fn check_against_parent(&self, parent: Option<&SignedRoot>) -> Result<(), ProposalError> {
+        if parent.is_some_and(|root| self.stamp < root.stamp) {
+            return Err(ProposalError::DecreasingStamp);
+        }
+        let parent_digest = parent.map_or(Hash::HOLE, |root| root.retained_digest);
+        let list = match &self.retained {
+            RetainedUpdate::Unchanged(digest) if *digest == parent_digest => return Ok(()),
+            RetainedUpdate::Unchanged(_) => return Err(ProposalError::MissingRetainedList),
+            RetainedUpdate::Replaced(list) => list,
+        };
+        let Some(newest) = list.get_entries().last() else { return Ok(()) };
+        let is_valid = parent.is_some_and(|root| {
+            newest.version < root.version
+                || (newest.version, newest.root_digest, newest.size)
+                    == (root.version, self.parent, root.size)
+        });
+        if is_valid {
+            Ok(())
+        } else {
+            Err(RetainedListError::UnknownVersion(newest.version).into())
+        }
     }
 
     /// Checks the limits and the order of the changes.
@@ -102,11 +238,7 @@ impl ProposalBody {
         }) {
             return Err(ProposalError::UnorderedChanges);
         }
-        if !is_within_limits(self.size, &self.metadata) {
-            let metadata_bytes = self.metadata.0.len();
-            return Err(ProposalError::TooLarge { size: self.size, metadata_bytes });
-        }
-        Ok(())
+        check_limits(self.size, &self.metadata, self.extended_attribute_bytes)
     }
 
     /// Builds the root that commits this proposal, given the tree root after its changes.
@@ -122,34 +254,43 @@ impl ProposalBody {
             parent: self.parent,
             deleted: self.deleted,
             metadata: self.metadata.clone(),
+            kind: self.kind,
+            withdrawn_digest: self.withdrawn_digest,
+            stamp: self.stamp,
+            retained_digest: self.retained.compute_digest(),
+            writer_name: self.writer_name.clone(),
+            extended_attribute_bytes: self.extended_attribute_bytes,
         }
     }
 }
 
 /// A candidate under one ballot.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Proposal {
     /// The proposer's ballot.
     pub ballot: SignedBallot,
     /// The candidate.
     pub body: ProposalBody,
+    /// Whether a takeover found that the candidate may be decided, and so had to propose it again.
+    pub is_repeated: bool,
 }
 
 impl Signable for Proposal {
     const DOMAIN: &'static str = "proposal";
+    const IS_VERSIONED: bool = true;
 }
 
 /// A proposal signed by the file's key.
 pub type SignedProposal = Signed<Proposal>;
 
 /// One version of a file. A writer signs it only after its proposal is decided.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Root {
     /// The file.
     pub file_id: FileId,
     /// The version number.
     pub version: Version,
-    /// The root of the hash tree. Every byte of the tree past `size` is zero.
+    /// The root of the hash tree. Past `size`, it holds only zeros and the extended attributes.
     pub tree_root: Hash,
     /// The file's size in bytes.
     pub size: u64,
@@ -165,10 +306,23 @@ pub struct Root {
     pub deleted: bool,
     /// The file's metadata.
     pub metadata: EncryptedMetadata,
+    /// The rules that decided the proposal.
+    pub kind: ProposalKind,
+    /// See [`ProposalBody::withdrawn_digest`].
+    pub withdrawn_digest: Option<Hash>,
+    /// The highest snapshot serial that its writer had seen.
+    pub stamp: Stamp,
+    /// The result of [`RetainedList::compute_digest`] for the earlier versions that shares keep.
+    pub retained_digest: Hash,
+    /// Who wrote the contents, by that writer's own statement.
+    pub writer_name: Option<SealedName>,
+    /// The length of the extended attributes at [`EXTENDED_ATTRIBUTE_OFFSET`].
+    pub extended_attribute_bytes: u32,
 }
 
 impl Signable for Root {
     const DOMAIN: &'static str = "root";
+    const IS_VERSIONED: bool = true;
 }
 
 impl Root {
@@ -178,6 +332,16 @@ impl Root {
     pub fn is_well_formed_for(&self, file_id: &FileId) -> bool {
         self.file_id == *file_id
             && self.version > Version(0)
-            && is_within_limits(self.size, &self.metadata)
+            && check_limits(self.size, &self.metadata, self.extended_attribute_bytes).is_ok()
+    }
+
+    /// Returns whether the one-round rules decided the version.
+    pub fn is_fast(&self) -> bool {
+        self.kind == ProposalKind::Fast
+    }
+
+    /// Returns whether this version replaced its writer's own proposal with `digest`.
+    pub fn is_withdrawal_of(&self, digest: &Hash) -> bool {
+        self.withdrawn_digest == Some(*digest) || is_v1_withdrawal(self.write_id, digest)
     }
 }

@@ -4,7 +4,7 @@ use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Hash, SealedName, Stamp, Version, hash_record};
+use crate::{Hash, SealedName, SignedRoot, Stamp, Version, hash_record};
 
 /// The most entries with an [`AutomaticRetention`].
 pub const MAX_AUTOMATIC_VERSIONS: usize = 16;
@@ -58,6 +58,20 @@ pub struct RetainedEntry {
 }
 
 impl RetainedEntry {
+    /// Describes the writer-signed `root`. The caller must add a reason.
+    pub fn from_root(root: &SignedRoot, replaced_unix_ms: u64) -> Self {
+        Self {
+            version: root.version,
+            root_digest: root.compute_digest(),
+            size: root.size,
+            writer_name: root.writer_name.clone(),
+            replaced_unix_ms,
+            automatic: None,
+            name: None,
+            stamps: None,
+        }
+    }
+
     /// Returns whether the entry has a reason. A list rejects one without.
     pub fn has_reason(&self) -> bool {
         self.automatic.is_some() || self.name.is_some() || self.stamps.is_some()

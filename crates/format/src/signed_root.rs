@@ -5,7 +5,7 @@ use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::keys::{RecordVersion, is_valid_signature};
+use crate::keys::is_valid_signature;
 use crate::{
     Blob, FileId, Hash, Root, Signature, Signed, SigningKey, Version, hash_record, read_extension,
     write_extension,
@@ -13,6 +13,8 @@ use crate::{
 
 /// The largest certificate of a root. It holds the tree proof of the largest proposal.
 pub const MAX_CERTIFICATE_BYTES: usize = 3 << 19;
+/// The longest encoding of a writer-signed root.
+pub const MAX_ROOT_BYTES: usize = 576;
 /// The number of latest versions whose roots a share keeps.
 pub const HISTORY_LENGTH: u64 = 16_384;
 /// A deleted file keeps only the roots of writes that may have raced with its deletion.
@@ -64,7 +66,7 @@ impl SignedRoot {
     /// Returns whether the root must be durable on a write quorum before a client returns its version
     /// or reports an outcome from it.
     pub fn needs_write_back(&self) -> bool {
-        self.is_certified() || !self.write_id.is_fast()
+        self.is_certified() || !self.is_fast()
     }
 
     /// Returns the digest that the next version names as its parent, unless the root is certified.
@@ -109,7 +111,7 @@ impl Deref for SignedRoot {
 
 impl BorshSerialize for SignedRoot {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let root = (RecordVersion::default(), &self.content);
+        let root = &self.content;
         match &self.proof {
             RootProof::Signature(signature) => (root, signature).serialize(writer),
             RootProof::Certificate(certificate) => write_extension(&(certificate, root), writer),
@@ -120,7 +122,7 @@ impl BorshSerialize for SignedRoot {
 impl BorshDeserialize for SignedRoot {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (certificate, mut reader) = read_extension(reader)?;
-        let (_, content) = <(RecordVersion, Root)>::deserialize_reader(&mut reader)?;
+        let content = Root::deserialize_reader(&mut reader)?;
         let proof = match certificate {
             Some(certificate) => RootProof::Certificate(certificate),
             None => RootProof::Signature(Signature::deserialize_reader(&mut reader)?),

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Encodes as the byte `VERSION`. Decoding rejects every other value.
 ///
-/// Signed records, a server's control records and the store's frames each have their own version.
+/// A server's control records and the store's frames each have their own version.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct VersionByte<const VERSION: u8>;
 

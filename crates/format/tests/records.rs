@@ -3,10 +3,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use proptest::prelude::*;
 use truckee_format::{
-    Ballot, Capability, CapabilityError, Change, DecryptionError, Encoding, EncryptedMetadata,
-    Entropy, Hash, MAX_CHANGE_COUNT, MAX_FILE_BYTES, MAX_METADATA_BYTES, NodeId, Payload, Proposal,
-    ProposalBody, ProposalError, RangeData, Root, SEGMENT_LIMIT, SegmentRange, Signable, Signed,
-    SignedProposal, SignedRoot, Version, WriteId, WriteKey, encode_to_vec,
+    Ballot, BallotRecord, Capability, CapabilityError, Change, DecryptionError,
+    EXTENDED_ATTRIBUTE_OFFSET, Encoding, EncryptedMetadata, Entropy, Hash, MAX_CHANGE_COUNT,
+    MAX_EXTENDED_ATTRIBUTE_BYTES, MAX_FILE_BYTES, MAX_METADATA_BYTES, MAX_NAME_BYTES,
+    MAX_ROOT_BYTES, NodeId, Payload, Proposal, ProposalBody, ProposalError, ProposalKind,
+    RangeData, RetainedEntry, RetainedList, RetainedUpdate, Root, SEGMENT_LIMIT, SegmentRange,
+    Signable, Signed, SignedBallot, SignedProposal, SignedRoot, Stamp, Version, WriteId, WriteKey,
+    encode_to_vec,
 };
 
 fn create_key() -> WriteKey {
@@ -26,14 +29,10 @@ fn build_changes(indexes: impl IntoIterator<Item = u64>) -> Vec<Change> {
 fn build_body() -> ProposalBody {
     let (key, entropy) = (create_key(), Entropy::from_seed([0; 32]));
     ProposalBody {
-        file_id: key.get_file_id(),
-        version: Version(1),
-        parent: Hash::HOLE,
-        write_id: WriteId(7),
         size: MAX_FILE_BYTES,
-        deleted: false,
         metadata: key.get_read_key().encrypt_metadata(&[5; MAX_METADATA_BYTES], &entropy),
         changes: build_changes([1, 2]),
+        ..ProposalBody::from_parent(key.get_file_id(), None, WriteId(7), ProposalKind::Fast)
     }
 }
 
@@ -140,6 +139,12 @@ fn signature_does_not_transfer_to_another_domain() {
 fn signed_roots_over_the_limits_are_invalid() {
     for root in [
         Root { size: MAX_FILE_BYTES + 1, ..build_root() },
+        Root { size: EXTENDED_ATTRIBUTE_OFFSET + 1, extended_attribute_bytes: 1, ..build_root() },
+        Root {
+            size: 0,
+            extended_attribute_bytes: MAX_EXTENDED_ATTRIBUTE_BYTES + 1,
+            ..build_root()
+        },
         Root { version: Version(0), ..build_root() },
         Root { metadata: EncryptedMetadata(vec![0; 161]), ..build_root() },
     ] {
@@ -186,6 +191,107 @@ fn decoding_rejects_values_out_of_range() {
     assert!(!is_decodable::<RangeData>(u32::MAX));
 }
 
+#[test]
+fn largest_root_has_max_root_bytes() {
+    let name = "n".repeat(MAX_NAME_BYTES);
+    let writer_name =
+        create_key().get_read_key().seal_name(&name, &Entropy::from_seed([0; 32])).ok();
+    let root = Root { writer_name, withdrawn_digest: Some(Hash::HOLE), ..build_root() };
+    assert_eq!(encode_to_vec(&sign_record(root)).len(), MAX_ROOT_BYTES);
+}
+
+#[test]
+fn repeated_v1_proposal_keeps_its_kind_and_root() {
+    for (prefix, kind) in [
+        (0xfa_57c0_de02, ProposalKind::Fast),
+        (0xc1_a551_c002, ProposalKind::Classic),
+        (5, ProposalKind::Legacy),
+    ] {
+        let body = ProposalBody { write_id: WriteId(prefix << 88), kind, ..build_body() };
+        let ballot: SignedBallot = sign_record(Ballot { counter: 1, writer_id: 2 }).into();
+        for (is_repeated, expected_version) in [(false, 1), (true, 2)] {
+            let bytes = encode_to_vec(&Proposal {
+                ballot: ballot.clone(),
+                body: body.clone(),
+                is_repeated,
+            });
+            let decoded = borsh::from_slice::<Proposal>(&bytes).unwrap();
+            assert_eq!(
+                (bytes[0], &decoded.body, decoded.is_repeated),
+                (expected_version, &body, is_repeated)
+            );
+            assert_eq!(
+                encode_to_vec(&decoded.body.build_root(Encoding::default(), Hash::HOLE))[0],
+                1
+            );
+        }
+    }
+}
+
+#[test]
+fn v1_write_id_names_its_withdrawn_digest() {
+    let digest = Hash(std::array::from_fn(|index| index as u8 + 1));
+    let write_id = WriteId(0xfa_57c0_de02 << 88 | 0x09_0807_0605_0403_0201 << 16 | 0xabcd);
+    let body = ProposalBody { write_id, ..build_body() };
+    assert!(body.is_withdrawal_of(&digest) && !body.is_withdrawal_of(&Hash([1; 32])));
+}
+
+#[test]
+fn decoding_rejects_version_2_of_a_v1_record() {
+    let mut bytes = encode_to_vec(&Root { kind: ProposalKind::Legacy, ..build_root() });
+    assert_eq!(std::mem::replace(&mut bytes[0], 2), 1);
+    for (stamp, expected) in [(0_u64, false), (1, true)] {
+        let added_bytes =
+            encode_to_vec(&(ProposalKind::Legacy, 0_u8, stamp, Hash::HOLE, 0_u8, 0_u32));
+        assert_eq!(
+            borsh::from_slice::<Root>(&[&bytes[..], &added_bytes].concat()).is_ok(),
+            expected
+        );
+    }
+    assert!(!is_decodable::<BallotRecord>((2_u8, Ballot { counter: 1, writer_id: 2 }, 0_u8)));
+}
+
+#[test]
+fn signature_covers_ballot_priority() {
+    let ballot = Ballot { counter: 1, writer_id: 2 };
+    let signed = SignedBallot::from(sign_record(BallotRecord { ballot, priority: 3 }));
+    assert_eq!(borsh::from_slice::<SignedBallot>(&encode_to_vec(&signed)).unwrap(), signed);
+    for priority in [0, 3, 4] {
+        let modified = SignedBallot { priority, ..signed.clone() };
+        assert_eq!(modified.is_signed_by(&create_key().get_file_id().0), priority == 3);
+    }
+}
+
+#[test]
+fn body_must_agree_with_its_parent() {
+    let parent = Root { stamp: Stamp(2), retained_digest: Hash([4; 32]), ..build_root() };
+    let parent = SignedRoot::from(sign_record(parent));
+    let child =
+        ProposalBody::from_parent(parent.file_id, Some(&parent), WriteId(1), ProposalKind::Fast);
+    let entry = RetainedEntry {
+        automatic: Some(Default::default()),
+        ..RetainedEntry::from_root(&parent, 1)
+    };
+    let retain_entry = |entry| ProposalBody {
+        retained: RetainedUpdate::Replaced(RetainedList::new(vec![entry]).unwrap().into()),
+        ..child.clone()
+    };
+    for (body, is_retaining) in [(child.clone(), false), (retain_entry(entry.clone()), true)] {
+        assert_eq!(body.check_against_parent(Some(&parent)), Ok(()));
+        assert_eq!(body.retains_parent(), is_retaining);
+        assert_eq!(ProposalBody { deleted: true, ..body }.discards_contents(), !is_retaining);
+    }
+    for body in [
+        ProposalBody { stamp: Stamp(1), ..child.clone() },
+        ProposalBody { retained: RetainedUpdate::Unchanged(Hash::HOLE), ..child.clone() },
+        retain_entry(RetainedEntry { version: Version(2), ..entry.clone() }),
+        retain_entry(RetainedEntry { root_digest: Hash::HOLE, ..entry.clone() }),
+        retain_entry(RetainedEntry { size: 0, ..entry.clone() }),
+    ] {
+        assert!(body.check_against_parent(Some(&parent)).is_err(), "{body:?}");
+    }
+}
+
 proptest! {
     #[test]
     fn mutated_records_decode_canonically(
@@ -196,7 +302,7 @@ proptest! {
             bytes
         };
         let ballot = sign_record(Ballot { counter: 1, writer_id: 2 });
-        let proposal = sign_record(Proposal { ballot, body: build_body() });
+        let proposal = sign_record(Proposal { ballot: ballot.into(), body: build_body(), is_repeated: false });
         assert_canonical::<SignedProposal>(&mutate_bytes(encode_to_vec(&proposal)));
         assert_canonical::<SignedRoot>(&mutate_bytes(encode_to_vec(&sign_record(build_root()))));
         assert_canonical::<Payload>(&mutate_bytes(encode_to_vec(&Payload::default())));

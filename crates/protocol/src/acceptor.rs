@@ -102,7 +102,8 @@ pub(crate) fn check_parent_root(
     {
         return Err(Refusal::Invalid("the proposal's parent is not the applied root".into()));
     }
-    Ok(())
+    let result = body.check_against_parent(root.map(Arc::as_ref));
+    result.map_err(|error| Refusal::Invalid(error.to_string()))
 }
 
 /// A view of one share's voting state.

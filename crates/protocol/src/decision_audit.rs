@@ -87,9 +87,9 @@ impl<'a> DecisionAudit<'a> {
                 self.confirmers.insert(index);
             }
         }
-        let proposal_id = answer.proposal.iter().map(|held| held.body.write_id);
-        let mut write_ids = proposal_id.chain(answer.root.iter().map(|root| root.write_id));
-        self.is_withdrawn |= write_ids.any(|id| id.is_withdrawal_of(&subject.digest));
+        self.is_withdrawn |=
+            answer.proposal.iter().any(|held| held.body.is_withdrawal_of(&subject.digest))
+                || answer.root.iter().any(|root| root.is_withdrawal_of(&subject.digest));
         self.has_signed_rival |= answer.proposal.as_ref().is_some_and(|held| {
             held.body.version == subject.version
                 && Rank::from(&held.ballot) > subject.rank

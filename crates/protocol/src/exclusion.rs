@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use truckee_format::{Encoding, ProposalBody, ShareIndex, SignedProposal, Version};
+use truckee_format::{Encoding, ProposalBody, ProposalKind, ShareIndex, SignedProposal, Version};
 
 use crate::{
     AcceptorReport, Epoch, FalseHolders, FastVotes, Placement, Quorums, Rank, ShareSet,
@@ -173,7 +173,9 @@ impl<'a> Evidence<'a> {
         self.quorums.is_read_quorum(reporters.union(self.select_quorum_non_voters()))
             && confirmers.difference(false_holders).is_empty()
             && non_holders.count_shares()
-                >= self.quorums.get_exclusion_threshold(&self.encoding, body.write_id.is_legacy())
+                >= self
+                    .quorums
+                    .get_exclusion_threshold(&self.encoding, body.kind == ProposalKind::Legacy)
     }
 
     /// Returns whether fewer than k members can have the blocks of `body`. A decision leaves them on k

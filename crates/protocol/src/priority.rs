@@ -1,13 +1,9 @@
 //! The priority by which a writer that has lost several attempts asks its rivals to wait.
 //!
-//! It travels in the random part of a ballot, and no safety property depends on it.
+//! It is a field of the signed ballot, and no safety property depends on it.
 
 use std::time::Duration;
 
-use truckee_format::Ballot;
-
-/// The top 24 bits of the `writer_id` of a ballot with a priority. The next 8 bits are the priority.
-const PREFIX: u64 = 0x9e_37_79;
 const FIRST_TURN_DURATION: Duration = Duration::from_millis(50);
 /// The longest turn that is not extended. It is about a third of the default timeout.
 const MAX_TURN_DURATION: Duration = Duration::from_millis(2500);
@@ -22,12 +18,6 @@ pub struct Priority(pub u8);
 impl Priority {
     /// The lowest priority with the longest turn that is not extended.
     pub const LONGEST_TURN: Self = Self(6);
-
-    /// Returns the priority of `ballot`, which is 0 if it has none.
-    pub fn from_ballot(ballot: &Ballot) -> Self {
-        let nonce = (ballot.writer_id >> 64) as u64;
-        Self(if nonce >> 40 == PREFIX { (nonce >> 32) as u8 } else { 0 })
-    }
 
     /// Returns the highest priority whose turn is not longer than `duration`, or 0.
     pub fn from_duration(duration: Duration) -> Self {
@@ -50,12 +40,9 @@ impl Priority {
         self.get_turn_duration() > MAX_TURN_DURATION
     }
 
-    /// Returns the nonce of a ballot with this priority, for [`crate::ClientId::build_ballot`].
-    pub fn build_nonce(self, random_bits: u64) -> u64 {
-        match self.is_above(Self(0)) {
-            true => PREFIX << 40 | u64::from(self.0) << 32 | random_bits >> 32,
-            false => random_bits,
-        }
+    /// Returns the priority to sign with a ballot: this one if any rival would wait for it, or 0.
+    pub fn to_ballot_priority(self) -> u8 {
+        if self.is_above(Self(0)) { self.0 } else { 0 }
     }
 
     /// Returns whether a writer with `other` waits for this one. A difference of 1 is common in a fair race.

@@ -225,7 +225,7 @@ impl Quorums {
     }
 
     /// Returns the number of non-holders that include an honest member of every quorum of acceptances:
-    /// X = N - F + f + 1, or R if the proposal [is legacy](truckee_format::WriteId::is_legacy).
+    /// X = N - F + f + 1, or R if the proposal [is legacy](truckee_format::ProposalKind::Legacy).
     pub fn get_exclusion_threshold(&self, encoding: &Encoding, is_legacy: bool) -> usize {
         let quorum_size =
             if is_legacy { self.write.into() } else { self.get_fast_quorum(encoding) };

@@ -138,7 +138,7 @@ impl Takeover {
     pub fn find_withdrawn_digest(&self) -> Option<Hash> {
         let proposals = || self.get_evidence().list_signed_proposals();
         let mut digests = proposals().map(|proposal| proposal.body.compute_digest());
-        digests.find(|digest| proposals().any(|other| other.body.write_id.is_withdrawal_of(digest)))
+        digests.find(|digest| proposals().any(|other| other.body.is_withdrawal_of(digest)))
     }
 
     /// Removes the withdrawals from the reports, if those show that the version is free. A handover has no
@@ -149,7 +149,7 @@ impl Takeover {
         if self.decide_step() != TakeoverStep::Proceed {
             return;
         }
-        let is_withdrawal = |it: &SignedProposal| it.body.write_id.is_withdrawal_of(&digest);
+        let is_withdrawal = |it: &SignedProposal| it.body.is_withdrawal_of(&digest);
         for report in self.reports.values_mut() {
             report.fast_votes.recovery_promise.take_if(|ballot| is_withdrawal(&ballot.origin));
             if report.accepted.take_if(|held| is_withdrawal(held)).is_some() {

@@ -49,7 +49,7 @@ impl RemoteFile {
                 let stale_count =
                     unknown_shares.count_shares() + placement.encoding.tolerated_liars();
                 if deletion_root.as_ref().is_some_and(|root| {
-                    root.write_id.is_fast() || stale_count < placement.quorums.read.into()
+                    root.is_fast() || stale_count < placement.quorums.read.into()
                 }) {
                     return deletion_root;
                 }

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use truckee_format::{
-    Ballot, Capability, Change, Encoding, Hash, NodeId, Payload, Proposal, ProposalBody, RecordRun,
-    SegmentCodec, SegmentRange, ShareIndex, Signable, Signed, SigningKey, StagingId, View, WriteId,
-    WriteKey, compute_changes,
+    Ballot, BallotRecord, Capability, Change, Encoding, Hash, NodeId, Payload, Proposal,
+    ProposalBody, ProposalKind, RecordRun, SegmentCodec, SegmentRange, ShareIndex, Signable,
+    Signed, SignedBallot, SigningKey, StagingId, View, WriteId, WriteKey, compute_changes,
 };
 use truckee_protocol::{
     Announcement, Epoch, FileRequest, HeadRequest, Incarnation, ManagerBallot, Member, Placement,
@@ -95,13 +95,18 @@ impl<'a> Sender<'a> {
 
     fn sign_request(&self, request: &mut FileRequest) {
         let (file_key, manager_key) = (self.key.get_signing_key(), &self.client.key);
+        let sign_ballot = |ballot: &mut SignedBallot| {
+            *ballot = file_key
+                .sign_record(BallotRecord { ballot: ballot.content, priority: ballot.priority })
+                .into();
+        };
         match request {
-            FileRequest::Promise { ballot, .. } => sign_again(ballot, file_key),
+            FileRequest::Promise { ballot, .. } => sign_ballot(ballot),
             FileRequest::Propose { parent, proposal, .. } => {
                 parent
                     .iter_mut()
                     .for_each(|root| *root = Arc::new(file_key.sign_root(root.content.clone())));
-                sign_again(&mut Arc::make_mut(proposal).content.ballot, file_key);
+                sign_ballot(&mut Arc::make_mut(proposal).content.ballot);
                 sign_again(Arc::make_mut(proposal), file_key);
             }
             FileRequest::Commit { root, .. }
@@ -160,7 +165,8 @@ impl<'a> Sender<'a> {
         let (entropy, acceptor) = (self.client.get_entropy().clone(), self.report.acceptor.clone());
         let Placement { file_id, epoch, encoding, .. } = self.report.placement.placement;
         let counter = acceptor.promised.map_or(1, |ballot| ballot.counter.saturating_add(1));
-        let ballot = self.key.get_signing_key().sign_record(Ballot { counter, writer_id: 1 });
+        let ballot: SignedBallot =
+            self.key.get_signing_key().sign_record(Ballot { counter, writer_id: 1 }).into();
         self.send_to_members(|_| FileRequest::Promise { epoch, ballot: ballot.clone() }).await;
 
         let first_segment = self.choices.choose_item(&[1023, 0, 62, 4095, (1 << 30) - 3]);
@@ -187,16 +193,21 @@ impl<'a> Sender<'a> {
         }
         let parent = acceptor.latest_root;
         let body = ProposalBody {
-            file_id,
-            version: truckee_protocol::get_root_version(parent.as_ref()).get_next(),
-            parent: parent.as_ref().map_or(Hash::HOLE, |root| root.compute_digest()),
-            write_id: WriteId(entropy.generate_u128()),
             size: parent.as_ref().map_or(0, |root| root.size).max(8 << 20),
-            deleted: false,
             metadata: self.key.get_read_key().encrypt_metadata(&[], &entropy),
             changes,
+            ..ProposalBody::from_parent(
+                file_id,
+                parent.as_deref(),
+                WriteId(entropy.generate_u128()),
+                ProposalKind::Legacy,
+            )
         };
-        let proposal = Arc::new(self.key.get_signing_key().sign_record(Proposal { ballot, body }));
+        let proposal = Arc::new(self.key.get_signing_key().sign_record(Proposal {
+            ballot,
+            body,
+            is_repeated: false,
+        }));
         self.send_to_members(|index| FileRequest::Propose {
             cache_lease: None,
             parent_siblings: Arc::default(),

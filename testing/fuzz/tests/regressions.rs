@@ -132,7 +132,7 @@ fn write_ends_after_a_promise_of_the_highest_ballot() {
         let file = client.create_file(Encoding::default(), 0).await.unwrap();
         let key = file.get_capability().get_write_key().unwrap();
         let ballot = Ballot { counter: u64::MAX, writer_id: u128::MAX };
-        let ballot = key.get_signing_key().sign_record(ballot);
+        let ballot = key.get_signing_key().sign_record(ballot).into();
         let request =
             Request::File(key.get_file_id(), FileRequest::Promise { epoch: Epoch(0), ballot });
         for server in grid.list_servers() {

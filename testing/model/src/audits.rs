@@ -35,9 +35,9 @@ impl Model {
                 let proposals = state.history.list_proposals().map(|(_, it)| (Some(it), None));
                 let roots = state.history.roots.iter().map(|root| (None, Some(root)));
                 for (proposal, root) in proposals.chain(roots) {
-                    let ids = proposal.iter().map(|it| it.body.write_id);
-                    let mut ids = ids.chain(root.iter().map(|it| it.write_id));
-                    if ids.any(|id| id.is_withdrawal_of(&subject.digest)) {
+                    if proposal.is_some_and(|it| it.body.is_withdrawal_of(&subject.digest))
+                        || root.is_some_and(|it| it.is_withdrawal_of(&subject.digest))
+                    {
                         continue;
                     }
                     let votes = vec![CastVote { subject, is_confirmed: true }];

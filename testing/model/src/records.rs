@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use truckee_format::{FileId, PublicKey, Signable, Signature, Signed, WriteId};
+use truckee_format::{FileId, ProposalKind, PublicKey, Signable, Signature, Signed, WriteId};
 use truckee_protocol::{Placement, PlacementCertificate, Quorums, ServerId, SignedPlacement};
 
 pub(crate) const FILE_ID: FileId = FileId(PublicKey([0; 32]));
@@ -36,9 +36,14 @@ pub(crate) fn replace_quorums(
     Arc::new(sign_record(PlacementCertificate { placement, manager: None }))
 }
 
-pub(crate) fn build_write_id(writer: u8, number: u8, is_deletion: bool, is_fast: bool) -> WriteId {
+pub(crate) fn build_write_id(
+    writer: u8,
+    number: u8,
+    is_deletion: bool,
+    kind: ProposalKind,
+) -> WriteId {
     let deletion_bit = if is_deletion { DELETION_BIT } else { 0 };
-    WriteId::new(deletion_bit | u128::from(writer << 4 | number), is_fast)
+    WriteId((kind as u128) << 16 | deletion_bit | u128::from(writer << 4 | number))
 }
 
 pub(crate) fn get_writer_id(write_id: WriteId) -> u8 {

@@ -243,7 +243,7 @@ impl<'a> Batch<'a> {
         if root.write_id != pending.write_id {
             let commit = Box::pin(self.driver.wait_until_committed(Some(&root)));
             commit.await.map_err(to_indeterminate)?;
-            if self.driver.host.empty_bodies.contains(&(root.version, root.write_id)) {
+            if self.driver.host.empty_bodies.iter().any(|body| body.write_id == root.write_id) {
                 return Box::pin(self.handle_own_empty_version(&write)).await;
             }
             return Box::pin(self.handle_loss(root.version, &write)).await;
@@ -259,7 +259,7 @@ impl<'a> Batch<'a> {
         self.check_admission(write)?;
         let (digest, placement) =
             (write.body.compute_digest(), self.context.remote.get_placement());
-        if self.driver.host.empty_bodies.iter().any(|(_, id)| id.is_withdrawal_of(&digest)) {
+        if self.driver.host.empty_bodies.iter().any(|body| body.is_withdrawal_of(&digest)) {
             let full_count = placement.members.len() - usize::from(placement.quorums.write) + 1;
             return Err(Error::DiskFull { full_count });
         }

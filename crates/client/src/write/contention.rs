@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use truckee_format::{Ballot, Entropy, SignedProposal, Version};
+use truckee_format::{Ballot, Entropy, SignedBallot, SignedProposal, Version};
 use truckee_protocol::Priority;
 use truckee_protocol::machine::Timer;
 use truckee_quorum::RemoteFile;
@@ -72,9 +72,9 @@ impl Contention {
     }
 
     /// Records that a share has refused this writer during the turn of `ballot`.
-    pub(super) fn record_rival(&mut self, ballot: Ballot) {
-        let priority = Priority::from_ballot(&ballot);
-        if Some(ballot) > self.own_ballot && priority.is_above(self.get_priority()) {
+    pub(super) fn record_rival(&mut self, ballot: &SignedBallot) {
+        let priority = Priority(ballot.priority);
+        if Some(ballot.content) > self.own_ballot && priority.is_above(self.get_priority()) {
             self.rival_priority = self.rival_priority.max(Some(priority));
         }
     }

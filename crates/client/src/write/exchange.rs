@@ -220,7 +220,7 @@ impl Exchange {
         match failure {
             Failure::Refused(refusal) if is_authentic(&refusal) => match refusal {
                 Refusal::PreemptedByPriority(ballot) => {
-                    host.contention.record_rival(ballot.content);
+                    host.contention.record_rival(&ballot);
                     Event::Refused(index, Refusal::Preempted(ballot))
                 }
                 refusal => Event::Refused(index, refusal),

@@ -5,13 +5,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use truckee_format::{
-    Ballot, Change, EncryptedMetadata, Hash, ProposalBody, Root, Signable, Signed, SignedRoot,
-    WriteId, WriteKey, list_siblings,
+    BallotRecord, Change, EncryptedMetadata, Hash, ProposalBody, ProposalKind, Root, Signable,
+    Signed, SignedRoot, WriteId, WriteKey, list_siblings,
 };
 use truckee_protocol::machine::writer::WriterHost;
-use truckee_protocol::{
-    ClientId, Placement, Priority, ShareSet, SignedPlacement, TreeProof, get_root_version,
-};
+use truckee_protocol::{ClientId, Placement, Priority, ShareSet, SignedPlacement, TreeProof};
 use truckee_quorum::RemoteFile;
 
 use super::VersionPrecondition;
@@ -43,17 +41,15 @@ impl WriteContext {
 
     /// Returns a proposal that follows `head` and changes nothing.
     pub(super) fn build_empty_body(&self, head: Option<&Arc<SignedRoot>>) -> ProposalBody {
-        let random_bits = self.remote.get_entropy().generate_u128();
-        ProposalBody {
-            file_id: self.remote.get_file_id(),
-            version: get_root_version(head).get_next(),
-            parent: head.map_or(Hash::HOLE, |root| root.compute_digest()),
-            write_id: WriteId::new(random_bits, self.allows_fast_proposals()),
-            size: head.map_or(0, |root| root.size),
-            deleted: false,
-            metadata: head.map_or_else(|| self.encrypt_metadata(&[]), |root| root.metadata.clone()),
-            changes: Vec::new(),
+        let write_id = WriteId(self.remote.get_entropy().generate_u128());
+        let kind =
+            if self.allows_fast_proposals() { ProposalKind::Fast } else { ProposalKind::Classic };
+        let file_id = self.remote.get_file_id();
+        let mut body = ProposalBody::from_parent(file_id, head.map(Arc::as_ref), write_id, kind);
+        if head.is_none() {
+            body.metadata = self.encrypt_metadata(&[]);
         }
+        body
     }
 
     fn allows_fast_proposals(&self) -> bool {
@@ -75,7 +71,7 @@ pub(super) struct Host {
     /// Whether all edits of the latest batch may use a full server's reserve.
     pub(super) uses_reserve: bool,
     /// The empty bodies that this writer has generated for the latest such version.
-    pub(super) empty_bodies: Vec<(truckee_format::Version, truckee_format::WriteId)>,
+    pub(super) empty_bodies: Vec<ProposalBody>,
     /// The tree root that was last proved, with its changes and their siblings.
     proved_tree: Option<(Hash, Vec<Change>, Vec<Hash>)>,
 }
@@ -121,16 +117,15 @@ impl WriterHost for Host {
         self.context.remote.get_highest_root()
     }
 
-    fn generate_ballot(&mut self, counter: u64, is_lease_exempt: bool) -> Ballot {
+    fn generate_ballot(&mut self, counter: u64, is_lease_exempt: bool) -> BallotRecord {
         let WriteContext { remote, identity, .. } = &*self.context;
         let client_id =
             if is_lease_exempt { ClientId::LEASE_EXEMPT } else { identity.get_client_id() };
-        // Exempt ballots share one client identifier, so only their nonces keep them distinct.
         let priority = if is_lease_exempt { Priority(0) } else { self.contention.get_priority() };
-        let nonce = priority.build_nonce(remote.get_entropy().generate_u128() as u64);
+        let nonce = remote.get_entropy().generate_u128() as u64;
         let ballot = client_id.build_ballot(counter, nonce);
         self.contention.record_own_ballot(ballot);
-        ballot
+        BallotRecord { ballot, priority: priority.to_ballot_priority() }
     }
 
     fn is_fenced(&self, proposal: &truckee_format::SignedProposal) -> bool {
@@ -152,12 +147,9 @@ impl WriterHost for Host {
         head: Option<&Arc<SignedRoot>>,
         withdrawn_digest: Option<Hash>,
     ) -> ProposalBody {
-        let mut body = self.context.build_empty_body(head);
-        if let Some(digest) = withdrawn_digest {
-            body.write_id = body.write_id.into_withdrawal(&digest);
-        }
-        self.empty_bodies.retain(|(version, _)| *version == body.version);
-        self.empty_bodies.push((body.version, body.write_id));
+        let body = ProposalBody { withdrawn_digest, ..self.context.build_empty_body(head) };
+        self.empty_bodies.retain(|earlier| earlier.version == body.version);
+        self.empty_bodies.push(body.clone());
         if let Some(precondition) = &self.precondition {
             precondition.record_attempt(body.write_id);
         }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use truckee_format::{
-    Ballot, Encoding, FileId, Hash, Proposal, ProposalBody, PublicKey, ShareIndex, SignedBallot,
-    SignedProposal, SignedRoot, SigningKey, Version, WriteId,
+    Ballot, Encoding, FileId, Hash, Proposal, ProposalBody, ProposalKind, PublicKey, ShareIndex,
+    SignedBallot, SignedProposal, SignedRoot, SigningKey, WriteId,
 };
 use truckee_protocol::{
     Credential, Epoch, Incarnation, Member, Placement, PlacementError, Role, Roster, ServerEntry,
@@ -73,24 +73,24 @@ pub fn build_default_placement() -> Placement {
 }
 
 pub fn sign_ballot(counter: u64) -> SignedBallot {
-    create_file_key().sign_record(Ballot { counter, writer_id: 1 })
+    create_file_key().sign_record(Ballot { counter, writer_id: 1 }).into()
 }
 
 pub fn build_body(parent: Option<&SignedRoot>, write_id: u128) -> ProposalBody {
     ProposalBody {
-        file_id: get_file_id(),
-        version: parent.map_or(Version(1), |root| root.version.get_next()),
-        parent: parent.map_or(Hash::HOLE, SignedRoot::compute_digest),
-        write_id: WriteId::new(write_id, WriteId(write_id).is_fast()),
         size: 0,
-        deleted: false,
         metadata: Default::default(),
         changes: vec![],
+        ..ProposalBody::from_parent(get_file_id(), parent, WriteId(write_id), ProposalKind::Classic)
     }
 }
 
 pub fn sign_proposal(counter: u64, body: ProposalBody) -> Arc<SignedProposal> {
-    Arc::new(create_file_key().sign_record(Proposal { ballot: sign_ballot(counter), body }))
+    Arc::new(create_file_key().sign_record(Proposal {
+        ballot: sign_ballot(counter),
+        body,
+        is_repeated: false,
+    }))
 }
 
 pub fn sign_root(body: &ProposalBody) -> Arc<SignedRoot> {

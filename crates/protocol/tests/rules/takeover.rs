@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use truckee_format::{ProposalBody, ShareIndex, SignedProposal, WriteId};
+use truckee_format::{ProposalBody, ProposalKind, ShareIndex, SignedProposal};
 use truckee_protocol::{AcceptorReport, Takeover, TakeoverStep};
 
 use crate::fixtures::*;
@@ -53,7 +53,7 @@ fn complete_proposal_survives_any_replies_with_two_liars() {
 /// An earlier release has signed its root after seven acceptances.
 #[test]
 fn complete_legacy_proposal_survives_any_replies_with_two_liars() {
-    check_survival(ProposalBody { write_id: WriteId(1), ..build_body(None, 1) }, 5, 8);
+    check_survival(ProposalBody { kind: ProposalKind::Legacy, ..build_body(None, 1) }, 5, 8);
 }
 
 fn check_survival(body: ProposalBody, honest_holder_count: u8, sufficient_report_count: usize) {
@@ -86,7 +86,7 @@ fn check_survival(body: ProposalBody, honest_holder_count: u8, sufficient_report
 /// An earlier release has signed its root after seven acceptances. Two liars deny it, and three holders are silent.
 #[test]
 fn legacy_proposal_that_a_write_quorum_has_accepted_is_not_excluded() {
-    let body = ProposalBody { write_id: WriteId(1), ..build_body(None, 1) };
+    let body = ProposalBody { kind: ProposalKind::Legacy, ..build_body(None, 1) };
     let (mut takeover, proposal) = (start_takeover(0..10), sign_proposal(1, body));
     add_reports(&mut takeover, 0..2, Some(&proposal));
     add_reports(&mut takeover, 2..7, None);

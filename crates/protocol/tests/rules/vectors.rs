@@ -2,8 +2,8 @@
 
 use data_encoding::HEXLOWER;
 use truckee_format::{
-    Ballot, Capability, Encoding, Entropy, Hash, Proposal, ProposalBody, SegmentCodec, Version,
-    WriteId, WriteKey, compute_changes, encode_to_vec, fold_tree,
+    Ballot, Capability, Encoding, Entropy, Hash, Proposal, ProposalBody, ProposalKind,
+    SegmentCodec, WriteId, WriteKey, compute_changes, encode_to_vec, fold_tree,
 };
 use truckee_protocol::{Placement, PlacementCertificate, Role};
 
@@ -36,17 +36,17 @@ fn compute_vectors() -> Vec<(String, String)> {
     let changes = compute_changes(5, &encoded.leaves);
     let tree_root = fold_tree(&changes, &[Hash::HOLE; 30]).unwrap();
     let body = ProposalBody {
-        file_id,
-        version: Version(1),
-        parent: Hash::HOLE,
-        write_id: WriteId(3),
         size: 6 * 4096,
-        deleted: false,
         metadata: key.get_read_key().encrypt_metadata(b"meta", &entropy),
         changes,
+        ..ProposalBody::from_parent(file_id, None, WriteId(3), ProposalKind::Legacy)
     };
     let ballot = signer.sign_record(Ballot { counter: 1, writer_id: 2 });
-    let proposal = signer.sign_record(Proposal { ballot: ballot.clone(), body: body.clone() });
+    let proposal = signer.sign_record(Proposal {
+        ballot: ballot.clone().into(),
+        body: body.clone(),
+        is_repeated: false,
+    });
     let root = signer.sign_root(body.build_root(encoding, tree_root));
     let placement = Placement { file_id, ..build_default_placement() };
     let placement = signer.sign_record(PlacementCertificate { placement, manager: None });

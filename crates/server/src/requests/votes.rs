@@ -20,7 +20,7 @@ impl LockedShare<'_> {
     pub(super) fn promise_ballot(&mut self, epoch: Epoch, ballot: &SignedBallot) -> Answered {
         let result = self.get_machine().promise_ballot(epoch, ballot);
         let report = result.map_err(|refusal| self.report_priority(refusal))?;
-        let priority = Priority::from_ballot(ballot);
+        let priority = Priority(ballot.priority);
         self.state.recovery.turn = (priority > Priority(0))
             .then(|| (ballot.content, Instant::now() + priority.get_turn_duration()));
         self.state.recovery.last_promise_time = Some(Instant::now());

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use truckee_format::{
-    Ballot, Change, Encoding, Entropy, Hash, Payload, Proposal, ProposalBody, RecordRun,
-    ShareIndex, Signature, Signed, View, WriteId, compute_segment_hashes, fold_tree, list_siblings,
+    Ballot, Change, Encoding, Entropy, Hash, Payload, Proposal, ProposalBody, ProposalKind,
+    RecordRun, ShareIndex, Signature, Signed, View, WriteId, compute_segment_hashes, fold_tree,
+    list_siblings,
 };
 use truckee_store::{Result, Share};
 
@@ -37,18 +38,16 @@ pub fn commit_changes(
     };
     let tree_root = fold_tree(&changes, &siblings).expect("the changes are ascending");
     let body = ProposalBody {
-        file_id: share.get_file_id(),
         version: applied.get_next(),
         parent: guard.get_applied_root().map_or(Hash::HOLE, |root| root.compute_digest()),
-        write_id: WriteId(0),
         size: 0,
-        deleted: false,
         metadata: Default::default(),
         changes,
+        ..ProposalBody::from_parent(share.get_file_id(), None, WriteId(0), ProposalKind::Fast)
     };
     let root = Signed::from_parts(body.build_root(Encoding::default(), tree_root), SIGNATURE);
-    let ballot = Signed::from_parts(Ballot { counter: 1, writer_id: 1 }, SIGNATURE);
-    let proposal = Signed::from_parts(Proposal { ballot, body }, SIGNATURE);
+    let ballot = Signed::from_parts(Ballot { counter: 1, writer_id: 1 }, SIGNATURE).into();
+    let proposal = Signed::from_parts(Proposal { ballot, body, is_repeated: false }, SIGNATURE);
     let start = Instant::now();
     guard.accept(Arc::new(proposal), &payload)?;
     if offered_siblings.is_some() {

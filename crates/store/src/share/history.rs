@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use truckee_format::{
-    DELETED_HISTORY_LENGTH, MAX_CERTIFICATE_BYTES, RootProof, SignedRoot, Version,
+    DELETED_HISTORY_LENGTH, MAX_CERTIFICATE_BYTES, MAX_ROOT_BYTES, RootProof, SignedRoot, Version,
 };
 
 use super::state::State;
@@ -16,7 +16,6 @@ use crate::error::check_limit;
 use crate::reader::{IoMode, Reader, run_inline};
 use crate::{IoPriority, MAX_HISTORIC_ROOT_COUNT, Result, StoreOptions};
 
-pub(super) const MAX_ROOT_BYTES: usize = 499;
 pub(super) const BLOCK_VERSION_COUNT: u64 = 64;
 
 /// Each history block by its number: its first version divided by [`BLOCK_VERSION_COUNT`].

@@ -2,9 +2,9 @@
 
 use std::sync::atomic::Ordering;
 
-use truckee_format::{Change, ProposalBody, RecordRun};
+use truckee_format::{Change, MAX_ROOT_BYTES, ProposalBody, RecordRun};
 
-use super::history::{BLOCK_VERSION_COUNT, MAX_ROOT_BYTES};
+use super::history::BLOCK_VERSION_COUNT;
 use super::runs::estimate_disk_bytes;
 use super::{Entry, ShareGuard};
 use crate::Result;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tokio::task::JoinHandle;
 use truckee_format::{
     Ballot, Change, Encoding, EncryptedMetadata, FileId, Hash, NodeId, Payload, Proposal,
-    ProposalBody, PublicKey, RecordRun, SegmentRange, ShareIndex, Signature, Signed,
+    ProposalBody, ProposalKind, PublicKey, RecordRun, SegmentRange, ShareIndex, Signature, Signed,
     SignedProposal, SignedRoot, StagingId, Version, View, WriteId, compute_segment_hashes,
     hash_children, list_siblings,
 };
@@ -141,19 +141,18 @@ impl Content {
         let nodes: Vec<_> = replaced.iter().flat_map(SegmentRange::list_covering_nodes).collect();
         let (changes, runs) = content.build_changes(&nodes);
         let body = ProposalBody {
-            file_id,
             version: self.get_version().get_next(),
             parent: self.root.as_ref().map_or(Hash::HOLE, |root| root.compute_digest()),
-            write_id: WriteId(tag.into()),
             size: 0,
-            deleted: false,
             metadata: EncryptedMetadata::default(),
             changes,
+            ..ProposalBody::from_parent(file_id, None, WriteId(tag.into()), ProposalKind::Legacy)
         };
         let root = body.build_root(encoding, content.compute_hash(NodeId::ROOT));
         content.root = Some(Arc::new(Signed::from_parts(root, SIGNATURE).into()));
-        let ballot = Signed::from_parts(Ballot { counter: 1, writer_id: 1 }, SIGNATURE);
-        let proposal = Arc::new(Signed::from_parts(Proposal { ballot, body }, SIGNATURE));
+        let ballot = Signed::from_parts(Ballot { counter: 1, writer_id: 1 }, SIGNATURE).into();
+        let proposal =
+            Arc::new(Signed::from_parts(Proposal { ballot, body, is_repeated: false }, SIGNATURE));
         Candidate { proposal, payload: Payload { staging: None, runs }, content }
     }
 

@@ -10,13 +10,14 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{
     Change, Encoding, EncryptedMetadata, FileId, Hash, NodeId, Payload, Proposal, ProposalBody,
-    Root, RootProof, Signature, Signed, SignedProposal, SignedRoot, Version, WriteId,
+    RetainedUpdate, Root, RootProof, Signature, Signed, SignedProposal, SignedRoot, Version,
+    WriteId,
 };
 use truckee_protocol::{CacheLeaseId, Epoch, FileRequest, HeadRequest, Request};
 
 use super::{Frame, create_format_error};
 
-/// These bound the memory of a [`Reference`] to about 3 KiB.
+/// These bound the memory of a [`Reference`] to about 3 KiB, apart from a retained list.
 const MAX_CHANGE_COUNT: usize = 8;
 const MAX_SIBLING_COUNT: usize = 4 * MAX_CHANGE_COUNT;
 /// With more record bytes, a delta saves under 4%.
@@ -70,21 +71,7 @@ struct Reference {
 
 /// Returns whether `body.build_root` gives `root`, apart from its two arguments.
 fn is_root_of(root: &Root, body: &ProposalBody) -> bool {
-    let Root {
-        file_id,
-        version,
-        tree_root: _,
-        size,
-        encoding: _,
-        proposal_digest,
-        write_id,
-        parent,
-        deleted,
-        metadata,
-    } = root;
-    (file_id, version, size, write_id) == (&body.file_id, &body.version, &body.size, &body.write_id)
-        && (parent, deleted, metadata) == (&body.parent, &body.deleted, &body.metadata)
-        && *proposal_digest == body.compute_digest()
+    *root == body.build_root(root.encoding, root.tree_root)
 }
 
 impl Reference {
@@ -112,10 +99,21 @@ impl Reference {
                     deleted,
                     metadata,
                     changes,
+                    kind,
+                    withdrawn_digest,
+                    stamp,
+                    retained,
+                    writer_name,
+                    extended_attribute_bytes,
                 } = &proposal.body;
                 let is_successor = proposal.ballot == self.proposal.ballot
                     && *uses_reserve == self.uses_reserve
                     && (*file_id, *deleted) == (previous.file_id, false)
+                    && !proposal.is_repeated
+                    && (*kind, *withdrawn_digest, *stamp) == (previous.kind, None, previous.stamp)
+                    && *retained == RetainedUpdate::Unchanged(root.retained_digest)
+                    && *writer_name == previous.writer_name
+                    && *extended_attribute_bytes == previous.extended_attribute_bytes
                     && previous.version.0.checked_add(1) == Some(version.0)
                     && *parent == root.compute_digest();
                 let delta = is_successor.then(|| ProposalDelta {
@@ -165,8 +163,14 @@ impl Reference {
             deleted: false,
             metadata: delta.metadata.unwrap_or_else(|| previous.metadata.clone()),
             changes: delta.changes,
+            kind: previous.kind,
+            withdrawn_digest: None,
+            stamp: previous.stamp,
+            retained: RetainedUpdate::Unchanged(root.retained_digest),
+            writer_name: previous.writer_name.clone(),
+            extended_attribute_bytes: previous.extended_attribute_bytes,
         };
-        let proposal = Proposal { ballot: self.proposal.ballot.clone(), body };
+        let proposal = Proposal { ballot: self.proposal.ballot.clone(), body, is_repeated: false };
         Some(FileRequest::Propose {
             epoch,
             parent: Some(root),
@@ -258,7 +262,7 @@ impl DeltaCoder {
 
 #[cfg(test)]
 mod tests {
-    use truckee_format::{Ballot, RecordRun, SigningKey};
+    use truckee_format::{Ballot, ProposalKind, RecordRun, SigningKey};
 
     use super::*;
 
@@ -298,17 +302,21 @@ mod tests {
         fn transfer_proposal(&mut self, modify_proposal: fn(&mut Proposal)) -> io::Result<usize> {
             let (key, parent) = (build_key(), self.root.clone());
             let body = ProposalBody {
-                file_id: FileId(key.get_public_key()),
-                version: parent.as_ref().map_or(Version(1), |root| root.version.get_next()),
-                parent: parent.as_ref().map_or(Hash::HOLE, |root| root.compute_digest()),
-                write_id: WriteId(self.request_id.into()),
                 size: 4096,
-                deleted: false,
                 metadata: EncryptedMetadata(vec![4; 32]),
                 changes: vec![Change { node: NodeId::from_segment(0), hash: Hash([5; 32]) }],
+                ..ProposalBody::from_parent(
+                    FileId(key.get_public_key()),
+                    parent.as_deref(),
+                    WriteId(self.request_id.into()),
+                    ProposalKind::Fast,
+                )
             };
-            let mut proposal =
-                Proposal { ballot: key.sign_record(Ballot { counter: 1, writer_id: 6 }), body };
+            let mut proposal = Proposal {
+                ballot: key.sign_record(Ballot { counter: 1, writer_id: 6 }).into(),
+                body,
+                is_repeated: false,
+            };
             modify_proposal(&mut proposal);
             self.root = Some(
                 key.sign_root(proposal.body.build_root(Encoding::default(), Hash([7; 32]))).into(),
@@ -350,12 +358,19 @@ mod tests {
 
     #[test]
     fn proposal_that_does_not_follow_the_reference_is_sent_whole() -> io::Result<()> {
-        let modifications: [fn(&mut Proposal); 5] = [
+        let modifications: [fn(&mut Proposal); 12] = [
             |proposal| proposal.body.file_id.0.0[0] ^= 1,
             |proposal| proposal.ballot.content.counter += 1,
             |proposal| proposal.body.version.0 += 1,
             |proposal| proposal.body.parent = Hash::HOLE,
             |proposal| proposal.body.deleted = true,
+            |proposal| proposal.is_repeated = true,
+            |proposal| proposal.body.kind = ProposalKind::Classic,
+            |proposal| proposal.body.withdrawn_digest = Some(Hash::HOLE),
+            |proposal| proposal.body.stamp.0 += 1,
+            |proposal| proposal.body.retained = RetainedUpdate::Replaced(Arc::default()),
+            |proposal| proposal.body.writer_name = borsh::from_slice(&[0; 4]).ok(),
+            |proposal| proposal.body.extended_attribute_bytes = 1,
         ];
         for modify_proposal in modifications {
             let mut fixture = Fixture::default();

@@ -9,7 +9,7 @@ use truckee_protocol::{
 use super::delta::RequestDelta;
 
 /// The only version of frames and messages that this release speaks.
-pub(crate) const WIRE_VERSION: u16 = 6;
+pub(crate) const WIRE_VERSION: u16 = 7;
 pub(crate) const LENGTH_BYTES: usize = 4;
 /// The bytes that decide a frame's limit: its length and its variant tag.
 pub(crate) const HEADER_BYTES: usize = LENGTH_BYTES + 1;

@@ -76,7 +76,7 @@ impl Server {
 
     async fn open_admitted_stream(&self, key: u8) -> DuplexStream {
         let mut stream = self.open_stream(key, 0);
-        stream.write_all(&encode_hello(6, key)).await.unwrap();
+        stream.write_all(&encode_hello(7, key)).await.unwrap();
         assert_eq!(read_frame(&mut stream).await.unwrap()[0], 2, "expected a welcome");
         stream
     }
@@ -184,7 +184,7 @@ async fn server_closes_on_malformed_input() {
         stream.write_all(&bytes).await.unwrap();
         assert!(read_frame(&mut stream).await.is_err());
     }
-    for bytes in [vec![0, 1, 0x40, 0, 6], encode_frame(6, 1_u8), encode_hello(6, CLIENT)] {
+    for bytes in [vec![0, 1, 0x40, 0, 6], encode_frame(6, 1_u8), encode_hello(7, CLIENT)] {
         let (mut stream, start_time) = (server.open_admitted_stream(CLIENT).await, Instant::now());
         stream.write_all(&[bytes, request.clone()].concat()).await.unwrap();
         assert!(read_frame(&mut stream).await.is_err() && start_time.elapsed().is_zero());
@@ -196,8 +196,8 @@ async fn server_closes_on_malformed_input() {
 async fn server_admits_only_its_wire_version_and_names_it() {
     let server = Server::new(RecordingHandler::new(echo_request));
     let welcome = vec![2, 1, 0, 0, 0, 0, 0, 0, 0];
-    for wire_version in 0..=7 {
-        let expected_frame = if wire_version == 6 { welcome.clone() } else { vec![1, 0, 6, 0] };
+    for wire_version in 0..=8 {
+        let expected_frame = if wire_version == 7 { welcome.clone() } else { vec![1, 0, 7, 0] };
         let mut stream = server.open_stream(CLIENT, 0);
         stream.write_all(&encode_hello(wire_version, CLIENT)).await.unwrap();
         assert_eq!(read_frame(&mut stream).await.unwrap(), expected_frame);
@@ -222,10 +222,10 @@ fn create_exact_version_pool(server_version: u16) -> Pool {
 
 #[tokio::test(start_paused = true)]
 async fn caller_of_another_wire_version_reports_both_versions() {
-    assert_eq!(create_exact_version_pool(6).probe(get_server_id()).await, Ok(Ok(Reply::Done)));
-    for server_version in [1, 2, 3, 4, 5, 7] {
+    assert_eq!(create_exact_version_pool(7).probe(get_server_id()).await, Ok(Ok(Reply::Done)));
+    for server_version in [1, 2, 3, 4, 5, 6, 8] {
         let result = create_exact_version_pool(server_version).probe(get_server_id()).await;
-        let expected = format!("the server uses wire version {server_version} and the caller 6");
+        let expected = format!("the server uses wire version {server_version} and the caller 7");
         assert!(result.unwrap_err().to_string().contains(&expected));
     }
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use truckee_format::{
-    Ballot, Change, Hash, NodeId, Payload, Proposal, ProposalBody, SegmentRange, Version, View,
-    WriteId,
+    Ballot, Change, Hash, NodeId, Payload, Proposal, ProposalBody, ProposalKind, SegmentRange,
+    Version, View, WriteId,
 };
 use truckee_store::{MemoryDisk, Result, ShareGuard, Store, StoreError};
 
@@ -37,17 +37,19 @@ fn commit_version(share: &mut ShareGuard, node: NodeId) -> Result<()> {
     if share.get_accepted().is_none() {
         let parent = share.get_applied_root().ok_or(StoreError::ProposalUnavailable)?;
         let body = ProposalBody {
-            file_id: parent.file_id,
-            version: parent.version.get_next(),
-            parent: parent.compute_digest(),
-            write_id: WriteId(1),
-            size: parent.size,
-            deleted: false,
-            metadata: parent.metadata.clone(),
             changes: vec![Change { node, hash: Hash::HOLE }],
+            ..ProposalBody::from_parent(
+                parent.file_id,
+                Some(parent),
+                WriteId(1),
+                ProposalKind::Legacy,
+            )
         };
-        let ballot = key.sign_record(Ballot { counter: 1, writer_id: 1 });
-        share.accept(Arc::new(key.sign_record(Proposal { ballot, body })), &Payload::default())?;
+        let ballot = key.sign_record(Ballot { counter: 1, writer_id: 1 }).into();
+        share.accept(
+            Arc::new(key.sign_record(Proposal { ballot, body, is_repeated: false })),
+            &Payload::default(),
+        )?;
     }
     let body = &share.get_accepted().expect("a proposal is accepted").body;
     let hashes = share.get_node_hashes(View::Accepted(body.compute_digest()), &[NodeId::ROOT])?;

@@ -313,7 +313,7 @@ impl WriterDriver {
         let is_own = get_writer_id(root.write_id) == self.client.id;
         context.mark_visible(root.version, Property::Freshness);
         context.mark_milestone(Milestone::Acknowledgement, is_own);
-        context.mark_milestone(Milestone::FastAcknowledgement, is_own && root.write_id.is_fast());
+        context.mark_milestone(Milestone::FastAcknowledgement, is_own && root.is_fast());
         context.mark_milestone(
             Milestone::AcknowledgementAfterMove,
             is_own && self.client.placement > 0,

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use truckee_format::{Ballot, Hash, ProposalBody, Root, Signable, Signed, SignedRoot};
+use truckee_format::{
+    BallotRecord, Hash, ProposalBody, ProposalKind, Root, Signable, Signed, SignedRoot,
+};
 use truckee_protocol::machine::writer::WriterHost;
-use truckee_protocol::{ClientId, Placement, ShareSet, SignedPlacement, get_root_version};
+use truckee_protocol::{ClientId, Placement, ShareSet, SignedPlacement};
 
 use super::Context;
 use crate::ranges::list_changes;
@@ -48,20 +50,17 @@ impl Client {
         let is_truncation = is_last && self.id == 0 && model.scenario.truncates_instead;
         let is_deletion = is_last && !is_truncation;
         let size = head.map_or(1, |root| root.size.max(1)) + u64::from(number % 2);
-        let mut write_id = build_write_id(self.id, number, is_deletion, is_fast);
-        if model.scenario.bodies == Bodies::Legacy && self.id == 0 {
-            // A legacy identifier has no prefix.
-            write_id.0 &= u128::from(u64::MAX);
-        }
+        let kind = match is_fast {
+            _ if model.scenario.bodies == Bodies::Legacy && self.id == 0 => ProposalKind::Legacy,
+            true => ProposalKind::Fast,
+            false => ProposalKind::Classic,
+        };
+        let write_id = build_write_id(self.id, number, is_deletion, kind);
         ProposalBody {
-            file_id: FILE_ID,
-            version: get_root_version(head).get_next(),
-            parent: head.map_or(Hash::HOLE, |root| root.compute_digest()),
-            write_id,
             size: if is_truncation { 0 } else { size },
             deleted: is_deletion && !model.has_mutation(Mutation::WriteAfterDeletion),
-            metadata: Default::default(),
             changes: list_changes(write_id),
+            ..ProposalBody::from_parent(FILE_ID, head.map(Arc::as_ref), write_id, kind)
         }
     }
 }
@@ -97,14 +96,15 @@ impl WriterHost for Host<'_, '_> {
         self.client.highest_root.clone()
     }
 
-    fn generate_ballot(&mut self, counter: u64, _: bool) -> Ballot {
+    fn generate_ballot(&mut self, counter: u64, _: bool) -> BallotRecord {
         let remaining_count = &mut self.client.remaining_ballot_count;
         *remaining_count =
             remaining_count.and_then(|count| count.checked_sub((counter > 0).into()));
         self.is_starting_takeover = true;
         let has_id = !self.context.model.has_mutation(Mutation::EqualBallots);
         // This model has no leases. Shares keep no displaced ballots of the exempt client.
-        ClientId::LEASE_EXEMPT.build_ballot(counter, if has_id { self.client.id.into() } else { 0 })
+        let nonce = if has_id { self.client.id.into() } else { 0 };
+        BallotRecord { ballot: ClientId::LEASE_EXEMPT.build_ballot(counter, nonce), priority: 0 }
     }
 
     fn generate_empty_body(
@@ -120,8 +120,9 @@ impl WriterHost for Host<'_, '_> {
         let mut body = client.generate_body(head, self.context);
         self.context.mark_milestone(Milestone::Withdrawal, withdrawn_digest.is_some());
         if let Some(digest) = withdrawn_digest {
-            body.write_id = body.write_id.into_withdrawal(&digest);
-            body.changes = list_changes(body.write_id);
+            // Withdrawals of different proposals need different identifiers.
+            body.write_id.0 |= u128::from(u64::from_le_bytes(digest.0.as_chunks().0[0])) << 64;
+            body.withdrawn_digest = Some(digest);
         }
         body
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use truckee_format::{Ballot, SignedBallot, SignedProposal, Version};
+use truckee_format::{Ballot, ProposalKind, SignedBallot, SignedProposal, Version};
 use truckee_protocol::machine::writer::{Action, Event, WriterMachine};
 use truckee_protocol::{AcceptorReport, ShareSet};
 
@@ -72,7 +72,7 @@ impl EventMutator {
             Mutation::ClassicBodySkipsConfirmation => {
                 self.acceptors.count_shares() == quorums.write.into()
                     && (!is_legacy
-                        || self.last_proposal.iter().any(|it| it.body.write_id.is_legacy()))
+                        || self.last_proposal.iter().any(|it| it.body.kind == ProposalKind::Legacy))
             }
             Mutation::TakeoverDiscardsMissingBlocks
                 if actions.is_empty() && self.promisers.count_shares() == quorums.write.into() =>

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use truckee_format::{
-    Ballot, Hash, Proposal, ProposalBody, ShareIndex, SignedProposal, SignedRoot, Version, WriteId,
+    Ballot, Hash, Proposal, ProposalBody, ProposalKind, ShareIndex, SignedProposal, SignedRoot,
+    Version, WriteId,
 };
 use truckee_protocol::machine::lease::CacheLeaseHolder;
 use truckee_protocol::machine::share::{MemoryShare, ShareHost};
@@ -114,22 +115,18 @@ struct Run {
 fn build_versions(placement: &SignedPlacement) -> Vec<(Arc<SignedProposal>, Arc<SignedRoot>)> {
     let mut parent = Hash::HOLE;
     let build_version = |version| {
+        let kind = if version % 3 != 0 { ProposalKind::Fast } else { ProposalKind::Classic };
         let body = ProposalBody {
-            file_id: FILE_ID,
             version: Version(version),
             parent,
-            write_id: WriteId::new(version.into(), version % 3 != 0),
-            size: 0,
-            deleted: false,
-            metadata: Default::default(),
-            changes: Vec::new(),
+            ..ProposalBody::from_parent(FILE_ID, None, WriteId(version.into()), kind)
         };
         let root = Arc::new(SignedRoot::from(sign_record(
             body.build_root(placement.encoding, Hash::HOLE),
         )));
         parent = root.compute_digest();
-        let ballot = sign_record(Ballot { counter: 1, writer_id: 0 });
-        (Arc::new(sign_record(Proposal { ballot, body })), root)
+        let ballot = sign_record(Ballot { counter: 1, writer_id: 0 }).into();
+        (Arc::new(sign_record(Proposal { ballot, body, is_repeated: false })), root)
     };
     (1..=VERSION_COUNT).map(build_version).collect()
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use truckee_format::{
-    Ballot, Hash, Proposal, ProposalBody, PublicKey, ShareIndex, SignedBallot, SignedProposal,
-    Version,
+    Ballot, Proposal, ProposalBody, ProposalKind, PublicKey, ShareIndex, SignedBallot,
+    SignedProposal, Version,
 };
 use truckee_protocol::machine::share::ControlTrailer;
 use truckee_protocol::{
@@ -37,7 +37,9 @@ impl Share {
         if let Some(rival) = self.promised.as_ref().filter(|it| it.content > ballot) {
             return Err(Refusal::Preempted(rival.clone()));
         }
-        self.trailer.displaced_ballots.raise_promised(&mut self.promised, &sign_record(ballot));
+        self.trailer
+            .displaced_ballots
+            .raise_promised(&mut self.promised, &sign_record(ballot).into());
         Ok(())
     }
 
@@ -93,16 +95,20 @@ impl Shares {
 
     fn build_proposal(&self, ballot: Ballot) -> Arc<SignedProposal> {
         let body = ProposalBody {
-            file_id: FILE_ID,
             version: self.version.get_next(),
-            parent: Hash::HOLE,
-            write_id: build_write_id(0, 0, false, true),
             size: self.change_count + 1,
-            deleted: false,
-            metadata: Default::default(),
-            changes: Vec::new(),
+            ..ProposalBody::from_parent(
+                FILE_ID,
+                None,
+                build_write_id(0, 0, false, ProposalKind::Fast),
+                ProposalKind::Fast,
+            )
         };
-        Arc::new(sign_record(Proposal { ballot: sign_record(ballot), body }))
+        Arc::new(sign_record(Proposal {
+            ballot: sign_record(ballot).into(),
+            body,
+            is_repeated: false,
+        }))
     }
 
     /// An exclusive acquisition also promises the ballot whose counter is `round_id`.

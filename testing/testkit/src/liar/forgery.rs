@@ -369,7 +369,8 @@ impl Forgery {
     pub(super) fn forge_ballot(&mut self, original: Option<&SignedBallot>) -> SignedBallot {
         let next_counter = original.map_or(1, |ballot| ballot.counter.saturating_add(1));
         let counter = self.random.choose_item(&[next_counter, u64::MAX]);
-        self.forge_signature(Ballot { counter, writer_id: u128::MAX }, original)
+        let original = original.map(|ballot| Signed::from_parts(ballot.content, ballot.signature));
+        self.forge_signature(Ballot { counter, writer_id: u128::MAX }, original.as_ref()).into()
     }
 
     fn invent_ballot(&mut self, records: &FileRecords, response: &mut Response) {

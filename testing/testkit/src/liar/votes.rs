@@ -134,7 +134,7 @@ impl Forgery {
                 if self.random.generate_bool(30) =>
             {
                 let ballot = truckee_format::Ballot { counter: u64::MAX, writer_id: 1 };
-                *rival_ballot = Some(self.get_signing_key().sign_record(ballot));
+                *rival_ballot = Some(self.get_signing_key().sign_record(ballot).into());
                 *shared_ballot = Some(ballot);
                 *fence_version = Version(u64::MAX)
             }

@@ -6,7 +6,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use truckee_client::{Capability, Edit, Encoding, Error, File, StreamPosition};
-use truckee_format::{Signable, Signed, SignedRoot, SigningKey, StagingId, encode_to_vec};
+use truckee_format::{
+    Signable, Signed, SignedBallot, SignedRoot, SigningKey, StagingId, encode_to_vec,
+};
 use truckee_protocol::{Epoch, FileRequest, Refusal, Request, StagingStep};
 use truckee_store::Disk;
 use truckee_testkit::{SimulatedGrid, run_simulation};
@@ -70,7 +72,9 @@ fn forge_requests(request: &FileRequest, key: &SigningKey) -> Vec<FileRequest> {
             .collect()
         }
         FileRequest::Propose { proposal, payload, .. } => {
-            let ballots = forge_records(&proposal.ballot, key, |ballot| ballot.counter = u64::MAX);
+            let ballot = Signed::from_parts(proposal.ballot.content, proposal.ballot.signature);
+            let ballots = forge_records(&ballot, key, |ballot| ballot.counter = u64::MAX)
+                .map(SignedBallot::from);
             let proposals = forge_records(proposal, key, |proposal| proposal.body.deleted = true);
             let build_request = |proposal| FileRequest::Propose {
                 cache_lease: None,

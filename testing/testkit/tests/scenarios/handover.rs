@@ -357,8 +357,7 @@ fn liars_cannot_report_a_withdrawal_as_a_fork_after_a_move() {
         let writer = RawWriter::start().await;
         let (grid, edit, mut withdrawal) =
             (&writer.grid, writer.build_edit(1), writer.build_edit(2));
-        withdrawal.body.write_id =
-            withdrawal.body.write_id.into_withdrawal(&edit.body.compute_digest());
+        withdrawal.body.withdrawn_digest = Some(edit.body.compute_digest());
         withdrawal.body.changes.clear();
         let withdrawal = writer.sign_proposal(&withdrawal, 2);
         let (targets, placement) =

@@ -162,8 +162,7 @@ fn liars_cannot_report_an_unfinished_withdrawal_as_a_fork() {
         let writer = RawWriter::start().await;
         let (grid, edit, mut withdrawal) =
             (&writer.grid, writer.build_edit(1), writer.build_edit(2));
-        withdrawal.body.write_id =
-            withdrawal.body.write_id.into_withdrawal(&edit.body.compute_digest());
+        withdrawal.body.withdrawn_digest = Some(edit.body.compute_digest());
         withdrawal.body.changes.clear();
         let withdrawal = writer.sign_proposal(&withdrawal, 2);
         writer.propose_edit(0..8, &edit, 1).await;

@@ -402,7 +402,7 @@ fn liar_cannot_restart_the_wait_for_a_lease_release() {
                 return handler.handle_request(caller, request);
             };
             let rival = Ballot { counter: ballot.counter + 1, writer_id: 1 };
-            Outcome::Ready(Err(Refusal::Preempted(key.sign_record(rival))))
+            Outcome::Ready(Err(Refusal::Preempted(key.sign_record(rival).into())))
         };
         grid.set_interceptor(0, Some(Arc::new(preempt)));
         grid.get_network().set_extra_delay(grid.get_node(0), Duration::from_millis(20));

@@ -89,7 +89,7 @@ fn legacy_proposal_does_not_block_a_write_quorum() {
     run_simulation(async {
         let writer = crate::raw_writer::RawWriter::start().await;
         let mut edit = writer.build_edit(1);
-        edit.body.write_id = truckee_format::WriteId(1);
+        edit.body.kind = truckee_format::ProposalKind::Legacy;
         writer.propose_edit(0..2, &edit, 1).await;
         kill_servers(&writer.grid, &writer.holders[7..]);
         reopen_file(&writer.grid, &writer.file).await.write(0, "next").await.unwrap();

@@ -209,8 +209,9 @@ fn resolution_that_rivals_keep_preempting_stays_indeterminate() {
                         let Request::File(_, FileRequest::Promise { ballot, .. }) = &request else {
                             return handler.handle_request(caller, request);
                         };
-                        let rival =
-                            key.sign_record(Ballot { counter: ballot.counter + 1, writer_id: 1 });
+                        let rival = key
+                            .sign_record(Ballot { counter: ballot.counter + 1, writer_id: 1 })
+                            .into();
                         let outcome = handler.handle_request(caller, request);
                         map_response(outcome, |_| Err(Refusal::Preempted(rival)))
                     };

@@ -8,9 +8,9 @@ use std::time::Duration;
 use tokio::time::sleep;
 use truckee_client::File;
 use truckee_format::{
-    Ballot, Capability, Entropy, NodeId, Payload, Proposal, ProposalBody, RecordRun, SegmentCodec,
-    ShareIndex, SignedBallot, SignedProposal, SignedRoot, SigningKey, StagingId, Version, WriteId,
-    compute_changes,
+    Ballot, Capability, Entropy, NodeId, Payload, Proposal, ProposalBody, ProposalKind, RecordRun,
+    SegmentCodec, ShareIndex, SignedBallot, SignedProposal, SignedRoot, SigningKey, StagingId,
+    Version, WriteId, compute_changes,
 };
 use truckee_protocol::{
     AcceptorReport, Epoch, FileRequest, HeadReply, HeadRequest, Rank, RecoveryBallot,
@@ -76,7 +76,7 @@ impl RawWriter {
     }
 
     pub fn sign_ballot(&self, counter: u64) -> SignedBallot {
-        self.get_signing_key().sign_record(Ballot { counter, writer_id: 1 })
+        self.get_signing_key().sign_record(Ballot { counter, writer_id: 1 }).into()
     }
 
     pub fn build_edit(&self, byte: u8) -> FastEdit {
@@ -95,14 +95,14 @@ impl RawWriter {
             &contents[..length],
         );
         let body = ProposalBody {
-            file_id: self.capability.get_file_id(),
-            version: Version(2),
-            parent: self.parent.compute_digest(),
-            write_id: WriteId::new(byte.into(), true),
             size: contents.len() as u64,
-            deleted: false,
-            metadata: self.parent.metadata.clone(),
             changes: compute_changes(0, &encoded.leaves),
+            ..ProposalBody::from_parent(
+                self.capability.get_file_id(),
+                Some(&self.parent),
+                WriteId(byte.into()),
+                ProposalKind::Fast,
+            )
         };
         let payloads = encoded.shares.iter().map(|records| {
             let run = RecordRun { first_segment: 0, records: records.to_vec().into() };
@@ -112,7 +112,11 @@ impl RawWriter {
     }
 
     pub fn sign_proposal(&self, edit: &FastEdit, counter: u64) -> Arc<SignedProposal> {
-        let proposal = Proposal { ballot: self.sign_ballot(counter), body: edit.body.clone() };
+        let proposal = Proposal {
+            ballot: self.sign_ballot(counter),
+            body: edit.body.clone(),
+            is_repeated: false,
+        };
         Arc::new(self.get_signing_key().sign_record(proposal))
     }
 

@@ -33,7 +33,7 @@ impl Fixture {
     }
 
     fn sign_ballot(&self, counter: u64) -> SignedBallot {
-        self.get_signing_key().sign_record(Ballot { counter, writer_id: 1 })
+        self.get_signing_key().sign_record(Ballot { counter, writer_id: 1 }).into()
     }
 
     async fn send_request(&self, request: FileRequest) -> Result<Reply, Refusal> {
@@ -54,16 +54,10 @@ impl Fixture {
         let report = self.inspect_share().await;
         let root = report.acceptor.latest_root.as_ref().unwrap();
         let body = ProposalBody {
-            file_id: root.file_id,
-            version: root.version.get_next(),
             parent: parent.unwrap_or(root.compute_digest()),
-            write_id: root.write_id,
-            size: root.size,
-            deleted: false,
-            metadata: root.metadata.clone(),
-            changes: Vec::new(),
+            ..ProposalBody::from_parent(root.file_id, Some(root), root.write_id, root.kind)
         };
-        let proposal = Proposal { ballot: self.sign_ballot(counter), body };
+        let proposal = Proposal { ballot: self.sign_ballot(counter), body, is_repeated: false };
         FileRequest::Propose {
             cache_lease: None,
             parent_siblings: Arc::default(),

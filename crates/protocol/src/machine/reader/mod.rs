@@ -286,7 +286,7 @@ impl Reader {
     fn count_needed_roots(&self) -> usize {
         let ReadPlan { placement, known_root, .. } = &self.plan;
         let expects_fast_root = placement.quorums.supports_fast_proposals(&placement.encoding)
-            && known_root.as_ref().is_some_and(|root| root.write_id.is_fast());
+            && known_root.as_ref().is_some_and(|root| root.is_fast());
         match self.plan.goal {
             ReadGoal::Blocks => 0,
             ReadGoal::Roots => placement.quorums.read.into(),

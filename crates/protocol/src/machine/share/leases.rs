@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use truckee_format::{SignedBallot, SignedProposal, Version};
+use truckee_format::{ProposalKind, SignedBallot, SignedProposal, Version};
 
 use super::{ShareHost, ShareMachine};
 use crate::{LeaseRecord, Refusal, changes_contents, get_root_version};
@@ -30,7 +30,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
     pub fn get_confirmed_version(&self) -> Version {
         let confirmation = self.host.get_control().fast_votes.confirmation.as_ref();
         let confirmed = self.get_open_change().filter(|held| {
-            held.body.write_id.is_legacy()
+            held.body.kind == ProposalKind::Legacy
                 || confirmation.is_some_and(|it| it.get_subject().version == held.body.version)
         });
         let root_version = get_root_version(self.host.get_acceptor().latest_root);

@@ -36,7 +36,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         }
         self.update_control(|control| {
             let votes = &mut control.trailer.retained_votes;
-            votes.retain(|vote| !proposal.body.write_id.is_withdrawal_of(&vote.subject.digest))
+            votes.retain(|vote| !proposal.body.is_withdrawal_of(&vote.subject.digest))
         })
     }
 

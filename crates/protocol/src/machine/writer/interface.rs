@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use truckee_format::{
-    Ballot, Hash, ProposalBody, Root, ShareIndex, Signable, Signed, SignedProposal, SignedRoot,
-    Version,
+    BallotRecord, Hash, ProposalBody, Root, ShareIndex, Signable, Signed, SignedProposal,
+    SignedRoot, Version,
 };
 
 use super::Write;
@@ -24,9 +24,8 @@ pub trait WriterHost {
     /// in the current event, and those with which shares answered a fetch.
     fn get_highest_root(&self) -> Option<Arc<SignedRoot>>;
     /// Returns a ballot with `counter` that no other writer uses.
-    fn generate_ballot(&mut self, counter: u64, is_lease_exempt: bool) -> Ballot;
-    /// Returns a body with a new write id that follows `head` and changes nothing. If it replaces
-    /// the proposal with `withdrawn_digest`, the id is [`truckee_format::WriteId::into_withdrawal`].
+    fn generate_ballot(&mut self, counter: u64, is_lease_exempt: bool) -> BallotRecord;
+    /// Returns a body with a new write id and `withdrawn_digest` that follows `head` and changes nothing.
     fn generate_empty_body(
         &mut self,
         head: Option<&Arc<SignedRoot>>,

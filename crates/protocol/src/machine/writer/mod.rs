@@ -92,7 +92,7 @@ impl WriterMachine {
     /// It has a session without a promise: only the creator uses counter 0, so no lower ballot exists.
     pub fn for_new_file(host: &mut impl WriterHost) -> Self {
         let ballot = host.generate_ballot(0, false);
-        let session = Session::new(host.sign_record(ballot), None);
+        let session = Session::new(host.sign_record(ballot).into(), None);
         Self { phase: Phase::Idle(Some(session)), ..Self::default() }
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use truckee_format::{Hash, ShareIndex, SignedProposal, SignedRoot};
+use truckee_format::{Hash, ProposalKind, ShareIndex, SignedProposal, SignedRoot};
 
 use super::round::Wait;
 use super::{
@@ -55,7 +55,7 @@ impl RecordFetch {
     fn may_be_excluded(&self) -> bool {
         let PromiseRound { placement, takeover, awaited_shares, .. } = &*self.round;
         let non_holders = takeover.get_reporters().difference(self.holders).union(*awaited_shares);
-        let is_legacy = self.candidate.body.write_id.is_legacy();
+        let is_legacy = self.candidate.body.kind == ProposalKind::Legacy;
         !awaited_shares.is_empty()
             && non_holders.count_shares()
                 >= placement.quorums.get_exclusion_threshold(&placement.encoding, is_legacy)
@@ -93,7 +93,7 @@ impl<H: WriterHost> Transition<'_, H> {
         let ballot = self.host.generate_ballot(machine.highest_counter, rival_lease.is_some());
         let placement = self.host.get_placement();
         let round = Box::new(PromiseRound {
-            session: Session::new(self.host.sign_record(ballot), rival_lease),
+            session: Session::new(self.host.sign_record(ballot).into(), rival_lease),
             takeover: Takeover::new(&placement, self.host.get_live_shares(&placement)),
             awaited_shares: placement.get_all_shares(),
             polled_shares: ShareSet::default(),

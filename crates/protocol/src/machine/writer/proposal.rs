@@ -124,7 +124,8 @@ impl<H: WriterHost> Transition<'_, H> {
         );
         let parent_tree_root = head.map_or(Hash::HOLE, |head| head.tree_root);
         let tree_root = body.changes.is_empty().then_some(parent_tree_root);
-        let proposal = Proposal { ballot: session.ballot.clone(), body };
+        let is_repeated = purpose == Purpose::Recovery;
+        let proposal = Proposal { ballot: session.ballot.clone(), body, is_repeated };
         let proposal = Arc::new(self.host.sign_record(proposal));
         self.machine.committer.mark_published();
         let (placement, tally) = (self.host.get_placement(), Tally::default());
@@ -307,7 +308,7 @@ impl<H: WriterHost> Transition<'_, H> {
     }
 
     fn request_confirmations(&mut self, round: &mut ProposalRound) {
-        let (Proposal { ballot, body }, acceptors) =
+        let (Proposal { ballot, body, .. }, acceptors) =
             (&round.proposal.content, round.tally.acceptors);
         assert!(round.is_write_quorum(acceptors), "a confirmation needs W acceptances");
         let shares = acceptors.difference(round.tally.asked_confirmers);
