@@ -3,6 +3,8 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+mod aio;
+mod asynchronous_calls;
 mod atomicity;
 mod benchmark;
 mod caching;

@@ -183,6 +183,9 @@ impl Filesystem for Dispatcher {
         if config.add_capabilities(InitFlags::FUSE_HAS_SYNCFS).is_err() {
             tracing::info!("the kernel does not pass sync and syncfs to this mount: use fsync");
         }
+        // With this capability Linux sends the requests of one asynchronous call at once, and releases
+        // the inode's lock before their replies. `journal/mount-asynchronous-calls.md` has its gain.
+        config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         config.set_max_write(MAX_REQUEST_BYTES as u32).expect("the size is within fuser's limit");
         config.set_max_background(MAX_BACKGROUND_REQUESTS).expect("the count is not 0");
         Ok(())
