@@ -35,7 +35,10 @@ impl ServerSpec {
         let Self { name, address, rack, weight } = self.clone();
         let key = Arc::new(SigningKey::generate(entropy));
         let id = ServerId(key.get_public_key());
-        (key, ServerEntry { id, name, address, rack, state: ServerState::Active, weight })
+        (
+            key,
+            ServerEntry { id, name, address, rack, state: ServerState::Active, weight, host: None },
+        )
     }
 }
 
@@ -172,7 +175,12 @@ impl GridDirectory {
         let (keys, entries): (Vec<_>, _) =
             servers.iter().map(|server| server.generate_entry(entropy)).unzip();
         let roster = authority
-            .sign_roster(Roster { serial: 1, servers: entries, revoked_keys: Vec::new() })
+            .sign_roster(Roster {
+                serial: 1,
+                servers: entries,
+                revoked_keys: Vec::new(),
+                feature_level: 0,
+            })
             .map_err(|error| ConfigError::from_invalid(&self.0, error))?;
         servers.iter().try_for_each(|server| self.check_server_name(&server.name))?;
         [

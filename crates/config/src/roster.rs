@@ -19,6 +19,8 @@ const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
 #[serde(deny_unknown_fields)]
 struct RosterFile {
     serial: u64,
+    #[serde(default)]
+    feature_level: u32,
     signature: Text<Signature>,
     #[serde(default)]
     revoked_keys: Vec<Text<PublicKey>>,
@@ -36,6 +38,7 @@ struct ServerTable {
     #[serde(with = "StateName")]
     state: ServerState,
     weight: u32,
+    host: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,16 +52,12 @@ enum StateName {
 /// Reads the roster at `path`, and verifies it against the grid's `authority` key.
 pub fn load_roster(path: &Path, authority: PublicKey) -> Result<VerifiedRoster, ConfigError> {
     let file: RosterFile = read_toml(path)?;
-    let create_entry = |ServerTable { name, key, address, rack, state, weight }| ServerEntry {
-        id: ServerId(key.0),
-        name,
-        address,
-        rack,
-        state,
-        weight,
+    let create_entry = |ServerTable { name, key, address, rack, state, weight, host }| {
+        ServerEntry { id: ServerId(key.0), name, address, rack, state, weight, host }
     };
     let roster = Roster {
         serial: file.serial,
+        feature_level: file.feature_level,
         servers: file.servers.into_iter().map(create_entry).collect(),
         revoked_keys: file.revoked_keys.into_iter().map(|key| key.0).collect(),
     };
@@ -68,16 +67,18 @@ pub fn load_roster(path: &Path, authority: PublicKey) -> Result<VerifiedRoster, 
 
 /// Writes `roster` to `path`.
 pub fn save_roster(path: &Path, roster: &SignedRoster) -> Result<(), ConfigError> {
-    let create_table = |ServerEntry { id, name, address, rack, state, weight }| ServerTable {
+    let create_table = |ServerEntry { id, name, address, rack, state, weight, host }| ServerTable {
         name,
         key: Text(id.0),
         address,
         rack,
         state,
         weight,
+        host,
     };
     let file = RosterFile {
         serial: roster.serial,
+        feature_level: roster.feature_level,
         signature: Text(roster.signature),
         revoked_keys: roster.revoked_keys.iter().copied().map(Text).collect(),
         servers: roster.servers.iter().cloned().map(create_table).collect(),

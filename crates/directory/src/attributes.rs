@@ -99,16 +99,17 @@ impl Attributes {
 
     /// Decodes root metadata. Empty metadata, or that of another application, gives the default.
     pub fn from_metadata(metadata: &[u8]) -> Self {
-        Self::parse_metadata(metadata).unwrap_or_default()
+        Self::parse_metadata(metadata).unwrap_or_default().0
     }
 
-    fn parse_metadata(metadata: &[u8]) -> Option<Self> {
+    /// Also returns the bytes after `rewrite_time`, where a later release adds its fields.
+    fn parse_metadata(metadata: &[u8]) -> Option<(Self, &[u8])> {
         let mut metadata = FileState::split_metadata(metadata).0;
         let (magic, kind, mode, user_id, group_id, times) =
             StoredAttributes::deserialize(&mut metadata).ok()?;
         let [access_time, modification_time, change_time] = times.map(decode_time);
         let (mode, is_blind_write) = (mode & 0o7777, mode & BLIND_WRITE_BIT != 0);
-        (magic == MAGIC).then_some(Self {
+        let attributes = Self {
             kind,
             mode,
             user_id,
@@ -118,7 +119,9 @@ impl Attributes {
             change_time,
             is_blind_write,
             rewrite_time: i128::deserialize(&mut metadata).ok().map(decode_time),
-        })
+        };
+        let unknown_bytes = if attributes.rewrite_time.is_some() { metadata } else { &[] };
+        (magic == MAGIC).then_some((attributes, unknown_bytes))
     }
 
     /// Encodes the attributes for [`Edit::set_metadata`].
@@ -133,12 +136,23 @@ impl Attributes {
         metadata
     }
 
+    /// Returns `metadata` with these attributes. It keeps the transaction state and unknown fields.
+    fn replace_in_metadata(mut self, metadata: &[u8]) -> Vec<u8> {
+        let (previous, unknown_bytes) = Self::parse_metadata(metadata).unwrap_or_default();
+        if !unknown_bytes.is_empty() {
+            self.rewrite_time = self.rewrite_time.or(previous.rewrite_time);
+        }
+        FileState::split_metadata(metadata)
+            .1
+            .append_to([&self.to_metadata(), unknown_bytes].concat())
+    }
+
     /// Makes `edit` apply `update` to the attributes that precede it, with no extra round trip.
     pub fn update_in_edit(edit: Edit, update: impl Fn(&mut Self) + Send + Sync + 'static) -> Edit {
         edit.update_metadata(move |metadata| {
             let mut attributes = Self::from_metadata(metadata);
             update(&mut attributes);
-            Ok(FileState::split_metadata(metadata).1.append_to(attributes.to_metadata()))
+            Ok(attributes.replace_in_metadata(metadata))
         })
     }
 
@@ -172,14 +186,14 @@ pub fn check_modifiable(metadata: &[u8]) -> Result<(), Error> {
 
 /// Returns `metadata` with the current modification time. Another application's is unchanged.
 pub fn touch_metadata(metadata: &[u8]) -> Vec<u8> {
-    let (body, state) = FileState::split_metadata(metadata);
+    let body = FileState::split_metadata(metadata).0;
     let mut attributes = match Attributes::parse_metadata(body) {
-        Some(attributes) => attributes,
+        Some((attributes, _)) => attributes,
         None if body.is_empty() => Attributes::new(FileKind::File),
         None => return metadata.to_vec(),
     };
     attributes.touch_times();
-    state.append_to(attributes.to_metadata())
+    attributes.replace_in_metadata(metadata)
 }
 
 /// Makes `edit` apply [`check_modifiable`] and [`touch_metadata`]. It costs no round trip.
@@ -193,8 +207,32 @@ pub fn mark_rewritten(edit: Edit) -> Edit {
     let earlier = edit.clone();
     edit.update_metadata(move |metadata| {
         let metadata = earlier.compute_metadata(metadata)?;
-        let Some(attributes) = Attributes::parse_metadata(&metadata) else { return Ok(metadata) };
+        let Some((attributes, _)) = Attributes::parse_metadata(&metadata) else {
+            return Ok(metadata);
+        };
         let attributes = Attributes { rewrite_time: Some(SystemTime::now()), ..attributes };
-        Ok(FileState::split_metadata(&metadata).1.append_to(attributes.to_metadata()))
+        Ok(attributes.replace_in_metadata(&metadata))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn edits_preserve_unknown_metadata_fields() {
+        let attributes = Attributes { rewrite_time: Some(UNIX_EPOCH), ..Attributes::default() };
+        let metadata = [&attributes.to_metadata()[..], b"later"].concat();
+        for edit in [
+            Attributes::update_in_edit(Edit::new(), |it| it.user_id = Some(1)),
+            Attributes::update_in_edit(Edit::new(), |it| *it = Attributes::new(FileKind::File)),
+            mark_modified(Edit::new()),
+            mark_rewritten(Edit::new()),
+        ] {
+            let updated = edit.compute_metadata(&metadata).unwrap();
+            let (parsed, unknown_bytes) = Attributes::parse_metadata(&updated).unwrap();
+            assert_ne!(parsed, attributes);
+            assert_eq!(unknown_bytes, b"later");
+        }
+    }
 }

@@ -74,6 +74,8 @@ impl SyntheticServer {
                 deleted: false,
                 needs_write_back: false,
                 has_open_proposal: false,
+                is_uploading: false,
+                pinned_versions: Vec::new(),
             }
         };
         files.map(build_summary).collect()
@@ -124,9 +126,15 @@ fn build_roster(authority: &SigningKey, entropy: &Entropy) -> VerifiedRoster {
         rack: format!("rack-{}", index % RACK_COUNT),
         state: ServerState::Active,
         weight: 1,
+        host: None,
     };
     let servers = (0..SERVER_COUNT).map(build_entry).collect();
-    let roster = authority.sign_record(Roster { serial: 1, servers, revoked_keys: Vec::new() });
+    let roster = authority.sign_record(Roster {
+        serial: 1,
+        servers,
+        revoked_keys: Vec::new(),
+        feature_level: 0,
+    });
     VerifiedRoster::new(authority.get_public_key(), roster).expect("the roster is valid")
 }
 

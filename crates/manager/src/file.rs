@@ -58,6 +58,8 @@ pub(crate) struct FileState {
     pub(crate) version: Version,
     /// The disk space of one share.
     pub(crate) stored_bytes: u64,
+    /// Whether its shares store records, or a connected client is uploading some.
+    pub(crate) has_data_or_upload: bool,
     pub(crate) conditions: Vec<ShareCondition>,
     /// The other servers that hold data under an older placement.
     pub(crate) stale_holders: Vec<ServerId>,

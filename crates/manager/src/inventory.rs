@@ -76,6 +76,7 @@ struct Claim {
     is_deleted: bool,
     needs_write_back: bool,
     has_open_proposal: bool,
+    is_uploading: bool,
     pinned_versions: Vec<Version>,
 }
 
@@ -218,8 +219,8 @@ impl<'a> Inventory<'a> {
                 && cursor.page_count < page_limit
                 && [cursor.last_file_id].into_iter().chain(file_ids).is_sorted_by(|a, b| a < b)
         };
-        let (page, pins) = match reply.and_then(Reply::into_share_page) {
-            Some((page, pins)) if is_valid(&page) => (page, pins),
+        let page = match reply {
+            Some(Reply::Shares(page)) if is_valid(&page) => page,
             _ => {
                 let (server, page_count) = (roster.get_server_name(&server), cursor.page_count);
                 tracing::warn!(server, page_count, "a share listing failed or is implausible");
@@ -243,10 +244,10 @@ impl<'a> Inventory<'a> {
                 is_deleted: summary.deleted,
                 needs_write_back: summary.needs_write_back,
                 has_open_proposal: summary.has_open_proposal,
-                pinned_versions: pins
-                    .get(&file_id)
-                    .into_iter()
-                    .flatten()
+                is_uploading: summary.is_uploading,
+                pinned_versions: summary
+                    .pinned_versions
+                    .iter()
                     .copied()
                     .take(MAX_LISTED_PINS)
                     .collect(),
@@ -364,6 +365,10 @@ impl<'a> Inventory<'a> {
             // Members that have missed the tombstone list a version that is no deletion.
             version: if has_tombstone && !has_deleted_members { Version(0) } else { version },
             stored_bytes: select_credible(members.iter().map(|it| it.stored_bytes), liar_count),
+            has_data_or_upload: select_credible(
+                members.iter().map(|it| it.is_uploading || it.stored_bytes > 0),
+                liar_count,
+            ),
             conditions,
             stale_holders: others.iter().filter(is_stale).map(|claim| claim.server).collect(),
             pin_holders: select_pin_holders(&placement.encoding, &members, &others),

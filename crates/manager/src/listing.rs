@@ -79,7 +79,7 @@ impl Manager {
             let roster = self.pool.get_roster();
             let kind = match file.kind {
                 _ if file.is_unopenable(&roster) => ListedKind::Unopenable,
-                FileKind::Unfinished if file.stored_bytes > 0 => ListedKind::FirstUpload,
+                FileKind::Unfinished if file.has_data_or_upload => ListedKind::FirstUpload,
                 // An unconfirmed file may be real, with all but two of its shares destroyed.
                 FileKind::Live | FileKind::Unconfirmed => ListedKind::Live,
                 _ if file.is_repairable_deletion(&roster) => ListedKind::Deleted,

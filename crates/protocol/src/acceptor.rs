@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{
     Ballot, Hash, Proposal, ProposalBody, SignedBallot, SignedProposal, SignedRoot, Version,
 };
 
-use crate::votes::implement_extended_encoding;
 use crate::{FastVotes, Rank, Refusal};
 
 /// Returns the version of `root`, or version 0 for a file that has none.
@@ -15,7 +15,7 @@ pub fn get_root_version(root: Option<&Arc<SignedRoot>>) -> Version {
 }
 
 /// A share's durable voting state, as it tells it to a writer or a peer.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct AcceptorReport {
     /// The highest ballot that the share has promised or accepted.
     pub promised: Option<SignedBallot>,
@@ -32,15 +32,6 @@ pub struct AcceptorReport {
     /// Its further votes on the version after `latest_root`.
     pub fast_votes: FastVotes,
 }
-
-implement_extended_encoding!(AcceptorReport {
-    promised,
-    accepted,
-    latest_root,
-    applied_version,
-    lacks_blocks,
-    is_catch_up_blocked
-});
 
 /// Returns the higher of the ballot of `proposal` and the recovery ballot that `votes` has for it.
 fn get_proposal_rank(proposal: &SignedProposal, votes: &FastVotes) -> Rank {

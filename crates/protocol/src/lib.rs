@@ -75,8 +75,8 @@ pub use register::{
 pub use request_cost::DiskAccess;
 pub use retention::RetentionReport;
 pub use roster::{
-    MAX_ROSTER_SERVERS, Roster, RosterError, ServerEntry, ServerId, ServerState, SignedRoster,
-    VerifiedRoster,
+    MAX_FEATURE_LEVEL, MAX_ROSTER_SERVERS, Roster, RosterError, ServerEntry, ServerId, ServerState,
+    SignedRoster, VerifiedRoster,
 };
 pub use selection::{rank_servers, select_servers};
 pub use sync::{SyncRound, SyncState, SyncStep};

@@ -1,6 +1,5 @@
 //! The requests that a server answers, and its replies.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,7 +29,7 @@ pub const MAX_NODE_COUNT: usize = 8192;
 pub const MAX_ROOT_COUNT: u32 = 1024;
 /// The most entries in one [`Reply::Shares`].
 pub const MAX_LISTED_SHARES: u32 = 256;
-/// The most pinned versions of one file in [`Reply::SharesWithPins`].
+/// The most pinned versions in a [`ShareSummary`].
 pub const MAX_LISTED_PINS: usize = 32;
 /// How long a pin lasts unless it is renewed.
 pub const PIN_LIFETIME: Duration = Duration::from_secs(60);
@@ -51,7 +50,7 @@ pub fn get_max_range_segments(encoding: &Encoding) -> u64 {
 pub enum Request {
     /// Asks for [`Reply::Status`].
     GetStatus,
-    /// Asks for [`Reply::Shares`] or [`Reply::SharesWithPins`]. Only a manager may.
+    /// Asks for [`Reply::Shares`]. Only a manager may.
     ListShares {
         /// Lists the files whose identifiers follow this one.
         after: Option<FileId>,
@@ -111,7 +110,15 @@ impl Request {
 #[strum_discriminants(doc = "The variant without its fields, for metrics.")]
 pub enum FileRequest {
     /// Creates an empty share in epoch 0. Needs the file's key.
-    Create(Arc<SignedPlacement>),
+    Create {
+        /// The placement.
+        placement: Arc<SignedPlacement>,
+        /// Whether a full server takes the space from its reserve.
+        uses_reserve: bool,
+        /// Whether this repeats a creation whose response was lost. The server may have created the
+        /// share, voted and lost its disk since, so the new share syncs before it votes.
+        needs_sync: bool,
+    },
     /// Asks for [`Reply::Placement`].
     Locate,
     /// Asks for [`Reply::Share`].
@@ -259,8 +266,6 @@ pub enum FileRequest {
     ReadHead(HeadRequest),
     /// Asks for [`Reply::Vote`]. Only a member of the file's placement may.
     Recover(RecoveryRequest),
-    /// Like [`FileRequest::Create`], and a full server takes the space from its reserve.
-    CreateInReserve(Arc<SignedPlacement>),
     /// Repeats a proposal that k + f shares have accepted, and asks for [`Reply::Accepted`]. A share
     /// without its blocks votes with the hashes alone. Needs the file's key.
     ProposeHashes {
@@ -273,9 +278,6 @@ pub enum FileRequest {
     GetVotes(Version),
     /// Shows the share two contradictory roots. Anyone may.
     ReportFork([Arc<SignedRoot>; 2]),
-    /// Repeats a creation whose response was lost. The server may have created the share, voted and lost
-    /// its disk since, so the new share syncs before it votes.
-    CreateUnsynced(Arc<SignedPlacement>),
     /// Lets a small catch-up to the share's latest root use a full server's reserve, because a write
     /// that may use the reserve waits for it. Needs the file's key.
     CatchUpInReserve,
@@ -399,21 +401,8 @@ pub enum Reply {
     ReadQuorums(Vec<crate::WitnessedQuorum>),
     /// The marked servers that this one witnesses, each with whether it has sent no new position since.
     EmptyServers(Vec<(ServerId, bool)>),
-    /// Replaces [`Reply::Shares`] if a client has a pin on one of the listed shares.
-    SharesWithPins(Vec<ShareSummary>, PinnedVersions),
     /// The share's stagings whose clients are connected.
     Uploads(Vec<StagingId>),
-}
-
-impl Reply {
-    /// Returns the page of either reply to [`Request::ListShares`], or `None` for another reply.
-    pub fn into_share_page(self) -> Option<(Vec<ShareSummary>, PinnedVersions)> {
-        match self {
-            Self::Shares(summaries) => Some((summaries, PinnedVersions::new())),
-            Self::SharesWithPins(summaries, pins) => Some((summaries, pins)),
-            _ => None,
-        }
-    }
 }
 
 /// The hashes that turn a parent's tree root into that of its child.
@@ -476,8 +465,7 @@ pub struct ShareSummary {
     pub applied_version: Version,
     /// The file's size in its highest root.
     pub size: u64,
-    /// The disk space of the share, without writes that are only in the log so far. Before the first
-    /// version, it is 1 while a connected client uploads.
+    /// The disk space of the share, without writes that are only in the log so far.
     pub stored_bytes: u64,
     /// Whether that root deletes the file.
     pub deleted: bool,
@@ -485,10 +473,11 @@ pub struct ShareSummary {
     pub needs_write_back: bool,
     /// Whether it holds a proposal for a version above `latest_version`.
     pub has_open_proposal: bool,
+    /// Whether a connected client has a staging on it.
+    pub is_uploading: bool,
+    /// The lowest versions that clients have pinned, at most [`MAX_LISTED_PINS`].
+    pub pinned_versions: Vec<Version>,
 }
-
-/// The lowest versions of each file that clients have pinned, at most [`MAX_LISTED_PINS`].
-pub type PinnedVersions = BTreeMap<FileId, Vec<Version>>;
 
 /// Everything that a peer or a manager may learn of one share.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

@@ -103,9 +103,7 @@ impl FileRequest {
             Self::Stage { step: StagingStep::Append(run), .. } => {
                 DiskAccess::Write(run.records.len())
             }
-            Self::Create(_) | Self::CreateUnsynced(_) | Self::CreateInReserve(_) => {
-                DiskAccess::Write(0)
-            }
+            Self::Create { .. } => DiskAccess::Write(0),
             Self::Stage {
                 step:
                     StagingStep::Begin
@@ -145,9 +143,7 @@ impl FileRequest {
                 estimate_hash_bytes(proposal.body.changes.len() * PROOF_ESTIMATE_HASH_COUNT)
             }
             Self::Propose { .. }
-            | Self::Create(_)
-            | Self::CreateInReserve(_)
-            | Self::CreateUnsynced(_)
+            | Self::Create { .. }
             | Self::Locate
             | Self::Inspect
             | Self::Promise { .. }

@@ -2,13 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::io::{self, Read, Write};
 use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use truckee_format::{PublicKey, Signable, Signed};
+use truckee_format::{PublicKey, RecordVersion, Signable, Signed};
 
 use crate::{CredentialError, Role, SignedCredential};
 
+/// The highest feature level that this release supports.
+pub const MAX_FEATURE_LEVEL: u32 = 0;
 /// The most servers in a roster.
 pub const MAX_ROSTER_SERVERS: usize = 8192;
 const MAX_REVOKED_KEYS: usize = 32768;
@@ -53,10 +56,13 @@ pub struct ServerEntry {
     pub state: ServerState,
     /// Its capacity relative to the other servers. It receives shares in proportion.
     pub weight: u32,
+    /// The machine that it shares with other servers, if any. [`Roster`] encodes it.
+    #[borsh(skip)]
+    pub host: Option<String>,
 }
 
 /// The grid's membership at one time.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Roster {
     /// Increases with every change.
     pub serial: u64,
@@ -64,10 +70,41 @@ pub struct Roster {
     pub servers: Vec<ServerEntry>,
     /// The keys of revoked credentials.
     pub revoked_keys: Vec<PublicKey>,
+    /// Selects the messages and stored formats that processes use. It starts at 0.
+    pub feature_level: u32,
 }
 
 impl Signable for Roster {
     const DOMAIN: &'static str = "roster";
+    const IS_VERSIONED: bool = true;
+}
+
+impl BorshSerialize for Roster {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let version = self.get_record_version();
+        (version, self.serial, &self.servers, &self.revoked_keys).serialize(writer)?;
+        if version == RecordVersion::V2 {
+            self.feature_level.serialize(writer)?;
+            self.servers.iter().try_for_each(|entry| entry.host.serialize(writer))?;
+        }
+        Ok(())
+    }
+}
+
+impl BorshDeserialize for Roster {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let version = RecordVersion::deserialize_reader(reader)?;
+        let (serial, servers, revoked_keys) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut roster = Self { serial, servers, revoked_keys, feature_level: 0 };
+        if version == RecordVersion::V2 {
+            roster.feature_level = u32::deserialize_reader(reader)?;
+            for entry in &mut roster.servers {
+                entry.host = Option::deserialize_reader(reader)?;
+            }
+        }
+        version.check_canonical(roster.get_record_version())?;
+        Ok(roster)
+    }
 }
 
 /// A roster signed by the grid authority.
@@ -79,6 +116,11 @@ pub enum RosterError {
     /// The signature does not match.
     #[error("the roster is not signed by this grid's authority, or was edited after signing")]
     WrongSignature,
+    /// The grid uses features that this release lacks.
+    #[error(
+        "the grid has feature level {0}, and this release supports up to {MAX_FEATURE_LEVEL}; upgrade it"
+    )]
+    UnsupportedFeatureLevel(u32),
     /// A list is over its limit.
     #[error("the roster has over {MAX_ROSTER_SERVERS} servers or {MAX_REVOKED_KEYS} revoked keys")]
     TooLarge,
@@ -120,6 +162,8 @@ impl ServerEntry {
             Some("a rack of 1 to 64 bytes without control characters or outer spaces")
         } else if !is_valid_text(&self.address, MAX_ADDRESS_BYTES) || port.unwrap_or(0) == 0 {
             Some("an address of the form host:port")
+        } else if self.host.as_ref().is_some_and(|host| !is_valid_text(host, MAX_LABEL_BYTES)) {
+            Some("a host of 1 to 64 bytes without control characters or outer spaces")
         } else if self.weight == 0 {
             Some("a weight of at least 1")
         } else {
@@ -129,8 +173,16 @@ impl ServerEntry {
 }
 
 impl Roster {
+    fn get_record_version(&self) -> RecordVersion {
+        let has_host = self.servers.iter().any(|entry| entry.host.is_some());
+        if has_host || self.feature_level > 0 { RecordVersion::V2 } else { RecordVersion::V1 }
+    }
+
     /// Checks limits, field values and uniqueness.
     pub fn validate(&self) -> Result<(), RosterError> {
+        if self.feature_level > MAX_FEATURE_LEVEL {
+            return Err(RosterError::UnsupportedFeatureLevel(self.feature_level));
+        }
         if self.servers.len() > MAX_ROSTER_SERVERS || self.revoked_keys.len() > MAX_REVOKED_KEYS {
             return Err(RosterError::TooLarge);
         }

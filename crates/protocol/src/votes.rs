@@ -179,33 +179,6 @@ impl FastVotes {
     }
 }
 
-/// Implements Borsh for a released structure whose `fast_votes` travel as its extension.
-macro_rules! implement_extended_encoding {
-    ($type:ty { $($field:ident),+ }) => {
-        impl borsh::BorshSerialize for $type {
-            fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-                if !self.fast_votes.is_empty() {
-                    truckee_format::write_extension(&self.fast_votes, writer)?;
-                }
-                borsh::BorshSerialize::serialize(&($(&self.$field),+), writer)
-            }
-        }
-
-        impl borsh::BorshDeserialize for $type {
-            fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-                let (fast_votes, mut reader) = truckee_format::read_extension(reader)?;
-                if fast_votes.as_ref().is_some_and($crate::FastVotes::is_empty) {
-                    let kind = std::io::ErrorKind::InvalidData;
-                    return Err(std::io::Error::new(kind, "the extension has no votes"));
-                }
-                let ($($field),+) = borsh::BorshDeserialize::deserialize_reader(&mut reader)?;
-                Ok(Self { fast_votes: fast_votes.unwrap_or_default(), $($field),+ })
-            }
-        }
-    };
-}
-pub(crate) use implement_extended_encoding;
-
 /// What replaces the writer's signature on a root.
 ///
 /// The votes prove only that `proposal` is decided. The root's content follows from writer-signed

@@ -16,7 +16,7 @@ use crate::hosted_share::LockedShare;
 /// Decodes the control record of `share`. The store has verified its checksum, so an error means that
 /// another release wrote it.
 pub(crate) fn read_control(share: &Share) -> Result<Control, StoreError> {
-    let control = borsh::from_slice::<Control>(share.lock().get_control()).and_then(|control| {
+    let control = Control::from_stored_bytes(share.lock().get_control()).and_then(|control| {
         if control.voted_epoch > Some(control.placement.epoch) {
             return Err(std::io::Error::other("voted_epoch is above the placement's epoch"));
         }

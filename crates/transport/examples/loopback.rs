@@ -95,11 +95,13 @@ async fn main() {
             rack: "rack".into(),
             state: ServerState::Active,
             weight: 1,
+            host: None,
         };
         let signed = signer.sign_record(Roster {
             serial: 1,
             servers: vec![entry],
             revoked_keys: Vec::new(),
+            feature_level: 0,
         });
         let roster = RosterCell::new(VerifiedRoster::new(signer.get_public_key(), signed).unwrap());
         roster_sender.send(roster.clone()).unwrap();

@@ -115,7 +115,7 @@ impl<'a> Sender<'a> {
             | FileRequest::GetNodes { root: Some(root), .. } => {
                 *root = Arc::new(file_key.sign_root(root.content.clone()));
             }
-            FileRequest::Create(placement)
+            FileRequest::Create { placement, .. }
             | FileRequest::PrepareTarget { placement, .. }
             | FileRequest::InstallPlacement { placement, .. } => {
                 *placement = self.sign_placement(placement.content.clone());
@@ -250,7 +250,8 @@ impl<'a> Sender<'a> {
             Placement::new(key.get_file_id(), Epoch(0), encoding, roster.serial, members).unwrap();
         let previous_key = std::mem::replace(&mut self.key, key);
         let placement = self.sign_placement(PlacementCertificate { placement, manager: None });
-        self.send_to_all(FileRequest::Create(placement)).await;
+        self.send_to_all(FileRequest::Create { placement, uses_reserve: false, needs_sync: false })
+            .await;
         match fetch_report(&self.client, &self.key).await {
             Some(report) => self.report = report,
             None => self.key = previous_key,

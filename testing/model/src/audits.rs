@@ -11,7 +11,7 @@ impl Model {
     pub(crate) fn has_false_alarm(&self, state: &State) -> bool {
         let shares = state.nodes.iter().filter_map(|node| node.share.as_ref());
         let mut subjects = Vec::new();
-        for vote in shares.flat_map(|share| &share.control.trailer.retained_votes) {
+        for vote in shares.flat_map(|share| &share.control.retained_votes) {
             subjects.extend(Some(vote.subject).filter(|subject| !subjects.contains(subject)));
         }
         subjects.into_iter().any(|it| self.audit_decision(state, it) == AuditVerdict::Overridden)

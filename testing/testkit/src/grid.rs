@@ -125,7 +125,8 @@ impl SimulatedGrid {
         let mut random = Random::from_seed(options.seed);
         let network = SimulatedNetwork::new(random.fork_generator(), options.latency);
         let authority = SigningKey::generate(&random.fork_entropy());
-        let roster = Roster { serial: 0, servers: Vec::new(), revoked_keys: Vec::new() };
+        let roster =
+            Roster { serial: 0, servers: Vec::new(), revoked_keys: Vec::new(), feature_level: 0 };
         let roster = authority.sign_record(roster);
         let state = State { random, roster, machines: Vec::new(), exit_errors: Vec::new() };
         let grid =
@@ -158,7 +159,7 @@ impl SimulatedGrid {
             rot: RotTracker::default(),
         });
         let (address, rack) = (format!("{name}.invalid:1"), format!("rack-{rack_index}"));
-        ServerEntry { id, name, address, rack, state: ServerState::Active, weight: 1 }
+        ServerEntry { id, name, address, rack, state: ServerState::Active, weight: 1, host: None }
     }
 
     fn get_machine(&self, server: usize) -> Machine {

@@ -6,18 +6,13 @@ use std::sync::Arc;
 use futures::FutureExt;
 use tokio::time::Instant;
 use truckee_format::WriteKey;
-use truckee_protocol::{
-    FileRequest, Placement, PlacementCertificate, Refusal, ServerId, ShareSet, SignedPlacement,
-};
+use truckee_protocol::{FileRequest, Placement, PlacementCertificate, Refusal, ServerId, ShareSet};
 use truckee_quorum::{Event, Failure, RemoteFile, Round, Unavailable};
 use truckee_transport::{CallError, Lane};
 
 use super::stragglers::{compute_straggler_deadline, finish_creation};
 use crate::Client;
 use crate::server_status::PROBE_TIMEOUT;
-
-/// `FileRequest::Create` or `FileRequest::CreateInReserve`.
-pub(super) type RequestBuilder = fn(Arc<SignedPlacement>) -> FileRequest;
 
 /// The result of one attempt.
 pub(super) struct Attempt {
@@ -39,7 +34,7 @@ impl Client {
         &self,
         key: WriteKey,
         placement: Placement,
-        build_request: RequestBuilder,
+        uses_reserve: bool,
         usable_servers: &BTreeSet<ServerId>,
         deadline: &mut Instant,
     ) -> Attempt {
@@ -54,7 +49,9 @@ impl Client {
             .with_writer_key(signing_key)
             .with_single_attempt(&placement);
         round.wait_for_busy_servers(quorums.write.into());
-        round.send_to_shares(placement.get_all_shares(), &build_request(placement.clone()));
+        let request =
+            FileRequest::Create { placement: placement.clone(), uses_reserve, needs_sync: false };
+        round.send_to_shares(placement.get_all_shares(), &request);
         let (mut created_shares, mut has_lost_connection) = (ShareSet::default(), false);
         let (start_time, mut straggler_deadline) = (Instant::now(), None);
         while !round.get_outstanding_shares().is_empty() {

@@ -11,9 +11,9 @@ use std::collections::BTreeSet;
 
 use tokio::time::{Instant, sleep};
 use truckee_format::{Capability, Encoding, MAX_FILE_BYTES, WriteKey};
-use truckee_protocol::{FileRequest, RackLayout};
+use truckee_protocol::RackLayout;
 
-use self::attempt::{Attempt, RequestBuilder};
+use self::attempt::Attempt;
 use self::policy::{NextStep, RetryPolicy};
 use crate::write::Writer;
 use crate::{Client, Edit, Error, File, Operation, Result};
@@ -49,7 +49,7 @@ impl Client {
     pub async fn allocate_file(&self, encoding: Encoding) -> Result<File> {
         let (timer, generate_key) =
             (self.0.observer.start_timer(), || WriteKey::generate(&self.0.entropy));
-        let result = self.place_file(encoding, generate_key, FileRequest::Create).await;
+        let result = self.place_file(encoding, generate_key, false).await;
         timer.record_result(Operation::Create, result)
     }
 
@@ -64,9 +64,9 @@ impl Client {
         mut generate_key: impl FnMut() -> WriteKey,
     ) -> Result<File> {
         let timer = self.0.observer.start_timer();
-        let mut result = self.place_file(encoding, &mut generate_key, FileRequest::Create).await;
+        let mut result = self.place_file(encoding, &mut generate_key, false).await;
         if uses_reserve && matches!(result, Err(Error::DiskFull { .. })) {
-            result = self.place_file(encoding, generate_key, FileRequest::CreateInReserve).await;
+            result = self.place_file(encoding, generate_key, true).await;
         }
         timer.record_result(Operation::Create, result)
     }
@@ -75,7 +75,7 @@ impl Client {
         &self,
         requested: Encoding,
         mut generate_key: impl FnMut() -> WriteKey,
-        build_request: RequestBuilder,
+        uses_reserve: bool,
     ) -> Result<File> {
         let deadline = Instant::now() + self.0.options.timeout;
         let (mut policy, mut usable_servers) = (RetryPolicy::new(deadline), BTreeSet::new());
@@ -87,7 +87,7 @@ impl Client {
             let servers = placement.members.iter().map(|member| member.server);
             usable_servers.extend(servers.filter(|server| self.has_room(server)));
             let attempt =
-                self.create_shares(key, placement, build_request, &usable_servers, deadline).await;
+                self.create_shares(key, placement, uses_reserve, &usable_servers, deadline).await;
             policy.deadline = self.0.pool.postpone_deadline(policy.deadline);
             match policy.evaluate_attempt(attempt)? {
                 NextStep::Finish(attempt) => break *attempt,

@@ -25,7 +25,8 @@ pub(super) fn compute_straggler_deadline(start_time: Instant) -> Instant {
 
 /// Waits for the outstanding requests of `creation`, and repeats those that fail transiently in `retries`.
 pub(super) async fn finish_creation(pool: Pool, mut creation: Round, mut retries: Round) {
-    let request = FileRequest::CreateUnsynced(creation.get_placement());
+    let placement = creation.get_placement();
+    let request = FileRequest::Create { placement, uses_reserve: false, needs_sync: true };
     let deadline = creation.get_deadline();
     loop {
         let [is_creating, is_retrying] =

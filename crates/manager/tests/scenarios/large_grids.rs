@@ -66,6 +66,8 @@ fn assert_long_listings_are_read(page_delay: Duration, empty_count: usize) {
                 deleted: false,
                 needs_write_back: false,
                 has_open_proposal: false,
+                is_uploading: false,
+                pinned_versions: Vec::new(),
             };
             (file_id, summary)
         };

@@ -279,6 +279,8 @@ fn endless_listing_of_invented_files_is_cut_off() {
                 deleted: false,
                 needs_write_back: false,
                 has_open_proposal: false,
+                is_uploading: false,
+                pinned_versions: Vec::new(),
             }
         };
         let mut invented: Vec<_> = (0..1000).map(invent_file).collect();

@@ -40,11 +40,13 @@ pub fn build_roster(server_count: u8, rack_count: u8) -> Roster {
         rack: format!("r{}", index % rack_count),
         state: ServerState::Active,
         weight: 1,
+        host: None,
     };
     Roster {
         serial: 1,
         servers: (0..server_count).map(build_entry).collect(),
         revoked_keys: vec![],
+        feature_level: 0,
     }
 }
 

@@ -1,9 +1,9 @@
 //! Validation of rosters and credentials.
 
-use truckee_format::PublicKey;
+use truckee_format::{PublicKey, encode_to_vec};
 use truckee_protocol::{
-    CredentialError, MAX_ROSTER_SERVERS, Role, Roster, RosterError, ServerEntry, ServerState,
-    VerifiedRoster,
+    CredentialError, MAX_FEATURE_LEVEL, MAX_ROSTER_SERVERS, Role, Roster, RosterError, ServerEntry,
+    ServerState, SignedRoster, VerifiedRoster,
 };
 
 use crate::fixtures::*;
@@ -70,4 +70,28 @@ fn credentials_need_the_authority_a_grantable_role_and_no_revocation() {
     assert_eq!(check_credential(vec![client.key], &client), Err(CredentialError::Revoked));
     assert_eq!(check_credential(vec![], &server), Err(CredentialError::WrongRole));
     assert_eq!(check_credential(vec![], &self_signed), Err(CredentialError::WrongAuthority));
+}
+
+#[test]
+fn host_and_feature_level_are_signed_in_record_version_2() {
+    let (authority, released) = (create_authority_key(), build_roster(3, 3));
+    let mut with_host = released.clone();
+    with_host.servers[1].host = Some("host-1".into());
+    let with_level = Roster { feature_level: 1, ..released.clone() };
+    for (roster, expected_version) in [(released.clone(), 1), (with_host, 2), (with_level, 2)] {
+        let bytes = encode_to_vec(&authority.sign_record(roster.clone()));
+        let mut decoded: SignedRoster = borsh::from_slice(&bytes).unwrap();
+        assert_eq!((bytes[0], &decoded.content), (expected_version, &roster));
+        assert!(decoded.is_signed_by(&authority.get_public_key()));
+        decoded.content = released.clone();
+        assert_eq!(decoded.is_signed_by(&authority.get_public_key()), expected_version == 1);
+    }
+    assert!(validate_edited(|entry| entry.host = Some(String::new())).is_err());
+}
+
+#[test]
+fn roster_with_an_unsupported_feature_level_is_rejected() {
+    let feature_level = MAX_FEATURE_LEVEL + 1;
+    let result = Roster { feature_level, ..build_roster(3, 3) }.validate();
+    assert_eq!(result, Err(RosterError::UnsupportedFeatureLevel(feature_level)));
 }

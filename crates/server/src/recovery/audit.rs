@@ -53,10 +53,10 @@ impl LockedShare<'_> {
         if control.is_released {
             return;
         }
-        if let Some(version) = control.trailer.forked_version {
+        if let Some(version) = control.forked_version {
             let placement = control.placement.clone();
             self.record_fork(&Fork::OverriddenDecision { placement, version });
-        } else if !control.trailer.retained_votes.is_empty() {
+        } else if !control.retained_votes.is_empty() {
             self.server.audit_schedule.add_file(self.hosted.get_file_id(), AUDIT_DELAY);
         }
     }
@@ -84,11 +84,11 @@ pub(crate) async fn run_audits(server: &Server) {
 
 async fn audit_share(server: &Server, file_id: FileId) {
     let Ok(Some(hosted)) = server.load_share(file_id).await else { return };
-    let votes = hosted.lock(server).get_control().trailer.retained_votes.clone();
+    let votes = hosted.lock(server).get_control().retained_votes.clone();
     for subject in votes.into_iter().map(|vote| vote.subject) {
         let verdict = audit_vote(server, &hosted, subject).await;
         let mut share = hosted.lock(server);
-        if share.get_control().is_released || share.get_control().trailer.forked_version.is_some() {
+        if share.get_control().is_released || share.get_control().forked_version.is_some() {
             return;
         }
         if verdict == AuditVerdict::Overridden {

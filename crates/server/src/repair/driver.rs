@@ -145,11 +145,11 @@ impl Repair<'_> {
             || !report.leases.is_well_formed()
             || !report.retention.is_well_formed()
             || !report.shared_ballot.iter().all(|ballot| {
-                control.trailer.shared_ballot.as_ref() == Some(ballot)
+                control.lease_control.shared_ballot.as_ref() == Some(ballot)
                     || self.remote.is_valid_ballot(ballot)
             })
             || !report.displaced_ballots.list_ballots().all(|ballot| {
-                control.trailer.displaced_ballots.list_ballots().any(|own| own == ballot)
+                control.lease_control.displaced_ballots.list_ballots().any(|own| own == ballot)
                     || self.remote.is_valid_ballot(ballot)
             })
         {

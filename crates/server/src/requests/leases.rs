@@ -128,7 +128,7 @@ impl LockedShare<'_> {
     /// Honours the leases that the share had recorded before its server started.
     pub(crate) fn restore_leases(&self) {
         let (leases, file_id) = (&self.server.leases, self.hosted.get_file_id());
-        let record = &self.get_control().trailer.leases;
+        let record = &self.get_control().lease_control.leases;
         if *record != LeaseRecord::default() && !leases.change_times.lock().contains_key(&file_id) {
             leases.table.lock().inherit_record(file_id, record.clone(), Duration::ZERO);
             leases.change_times.lock().insert(file_id, Duration::ZERO);
@@ -161,11 +161,11 @@ impl LockedShare<'_> {
         let record = self.build_lease_record();
         let change_time = record.get_next_change().map(|delay| leases.get_uptime() + delay);
         let record = record.into_durable();
-        if record != self.get_control().trailer.leases {
+        if record != self.get_control().lease_control.leases {
             leases.change_times.lock().insert(file_id, Duration::ZERO);
             check_space(self)?;
             let mut control = self.get_control().clone();
-            control.trailer.leases = record;
+            control.lease_control.leases = record;
             self.log_control(control).map_err(|error| convert_error(self, error))?;
             self.state.lease_position = Some(self.store.get_log_position());
         }
@@ -292,14 +292,15 @@ impl LockedShare<'_> {
         fence_version: Version,
         open_change: Option<Arc<SignedProposal>>,
     ) -> Reply {
-        let (promised, trailer) = (&self.get_control().promised, &self.get_control().trailer);
+        let (promised, lease_control) =
+            (&self.get_control().promised, &self.get_control().lease_control);
         Reply::LeaseUpdated {
             fence_version,
-            rival_ballot: trailer
+            rival_ballot: lease_control
                 .displaced_ballots
                 .find_rival(promised.as_ref(), client_id)
                 .cloned(),
-            shared_ballot: trailer.shared_ballot.as_ref().map(|ballot| ballot.content),
+            shared_ballot: lease_control.shared_ballot.as_ref().map(|ballot| ballot.content),
             // The others cannot affect the holder: they follow its fence, or it has none.
             open_proposal: open_change.filter(|held| held.body.version == fence_version),
         }

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
-use truckee_format::{FileId, ShareIndex, Version};
+use truckee_format::{FileId, ShareIndex};
 use truckee_protocol::machine::share::{Control, ShareHost};
 use truckee_protocol::{
-    Epoch, Incarnation, MAX_LISTED_SHARES, MembershipState, PinnedVersions, Refusal, Reply,
-    Response, ShareSummary, SignedManagerBallot, SignedPlacement, SignedPlacementProposal,
-    SignedTombstone, get_root_version,
+    Epoch, Incarnation, MAX_LISTED_SHARES, MembershipState, Refusal, Reply, Response, ShareSummary,
+    SignedManagerBallot, SignedPlacement, SignedPlacementProposal, SignedTombstone,
+    get_root_version,
 };
 
 use super::Answered;
@@ -25,14 +25,6 @@ const CONCURRENT_LOAD_COUNT: usize = 8;
 
 /// A share that last synced in an unknown boot is as suspect as the server's oldest share.
 const UNKNOWN_BOOT_ID: u128 = 0;
-
-/// Which of the three creation requests a share results from.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum CreationMode {
-    Normal,
-    InReserve,
-    Unsynced,
-}
 
 impl Server {
     fn check_placement(&self, file_id: FileId, placement: &SignedPlacement) -> Result<(), Refusal> {
@@ -69,7 +61,8 @@ impl Server {
         file_id: FileId,
         existing: Option<Arc<HostedShare>>,
         placement: Arc<SignedPlacement>,
-        mode: CreationMode,
+        uses_reserve: bool,
+        needs_sync: bool,
     ) -> Answered {
         self.check_placement(file_id, &placement)?;
         let index = placement.find_share_index(&self.id).filter(|index| {
@@ -87,13 +80,13 @@ impl Server {
         let mut control =
             Control::new(placement, Incarnation::CREATED, self.rollback_detector.get_boot_id());
         control.voted_epoch = Some(Epoch(0));
-        if mode == CreationMode::Unsynced {
+        if needs_sync {
             control.synced_boot_id = UNKNOWN_BOOT_ID;
             self.leases.cache.update_grants(file_id, |grants, now| grants.delay_votes(now));
         } else {
             self.leases.cache.record_creation(file_id);
         }
-        let hosted = self.add_share(None, index, &control, mode == CreationMode::InReserve)?;
+        let hosted = self.add_share(None, index, &control, uses_reserve)?;
         let mut share = hosted.lock(self);
         if !share.is_synced() {
             share.start_repair();
@@ -207,7 +200,7 @@ impl Server {
     }
 
     pub(super) async fn list_shares(&self, mut after: Option<FileId>) -> Response {
-        let (mut summaries, mut pins) = (Vec::new(), PinnedVersions::new());
+        let mut summaries = Vec::new();
         while summaries.is_empty() {
             let file_ids = self
                 .store
@@ -220,31 +213,17 @@ impl Server {
             let mut shares = loads.buffered(CONCURRENT_LOAD_COUNT);
             while let Some(hosted) = shares.try_next().await.map_err(convert_store_error)? {
                 let Some(hosted) = hosted else { continue };
-                let share = hosted.lock(self);
-                let (mut summary, pinned_versions) =
-                    (share.build_summary(), share.list_client_pins());
-                drop(share);
-                if !pinned_versions.is_empty() {
-                    pins.insert(hosted.get_file_id(), pinned_versions);
-                }
-                if summary.latest_version == Version(0) {
-                    let has_upload =
-                        !self.uploads.list_connected_uploads(hosted.get_file_id()).is_empty();
-                    summary.stored_bytes = summary.stored_bytes.max(has_upload.into());
-                }
-                summaries.push(summary);
+                let is_uploading =
+                    !self.uploads.list_connected_uploads(hosted.get_file_id()).is_empty();
+                summaries.push(hosted.lock(self).build_summary(is_uploading));
             }
         }
-        Ok(if pins.is_empty() {
-            Reply::Shares(summaries)
-        } else {
-            Reply::SharesWithPins(summaries, pins)
-        })
+        Ok(Reply::Shares(summaries))
     }
 }
 
 impl LockedShare<'_> {
-    fn build_summary(&self) -> ShareSummary {
+    fn build_summary(&self, is_uploading: bool) -> ShareSummary {
         let latest_root = self.store.get_latest_root();
         ShareSummary {
             placement: self.get_control().placement.clone(),
@@ -258,6 +237,8 @@ impl LockedShare<'_> {
             needs_write_back: latest_root.is_some_and(|root| root.needs_write_back()),
             has_open_proposal: (self.store.get_accepted())
                 .is_some_and(|held| held.body.version > get_root_version(latest_root)),
+            is_uploading,
+            pinned_versions: self.list_client_pins(),
         }
     }
 

@@ -37,7 +37,6 @@ use truckee_protocol::{FileRequest, MembershipState, Refusal, Reply, Request, Ro
 use truckee_transport::{Admission, Caller, Handler, NoticeSender, Outcome};
 pub(crate) use uploads::Uploads;
 
-use self::membership::CreationMode;
 use crate::Server;
 use crate::error::convert_store_error;
 use crate::hosted_share::LockedShare;
@@ -47,9 +46,7 @@ pub(crate) struct RequestHandler(pub(crate) Arc<Server>);
 fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusal> {
     let is_permitted = match request {
         FileRequest::Recover(_) => caller.role == Role::Server,
-        FileRequest::Create(_)
-        | FileRequest::CreateInReserve(_)
-        | FileRequest::CreateUnsynced(_)
+        FileRequest::Create { .. }
         | FileRequest::Confirm(_)
         | FileRequest::Promise { .. }
         | FileRequest::PromiseWithLease { .. }
@@ -219,14 +216,8 @@ impl Server {
                 return self.accept_tombstone(hosted.ok_or(Refusal::NoSuchShare)?, &tombstone);
             }
             _ if let Some(tombstone) = installed => return Err(Refusal::Tombstoned(tombstone)),
-            (hosted, FileRequest::Create(placement)) => {
-                return self.create_share(file_id, hosted, placement, CreationMode::Normal);
-            }
-            (hosted, FileRequest::CreateInReserve(placement)) => {
-                return self.create_share(file_id, hosted, placement, CreationMode::InReserve);
-            }
-            (hosted, FileRequest::CreateUnsynced(placement)) => {
-                return self.create_share(file_id, hosted, placement, CreationMode::Unsynced);
+            (hosted, FileRequest::Create { placement, uses_reserve, needs_sync }) => {
+                return self.create_share(file_id, hosted, placement, uses_reserve, needs_sync);
             }
             (hosted, FileRequest::PrepareTarget { placement, share_index }) => {
                 return self.prepare_target(file_id, hosted, placement, share_index);
@@ -347,9 +338,7 @@ impl Server {
             FileRequest::Scrub(range) => share.scrub_range(range),
             FileRequest::PromisePlacement(ballot) => share.promise_placement(&ballot),
             FileRequest::ProposePlacement(proposal) => share.accept_placement(&proposal),
-            FileRequest::Create(_)
-            | FileRequest::CreateInReserve(_)
-            | FileRequest::CreateUnsynced(_)
+            FileRequest::Create { .. }
             | FileRequest::PrepareTarget { .. }
             | FileRequest::InstallTombstone(_) => {
                 unreachable!("answered before the share is locked")

@@ -48,9 +48,7 @@ impl Prerequisites {
             _ => None,
         };
         let placement = match request {
-            FileRequest::Create(placement)
-            | FileRequest::CreateInReserve(placement)
-            | FileRequest::CreateUnsynced(placement)
+            FileRequest::Create { placement, .. }
             | FileRequest::PrepareTarget { placement, .. } => Some(placement.clone()),
             _ => None,
         };

@@ -105,7 +105,12 @@ async fn server_sends_another_the_roster_only_if_it_is_needed_for_a_request() {
 
 fn create_largest_entry(index: u16) -> ServerEntry {
     let entry = create_entry(OTHER, &format!("{index:0258}:1"));
-    ServerEntry { name: format!("{index:064}"), rack: "r".repeat(64), ..entry }
+    ServerEntry {
+        name: format!("{index:064}"),
+        rack: "r".repeat(64),
+        host: Some("h".repeat(64)),
+        ..entry
+    }
 }
 
 #[tokio::test(start_paused = true)]

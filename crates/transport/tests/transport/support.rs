@@ -36,12 +36,13 @@ pub fn create_entry(seed: u8, address: &str) -> ServerEntry {
         rack: "rack".into(),
         state: ServerState::Active,
         weight: 1,
+        host: None,
     }
 }
 
 pub fn sign_roster(serial: u64, edit: impl FnOnce(&mut Roster)) -> SignedRoster {
     let servers = vec![create_entry(SERVER, "memory:1")];
-    let mut roster = Roster { serial, servers, revoked_keys: Vec::new() };
+    let mut roster = Roster { serial, servers, revoked_keys: Vec::new(), feature_level: 0 };
     edit(&mut roster);
     create_key(AUTHORITY).sign_record(roster)
 }

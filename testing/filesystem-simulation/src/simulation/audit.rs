@@ -24,7 +24,7 @@ async fn list_live_files(grid: &SimulatedGrid) -> anyhow::Result<BTreeSet<FileId
         loop {
             let request = Request::ListShares { after };
             let reply = manager.get_pool().send(server_id, Lane::Bulk, request, None).await?;
-            let Ok(Some((shares, _))) = reply.clone().map(Reply::into_share_page) else {
+            let Ok(Reply::Shares(shares)) = reply else {
                 bail!("server {server} replied {reply:?}")
             };
             if shares.is_empty() {

@@ -46,11 +46,17 @@ fn create_roster(serial: u64) -> RosterCell {
         rack: "rack".into(),
         state: ServerState::Active,
         weight: 1,
+        host: None,
     };
     let seeds = if serial < CALLER_SERIAL { &[SERVER][..] } else { &[SERVER, CALLER] };
     let servers = seeds.iter().map(create_entry).collect();
     let authority = create_key(AUTHORITY);
-    let signed = authority.sign_record(Roster { serial, servers, revoked_keys: Vec::new() });
+    let signed = authority.sign_record(Roster {
+        serial,
+        servers,
+        revoked_keys: Vec::new(),
+        feature_level: 0,
+    });
     RosterCell::new(VerifiedRoster::new(authority.get_public_key(), signed).unwrap())
 }
 

@@ -52,7 +52,7 @@ impl Model {
         (share.server, share.index) = (build_server_id(server), self.servers[server].index);
         let result = update(&mut share);
         if !self.scenario.has_audits {
-            share.control.trailer.retained_votes.clear();
+            share.control.retained_votes.clear();
         }
         (share.server, share.index) = (stored.server, stored.index);
         (result, (share != *stored).then(|| store_share(share)))

@@ -7,7 +7,7 @@ use truckee_format::{
     Ballot, Proposal, ProposalBody, ProposalKind, PublicKey, ShareIndex, SignedBallot,
     SignedProposal, Version,
 };
-use truckee_protocol::machine::share::ControlTrailer;
+use truckee_protocol::machine::share::LeaseControl;
 use truckee_protocol::{
     ClientId, LeaseCaller, LeaseMode, LeaseRecord, LeaseRequest, LeaseTable, Refusal, Reply,
     Response, ShareSet, SignedPlacement,
@@ -24,7 +24,7 @@ const WRITER_ID: ClientId = ClientId(99);
 struct Share {
     table: LeaseTable,
     promised: Option<SignedBallot>,
-    trailer: ControlTrailer,
+    lease_control: LeaseControl,
     /// Whether it holds the writer's change for the next version.
     is_holder: bool,
     has_confirmed: bool,
@@ -37,21 +37,26 @@ impl Share {
         if let Some(rival) = self.promised.as_ref().filter(|it| it.content > ballot) {
             return Err(Refusal::Preempted(rival.clone()));
         }
-        self.trailer
+        self.lease_control
             .displaced_ballots
             .raise_promised(&mut self.promised, &sign_record(ballot).into());
         Ok(())
     }
 
     fn log_leases(&mut self, now: Duration) {
-        self.trailer.leases = self.table.build_record(FILE_ID, now).into_durable();
+        self.lease_control.leases = self.table.build_record(FILE_ID, now).into_durable();
     }
 
     fn adopt_ballots(&mut self, peer: &Self) {
-        for ballot in peer.promised.iter().chain(peer.trailer.displaced_ballots.list_ballots()) {
-            self.trailer.displaced_ballots.raise_promised(&mut self.promised, ballot);
+        for ballot in
+            peer.promised.iter().chain(peer.lease_control.displaced_ballots.list_ballots())
+        {
+            self.lease_control.displaced_ballots.raise_promised(&mut self.promised, ballot);
         }
-        peer.trailer.shared_ballot.iter().for_each(|it| self.trailer.raise_shared_ballot(it));
+        peer.lease_control
+            .shared_ballot
+            .iter()
+            .for_each(|it| self.lease_control.raise_shared_ballot(it));
         self.is_holder |= peer.is_holder;
         self.has_confirmed |= peer.has_confirmed;
     }
@@ -175,7 +180,7 @@ impl Shares {
                 if let Some(rival) = table.find_exclusive_rival(FILE_ID, *client_id, now) {
                     return Err(Refusal::Leased(rival));
                 }
-                share.trailer.raise_shared_ballot(ballot);
+                share.lease_control.raise_shared_ballot(ballot);
                 return Ok(Reply::Done);
             }
             other => unreachable!("no client of the model sends {other:?}"),
@@ -184,14 +189,14 @@ impl Shares {
         if matches!(&request, LeaseRequest::Acquire(claim) if claim.mode == LeaseMode::Exclusive) {
             share.promise_ballot(client_id.build_ballot(round_id as u64, 0))?;
         }
-        let Share { promised, trailer, .. } = share;
+        let Share { promised, lease_control, .. } = share;
         Ok(Reply::LeaseUpdated {
             fence_version,
-            rival_ballot: trailer
+            rival_ballot: lease_control
                 .displaced_ballots
                 .find_rival(promised.as_ref(), client_id)
                 .cloned(),
-            shared_ballot: trailer.shared_ballot.as_ref().map(|ballot| ballot.content),
+            shared_ballot: lease_control.shared_ballot.as_ref().map(|ballot| ballot.content),
             open_proposal,
         })
     }
@@ -211,7 +216,7 @@ impl Shares {
             }
             share.table = LeaseTable::default();
             if self.mutation != Some(LockMutation::RestartForgetsLeases) {
-                share.table.inherit_record(FILE_ID, share.trailer.leases.clone(), self.now);
+                share.table.inherit_record(FILE_ID, share.lease_control.leases.clone(), self.now);
             }
         }
         let peers = self.honest_shares.iter();

@@ -131,7 +131,8 @@ impl Coalition {
         let mut memory = self.0.lock();
         let records = memory.files.entry(file_id).or_default();
         match request {
-            FileRequest::Create(placement) | FileRequest::InstallPlacement { placement, .. } => {
+            FileRequest::Create { placement, .. }
+            | FileRequest::InstallPlacement { placement, .. } => {
                 records.placement = Some(placement.clone())
             }
             FileRequest::Promise { ballot, .. } => push_distinct(&mut records.ballots, ballot),

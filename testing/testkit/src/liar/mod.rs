@@ -170,7 +170,10 @@ impl Interceptor for Liar {
             && let Outcome::Ready(Ok(Reply::Placement(placement))) =
                 handler.handle_request(caller, Request::File(file_id, FileRequest::Locate))
         {
-            self.coalition.observe_request(file_id, &FileRequest::Create(placement));
+            self.coalition.observe_request(
+                file_id,
+                &FileRequest::Create { placement, uses_reserve: false, needs_sync: false },
+            );
         }
         let (lie, mut random) = self.choose_lie(caller.key);
         let (server_key, pool) = self.server.lock().clone().unzip();

@@ -245,7 +245,8 @@ impl Observer {
                 self.fire_triggers(caller, Phase::Commit);
                 self.observe_root(server, caller, root);
             }
-            FileRequest::Create(placement) | FileRequest::InstallPlacement { placement, .. } => {
+            FileRequest::Create { placement, .. }
+            | FileRequest::InstallPlacement { placement, .. } => {
                 self.observations.lock().ledger.record_placement(placement)
             }
             FileRequest::ReadRange { view: View::Accepted(_), .. } => {

@@ -92,7 +92,7 @@ fn forge_requests(request: &FileRequest, key: &SigningKey) -> Vec<FileRequest> {
                 .chain([stage])
                 .collect()
         }
-        FileRequest::Create(placement) => forge_records(placement, key, |certificate| {
+        FileRequest::Create { placement, .. } => forge_records(placement, key, |certificate| {
             certificate.placement.epoch = Epoch(1);
             certificate.placement.members.reverse();
         })
@@ -146,7 +146,7 @@ async fn replay_and_forge_requests(rack_count: usize) {
                 pool.send(grid.get_server_id(*server), Lane::Interactive, request, proof_key).await
             };
             let response = send_request(request.clone()).await.unwrap();
-            if let FileRequest::Create(_)
+            if let FileRequest::Create { .. }
             | FileRequest::Promise { .. }
             | FileRequest::Propose { .. } = request
             {

@@ -140,7 +140,9 @@ fn silent_server_does_not_hold_up_the_retry_after_a_reset() {
     for delay_ms in 0..CREATION_MS {
         run_simulation(async {
             let grid = start_grid(5, 0);
-            drop_requests(&grid, &[9], |request| matches!(request, FileRequest::Create(_)));
+            drop_requests(&grid, &[9], |request| {
+                matches!(request, FileRequest::Create { needs_sync: false, .. })
+            });
             let file = create_under_resets(&grid, &[0, 1], &[delay_ms]).await;
             assert_eq!(list_missing_servers(&grid, &file.unwrap()).await, [9], "{delay_ms}");
         });
@@ -152,7 +154,9 @@ fn request_that_is_lost_after_the_creation_returns_is_repeated() {
     for downtime_ms in [0, 3000] {
         run_simulation(async {
             let grid = start_grid(10, 0);
-            drop_requests(&grid, &[0, 1], |request| matches!(request, FileRequest::Create(_)));
+            drop_requests(&grid, &[0, 1], |request| {
+                matches!(request, FileRequest::Create { needs_sync: false, .. })
+            });
             let (file, _) = create_filled_file(&grid, 8192).await;
             kill_servers(&grid, &[0, 1]);
             sleep(Duration::from_millis(downtime_ms)).await;
@@ -167,7 +171,9 @@ fn share_from_a_repeated_request_syncs_before_it_votes() {
     run_simulation(async {
         let grid = start_grid(10, 0);
         drop_requests(&grid, &grid.list_servers(), |request| *request == FileRequest::Inspect);
-        drop_requests(&grid, &[0], |request| matches!(request, FileRequest::Create(_)));
+        drop_requests(&grid, &[0], |request| {
+            matches!(request, FileRequest::Create { needs_sync: false, .. })
+        });
         let (file, contents) = create_filled_file(&grid, 8192).await;
         grid.get_network().reset_connections(grid.get_node(0), 100);
         sleep(Duration::from_secs(5)).await;
@@ -188,7 +194,9 @@ fn shares_of_an_abandoned_creation_do_not_count_as_waiting() {
     run_simulation(async {
         let grid = start_grid(10, 0);
         let servers = grid.list_servers();
-        drop_requests(&grid, &servers[3..], |request| matches!(request, FileRequest::Create(_)));
+        drop_requests(&grid, &servers[3..], |request| {
+            matches!(request, FileRequest::Create { needs_sync: false, .. })
+        });
         assert!(grid.create_client().create_file(Encoding::THREE_OF_TEN, 0).await.is_err());
         start_servers(&grid, &servers[..3]);
         sleep(Duration::from_secs(30)).await;

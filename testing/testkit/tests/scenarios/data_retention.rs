@@ -110,7 +110,12 @@ fn lost_shares_are_kept_while_the_file_lacks_a_write_quorum() {
             let request = Request::File(file_id, request);
             manager.client.get_pool().send(server_id, Lane::Interactive, request, Some(key))
         };
-        let creation = send_request(FileRequest::Create(placement.clone())).await;
+        let creation = send_request(FileRequest::Create {
+            placement: placement.clone(),
+            uses_reserve: false,
+            needs_sync: false,
+        })
+        .await;
         assert!(matches!(creation, Ok(Err(Refusal::Invalid(_)))), "{creation:?}");
         let request = FileRequest::PrepareTarget { placement, share_index: ShareIndex(0) };
         assert_eq!(send_request(request).await, Ok(Err(Refusal::Syncing)));

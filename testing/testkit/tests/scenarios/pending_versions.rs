@@ -109,7 +109,17 @@ fn acknowledged_first_version_without_a_root_is_not_an_abandoned_creation() {
         certificate.placement.file_id = writer.capability.get_file_id();
         let placement = Arc::new(writer.get_signing_key().sign_record(certificate));
         for index in 0..10 {
-            writer.send_request(index, FileRequest::Create(placement.clone())).await.unwrap();
+            writer
+                .send_request(
+                    index,
+                    FileRequest::Create {
+                        placement: placement.clone(),
+                        uses_reserve: false,
+                        needs_sync: false,
+                    },
+                )
+                .await
+                .unwrap();
         }
         let mut edit = writer.build_edit(1);
         (edit.body.version, edit.body.parent) = (Version(1), Hash::HOLE);

@@ -97,16 +97,21 @@ fn each_request_needs_its_role_and_key() {
         let FileRequest::Propose { epoch, proposal, .. } = get_recorded("Propose") else {
             panic!()
         };
-        let FileRequest::Create(placement) = get_recorded("Create") else { panic!() };
+        let FileRequest::Create { placement, .. } = get_recorded("Create") else { panic!() };
+        let build_creation = |uses_reserve, needs_sync| FileRequest::Create {
+            placement: placement.clone(),
+            uses_reserve,
+            needs_sync,
+        };
         let lease = |request| FileRequest::Lease { epoch, request };
         let FileRequest::PromiseWithLease { claim, .. } = get_recorded("PromiseWithLease") else {
             panic!()
         };
         // A letter is a role that may send the request, in upper case with the file's key.
         let file_requests = [
-            (FileRequest::Create(placement.clone()), WRITERS),
-            (FileRequest::CreateInReserve(placement.clone()), WRITERS),
-            (FileRequest::CreateUnsynced(placement.clone()), WRITERS),
+            (build_creation(false, false), WRITERS),
+            (build_creation(true, false), WRITERS),
+            (build_creation(false, true), WRITERS),
             (get_recorded("Promise"), WRITERS),
             (get_recorded("PromiseWithLease"), WRITERS),
             (get_recorded("Propose"), WRITERS),

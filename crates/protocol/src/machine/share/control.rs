@@ -6,22 +6,18 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{ShareIndex, SignedBallot, SignedProposal, SignedRoot, Version, VersionByte};
 
-use crate::votes::implement_extended_encoding;
+use super::control_v1::decode_control_v1;
 use crate::{
     CastVote, DisplacedBallots, Epoch, FastVotes, Incarnation, LeaseRecord, MembershipState,
     PlacementRegister, ServerId, SignedPlacement, SignedTombstone, get_root_version,
 };
 
-/// The last fields of [`Control`]. The default has no bytes, as in the records of earlier releases.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct ControlTrailer {
-    /// A proposal that the share holds without blocks. It replaces the one in the store.
-    pub(super) hash_only_proposal: Option<Arc<SignedProposal>>,
-    /// The replaced votes that an audit may still need, oldest first.
-    pub retained_votes: Vec<CastVote>,
-    /// The version whose decision an audit has found overridden.
-    pub forked_version: Option<Version>,
-    /// The ballots that `promised` hides. The default has no bytes.
+const CONTROL_VERSION: u8 = 2;
+
+/// The part of [`Control`] that leases need.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct LeaseControl {
+    /// The ballots that `promised` hides.
     pub displaced_ballots: DisplacedBallots,
     /// The highest ballot that a shared lease of another client has followed.
     pub shared_ballot: Option<SignedBallot>,
@@ -29,27 +25,7 @@ pub struct ControlTrailer {
     pub leases: LeaseRecord,
 }
 
-impl BorshSerialize for ControlTrailer {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        if *self == Self::default() {
-            return Ok(());
-        }
-        (&self.hash_only_proposal, &self.retained_votes, &self.forked_version).serialize(writer)?;
-        if self.has_lease_state() || self.displaced_ballots != DisplacedBallots::default() {
-            self.displaced_ballots.serialize(writer)?;
-        }
-        if self.has_lease_state() {
-            (&self.shared_ballot, &self.leases).serialize(writer)?;
-        }
-        Ok(())
-    }
-}
-
-impl ControlTrailer {
-    fn has_lease_state(&self) -> bool {
-        self.shared_ballot.is_some() || self.leases != LeaseRecord::default()
-    }
-
+impl LeaseControl {
     /// Raises `shared_ballot` to the authenticated `ballot`, unless it is higher already.
     pub fn raise_shared_ballot(&mut self, ballot: &SignedBallot) {
         if self.shared_ballot.as_ref().is_none_or(|own| own.content < ballot.content) {
@@ -58,34 +34,11 @@ impl ControlTrailer {
     }
 }
 
-impl BorshDeserialize for ControlTrailer {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut bytes = Vec::new();
-        if reader.read_to_end(&mut bytes)? == 0 {
-            return Ok(Self::default());
-        }
-        let (mut rest, mut trailer) = (&bytes[..], Self::default());
-        (trailer.hash_only_proposal, trailer.retained_votes, trailer.forked_version) =
-            BorshDeserialize::deserialize(&mut rest)?;
-        if !rest.is_empty() {
-            trailer.displaced_ballots = BorshDeserialize::deserialize(&mut rest)?;
-        }
-        if !rest.is_empty() {
-            (trailer.shared_ballot, trailer.leases) = borsh::from_slice(rest)?;
-        }
-        if borsh::object_length(&trailer)? != bytes.len() {
-            let message = "the trailer ends with a field that has no value";
-            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-        }
-        Ok(trailer)
-    }
-}
-
 /// The store keeps this record for the server and does not interpret it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Control {
     /// The version of this record's layout.
-    control_version: VersionByte<1>,
+    control_version: VersionByte<CONTROL_VERSION>,
     /// The highest placement that the share has installed.
     pub placement: Arc<SignedPlacement>,
     /// The placement before it, whose members hand their state over.
@@ -106,25 +59,25 @@ pub struct Control {
     pub tombstone: Option<Arc<SignedTombstone>>,
     /// Logged before the proposal that they concern, so only those that match the held one count.
     pub fast_votes: FastVotes,
-    /// The fields that most records lack.
-    pub trailer: ControlTrailer,
+    /// A proposal that the share holds without blocks. It replaces the one in the store.
+    pub(super) hash_only_proposal: Option<Arc<SignedProposal>>,
+    /// The replaced votes that an audit may still need, oldest first.
+    pub retained_votes: Vec<CastVote>,
+    /// The version whose decision an audit has found overridden.
+    pub forked_version: Option<Version>,
+    /// The leases, and the ballots that fence them.
+    pub lease_control: LeaseControl,
 }
 
-implement_extended_encoding!(Control {
-    control_version,
-    placement,
-    previous_placement,
-    incarnation,
-    voted_epoch,
-    is_released,
-    promised,
-    register,
-    synced_boot_id,
-    tombstone,
-    trailer
-});
-
 impl Control {
+    /// Decodes a stored record of any released version.
+    pub fn from_stored_bytes(bytes: &[u8]) -> io::Result<Self> {
+        match bytes.first() {
+            Some(&CONTROL_VERSION) => borsh::from_slice(bytes),
+            _ => decode_control_v1(bytes),
+        }
+    }
+
     /// Describes a share that has never voted.
     pub fn new(placement: Arc<SignedPlacement>, incarnation: Incarnation, boot_id: u128) -> Self {
         Self {
@@ -139,7 +92,10 @@ impl Control {
             synced_boot_id: boot_id,
             tombstone: None,
             fast_votes: FastVotes::default(),
-            trailer: ControlTrailer::default(),
+            hash_only_proposal: None,
+            retained_votes: Vec::new(),
+            forked_version: None,
+            lease_control: LeaseControl::default(),
         }
     }
 
@@ -148,7 +104,7 @@ impl Control {
         &self,
         latest_root: Option<&Arc<SignedRoot>>,
     ) -> Option<&Arc<SignedProposal>> {
-        let proposal = self.trailer.hash_only_proposal.as_ref();
+        let proposal = self.hash_only_proposal.as_ref();
         proposal.filter(|held| held.body.version > get_root_version(latest_root))
     }
 
@@ -177,6 +133,6 @@ impl Control {
 
     /// Raises `promised` to the authenticated `ballot`, unless it is higher already.
     pub fn raise_promised(&mut self, ballot: &SignedBallot) {
-        self.trailer.displaced_ballots.raise_promised(&mut self.promised, ballot);
+        self.lease_control.displaced_ballots.raise_promised(&mut self.promised, ballot);
     }
 }

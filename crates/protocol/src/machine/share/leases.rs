@@ -48,7 +48,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
 
     /// Records that a shared lease has followed the authenticated `ballot`.
     pub fn record_shared_use(&mut self, ballot: &SignedBallot) -> Result<(), Refusal> {
-        self.log_vote(|control| control.trailer.raise_shared_ballot(ballot))
+        self.log_vote(|control| control.lease_control.raise_shared_ballot(ballot))
     }
 
     /// Inherits the leases in `record`, which merges those of a handover, unless the share's own still count: it

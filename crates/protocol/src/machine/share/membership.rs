@@ -90,7 +90,10 @@ impl<H: ShareHost> ShareMachine<'_, H> {
                 .displaced_ballots
                 .list_ballots()
                 .for_each(|ballot| control.raise_promised(ballot));
-            report.shared_ballot.iter().for_each(|it| control.trailer.raise_shared_ballot(it));
+            report
+                .shared_ballot
+                .iter()
+                .for_each(|it| control.lease_control.raise_shared_ballot(it));
         })
     }
 

@@ -5,6 +5,7 @@
 
 mod cache_leases;
 mod control;
+mod control_v1;
 mod leases;
 mod membership;
 mod memory;
@@ -15,7 +16,7 @@ mod writer_votes;
 
 use std::sync::Arc;
 
-pub use control::{Control, ControlTrailer};
+pub use control::{Control, LeaseControl};
 pub use memory::MemoryShare;
 pub use reads::{ReadAccess, ReadGrant};
 use truckee_format::{Ballot, ShareIndex, SignedProposal, SignedRoot, Version};
@@ -169,7 +170,7 @@ pub trait ShareHost: Sized {
     /// Returns the answer to an audit of `version`. It has a root only if that is the latest.
     fn build_version_votes(&self, version: Version) -> VersionVotes {
         let Acceptor { accepted, latest_root, .. } = self.get_acceptor();
-        let mut votes = self.get_control().trailer.retained_votes.clone();
+        let mut votes = self.get_control().retained_votes.clone();
         votes.extend(self.get_current_vote());
         votes.retain(|vote| vote.subject.version == version);
         VersionVotes {
@@ -191,8 +192,8 @@ pub trait ShareHost: Sized {
             voted_epoch: control.voted_epoch,
             acceptor: self.build_acceptor_report(),
             register: control.register.clone(),
-            displaced_ballots: control.trailer.displaced_ballots.clone(),
-            shared_ballot: control.trailer.shared_ballot.clone(),
+            displaced_ballots: control.lease_control.displaced_ballots.clone(),
+            shared_ballot: control.lease_control.shared_ballot.clone(),
             leases: self.build_lease_record(),
             retention: crate::RetentionReport::default(),
         }
@@ -241,21 +242,24 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         if self.host.get_pinned_parent().is_some_and(|version| root.version > version.get_next()) {
             self.host.log_pinned_parent(None)?;
         }
-        let Control { fast_votes: votes, trailer, .. } = self.host.get_control();
+        let Control { fast_votes: votes, retained_votes, hash_only_proposal, .. } =
+            self.host.get_control();
         if votes.list_subjects().next().is_none()
             && votes.recovery_promise.is_none()
-            && trailer.retained_votes.is_empty()
-            && trailer.hash_only_proposal.is_none()
+            && retained_votes.is_empty()
+            && hash_only_proposal.is_none()
         {
             return Ok(());
         }
         // The root is logged first, so no crash loses both it and the votes that it replaces.
-        self.update_control(|Control { fast_votes: votes, trailer, .. }| {
-            trailer.retained_votes.retain(|vote| vote.subject.digest != root.proposal_digest);
-            trailer.hash_only_proposal.take_if(|held| held.body.version <= root.version);
-            votes.remove_subjects(|subject| subject.version <= root.version);
-            votes.recovery_promise.take_if(|ballot| ballot.origin.body.version <= root.version);
-        })
+        self.update_control(
+            |Control { fast_votes: votes, retained_votes, hash_only_proposal, .. }| {
+                retained_votes.retain(|vote| vote.subject.digest != root.proposal_digest);
+                hash_only_proposal.take_if(|held| held.body.version <= root.version);
+                votes.remove_subjects(|subject| subject.version <= root.version);
+                votes.recovery_promise.take_if(|ballot| ballot.origin.body.version <= root.version);
+            },
+        )
     }
 
     /// Pins the applied version if it is the parent of `version`, which may have fewer than W holders.

@@ -13,7 +13,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
     pub fn retain_current_vote(&mut self) -> Result<(), H::Error> {
         let Some(current) = self.host.get_current_vote() else { return Ok(()) };
         self.update_control(|control| {
-            let votes = &mut control.trailer.retained_votes;
+            let votes = &mut control.retained_votes;
             match votes.iter_mut().find(|vote| vote.subject == current.subject) {
                 Some(vote) => vote.is_confirmed |= current.is_confirmed,
                 None => {
@@ -31,11 +31,11 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         proposal: &SignedProposal,
     ) -> Result<(), H::Error> {
         self.retain_current_vote()?;
-        if self.host.get_control().trailer.retained_votes.is_empty() {
+        if self.host.get_control().retained_votes.is_empty() {
             return Ok(());
         }
         self.update_control(|control| {
-            let votes = &mut control.trailer.retained_votes;
+            let votes = &mut control.retained_votes;
             votes.retain(|vote| !proposal.body.is_withdrawal_of(&vote.subject.digest))
         })
     }
@@ -58,9 +58,9 @@ impl<H: ShareHost> ShareMachine<'_, H> {
     ) -> Result<(), H::Error> {
         self.update_control(|control| match verdict {
             AuditVerdict::Consistent => {
-                control.trailer.retained_votes.retain(|vote| vote.subject != *subject)
+                control.retained_votes.retain(|vote| vote.subject != *subject)
             }
-            AuditVerdict::Overridden => control.trailer.forked_version = Some(subject.version),
+            AuditVerdict::Overridden => control.forked_version = Some(subject.version),
             AuditVerdict::Open => {}
         })
     }

@@ -109,12 +109,11 @@ impl<H: ShareHost> ShareMachine<'_, H> {
             Some(payload) => self.host.log_proposal(&proposal, payload)?,
             None if is_stored => self.host.log_proposal(&proposal, &H::Payload::default())?,
             None => {
-                return self
-                    .update_control(|control| control.trailer.hash_only_proposal = Some(proposal));
+                return self.update_control(|control| control.hash_only_proposal = Some(proposal));
             }
         }
         if was_hash_only {
-            self.update_control(|control| control.trailer.hash_only_proposal = None)?;
+            self.update_control(|control| control.hash_only_proposal = None)?;
         }
         Ok(())
     }
