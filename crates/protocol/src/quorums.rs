@@ -247,6 +247,20 @@ impl Quorums {
         peers.count_shares() + 1 >= usize::from(self.read)
     }
 
+    /// Returns N - L, the fewest shares that two racks leave.
+    pub fn count_shares_outside_two_racks(&self, encoding: &Encoding) -> usize {
+        encoding.total_shares().saturating_sub(self.two_rack_shares.into())
+    }
+
+    /// Returns T, the number of shares without a sign of rollback from which a restarted share syncs.
+    /// It is W, unless two racks leave fewer.
+    ///
+    /// T shares include T + W - N of every write quorum, so that many must lie or be on undetected old
+    /// disks to hide a vote.
+    pub fn get_restart_quorum(&self, encoding: &Encoding) -> usize {
+        self.count_shares_outside_two_racks(encoding).min(self.write.into()).max(self.read.into())
+    }
+
     /// Returns whether a reader may return a root that `holders` have, when no other server answers.
     ///
     /// Where two racks can leave fewer than W servers, R suffice, so that reads outlive the racks.

@@ -43,6 +43,8 @@ pub enum Milestone {
     SyncAfterRollback,
     /// A restarted share adopted an unfinished write.
     SyncRecovery,
+    /// After the faults of a run, restarted shares needed one of three silent servers.
+    SyncAwaitedServer,
     /// A power loss took back a root.
     LostRoot,
     /// A share finished a handover.
@@ -78,7 +80,10 @@ pub enum Milestone {
 impl Milestone {
     /// Returns whether only a scenario with restarts reaches the milestone.
     pub fn needs_restart(self) -> bool {
-        matches!(self, Self::SyncAfterRollback | Self::SyncRecovery | Self::LostRoot)
+        matches!(
+            self,
+            Self::SyncAfterRollback | Self::SyncRecovery | Self::SyncAwaitedServer | Self::LostRoot
+        )
     }
 }
 

@@ -48,7 +48,8 @@ impl Transition<'_> {
         self.state.have_faults_stopped = true;
         for &server in &self.model.scenario.silent_servers {
             let node = self.state.get_node_mut(server);
-            (node.share, node.synced_share, node.is_silent) = (None, None, true);
+            (node.offline_share, node.synced_share) = (node.share.take(), None);
+            node.is_silent = true;
         }
     }
 }
@@ -123,6 +124,23 @@ impl Run<'_> {
                     .iter()
                     .any(|id| self.model.can_fetch_version(&self.state, *id, root))
             })
+    }
+
+    /// Returns a silent server if restarted shares must wait for one: three are silent, and k - 1 members
+    /// hold an open proposal. Three old disks and an acknowledged write give the same answers.
+    fn find_awaited_server(&self) -> Option<usize> {
+        let is_ambiguous = self.state.history.placements.iter().any(|id| {
+            let members = self.model.placements[*id].members.iter();
+            let proposals = members.filter_map(|it| self.state.get_share(*it)?.get_open_proposal());
+            proposals.clone().any(|held| {
+                proposals.clone().filter(|other| other.body == held.body).count() + 1
+                    == self.model.encoding.needed_shares()
+            })
+        });
+        match self.model.scenario.silent_servers[..] {
+            [server, _, _] if is_ambiguous && self.state.power_loss_count > 0 => Some(server),
+            _ => None,
+        }
     }
 
     fn find_promised_availability(&self, id: PlacementId) -> Option<Availability> {
@@ -263,7 +281,12 @@ impl Run<'_> {
         if !is_promised && expected.is_none() {
             return Ok(());
         }
-        let are_all_voting = self.repair_members(newest)?;
+        let mut are_all_voting = self.repair_members(newest)?;
+        if !are_all_voting && let Some(server) = self.find_awaited_server() {
+            self.try_step(Step::Server(server, ServerStep::Reconnect))?;
+            self.coverage.add_milestone(Milestone::SyncAwaitedServer);
+            are_all_voting = self.repair_members(newest)?;
+        }
         let promised = self.find_promised_availability(newest);
         if are_all_voting && previous.is_some() {
             self.coverage.add_milestone(Milestone::FinishedMove);

@@ -85,6 +85,12 @@ impl Transition<'_> {
     }
 
     pub(crate) fn run_server_step(&mut self, server: usize, step: ServerStep) -> Option<()> {
+        if step == ServerStep::Reconnect {
+            let share = self.state.nodes[server].offline_share.clone()?;
+            let node = self.state.get_node_mut(server);
+            (node.share, node.offline_share, node.is_silent) = (Some(share), None, false);
+            return Some(());
+        }
         let (scenario, nodes) = (&self.model.scenario, &self.state.nodes);
         let (node, share) = (&nodes[server], self.state.get_share(server)?);
         let is_delivery = matches!(step, ServerStep::Receive(_));
@@ -101,6 +107,7 @@ impl Transition<'_> {
             }
             ServerStep::ReceiveForgery(position) => self.forge_certificates(server, position)?,
             ServerStep::CatchUp => self.catch_up(server)?,
+            ServerStep::Reconnect => unreachable!("a server with a share is not silent"),
             ServerStep::SyncLog => {
                 require(node.synced_share.is_some())?;
                 self.sync_log(server);

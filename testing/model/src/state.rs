@@ -22,13 +22,15 @@ pub(crate) struct Node {
     pub(crate) synced_share: Option<Hashed<MemoryShare>>,
     /// The share to which a rollback returns.
     pub(crate) snapshot: Option<Hashed<MemoryShare>>,
+    /// The share of a server that is silent in the progress check.
+    pub(crate) offline_share: Option<Hashed<MemoryShare>>,
     /// The highest incarnation that the server has had.
     pub(crate) last_incarnation: Incarnation,
     pub(crate) was_wiped: bool,
     pub(crate) was_rolled_back: bool,
     /// Whether the roster marks the server lost.
     pub(crate) is_lost: bool,
-    /// Whether the server will never answer again.
+    /// Whether the server answers no request.
     pub(crate) is_silent: bool,
 }
 

@@ -61,6 +61,8 @@ pub(crate) enum ServerStep {
     LosePower,
     /// Restarts on the snapshot, or on the initial share if it has taken none.
     RollBack,
+    /// Answers again after it was silent in the progress check.
+    Reconnect,
 }
 
 impl Model {

@@ -93,11 +93,12 @@ fn undetected_old_disks_in_all_but_two_racks_break_freshness() {
     assert_eq!(find_property(build_scenario), Some(Property::Freshness));
 }
 
-/// Until its root is durable, a fast write needs k holders among the servers that answer.
+/// The bound is T + W - N = 3, whether or not the write has a root.
 #[test]
-fn fewer_undetected_old_disks_hide_a_fast_write_without_a_root() {
-    let scenario = build_old_disk_scenario();
-    let build_scenario = |_| Scenario { bodies: Bodies::Fast, ..scenario.clone() };
+fn hiding_a_fast_write_without_a_root_takes_as_many_undetected_old_disks() {
+    let scenario = Scenario { bodies: Bodies::Fast, ..build_old_disk_scenario() };
+    assert_eq!(find_property(|_| scenario.clone()), None);
+    let build_scenario = |_| Scenario { rollback_count: 3, ..scenario.clone() };
     assert_eq!(find_property(build_scenario), Some(Property::Freshness));
 }
 

@@ -163,8 +163,12 @@ fn target_may_replace_a_retired_share_before_its_successor_has_joined() {
 }
 
 #[test]
-fn restarts_block_nothing_with_three_silent_servers() {
-    check_randomly("restarts", 2000, &[LostRoot, SyncRecovery, FinishedMove, FinalWrite]);
+fn restarts_with_three_silent_servers_need_one_of_them_only_for_a_proposal_with_two_holders() {
+    check_randomly(
+        "restarts",
+        2000,
+        &[LostRoot, SyncRecovery, SyncAwaitedServer, FinishedMove, FinalWrite],
+    );
 }
 
 #[test]

@@ -90,7 +90,7 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
             add_old_disks_to_nine_racks(3, Rollbacks::Undetected)
         }
         WitnessedPeerCountsAsRestarted => random::build_restart_scenario(0),
-        RolledBackShareCounts => add_rollbacks(1, add_creator(1, majority)),
+        RolledBackShareCounts => add_rollbacks(2, add_creator(1, build_grid(2, 5, 1))),
         SyncSkipsBallot | SyncSkipsProposal => {
             add_rollbacks(1, add_creator_and_rival(add_fast_bodies(majority)))
         }

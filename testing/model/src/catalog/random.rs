@@ -190,7 +190,8 @@ fn build_witnessed_scenario(seed: u64) -> Scenario {
     }
 }
 
-/// Servers lose power while writers die. Three are then silent, and the other seven must serve.
+/// Servers lose power while writers die. Three are then silent, and the other seven must serve. If
+/// exactly two of them hold a proposal without a root, they must serve once any one server returns.
 pub(super) fn build_restart_scenario(seed: u64) -> Scenario {
     Scenario { power_loss_count: 20, ..build_dead_writer_scenario(seed) }
 }

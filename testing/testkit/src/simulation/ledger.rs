@@ -314,24 +314,6 @@ impl Ledger {
         counts
     }
 
-    /// Returns whether a fast version is acknowledged, none of `running_servers` has received its root,
-    /// and none of `stopped_servers` has synced it.
-    pub(super) fn has_undelivered_fast_root(
-        &self,
-        running_servers: &[ServerId],
-        stopped_servers: &[ServerId],
-    ) -> bool {
-        let acknowledged = self.versions.iter().filter(|(_, record)| record.is_acknowledged);
-        let latest: BTreeMap<_, _> =
-            acknowledged.map(|((file_id, version), it)| (*file_id, (*version, it))).collect();
-        latest.into_iter().any(|(file_id, (version, record))| {
-            let mut roots = self.list_durable_roots(file_id);
-            record.tallies.values().any(|tally| tally.is_fast)
-                && !running_servers.iter().any(|id| record.root_recipients.contains_key(id))
-                && !roots.any(|(id, root)| root.version >= version && stopped_servers.contains(&id))
-        })
-    }
-
     /// Lists the authentic roots of `version`, in any branch, that keep their parent's contents.
     pub(super) fn list_empty_roots(
         &self,

@@ -53,8 +53,16 @@ pub(super) async fn roll_back_disks(world: &World, random: &mut Random, duration
     let mut others = world.files[0].holders.clone();
     others.retain(|server| !world.unreliable_servers.contains(server));
     let others = random.choose_subset(&others, usize::MAX);
-    let (missing, current) = others.split_at(world.count_spare_servers());
-    let mut down = &current[random.choose_item(&[0, 0, 1, 2]).min(current.len())..];
+    // With at most N - F servers missing, a write is acknowledged without confirmations.
+    let fast_quorum = world.files[0].quorums.get_fast_quorum(&world.plan.encoding);
+    let fast_spare_count = world.plan.encoding.total_shares() - fast_quorum;
+    let mut missing_count = world.count_spare_servers();
+    let mut down_counts = [0, 0, 1, 2];
+    if fast_spare_count < missing_count && random.choose_item(&[false, true, true]) {
+        (missing_count, down_counts) = (fast_spare_count, [0, 2, 3, 3]);
+    }
+    let (missing, current) = others.split_at(missing_count);
+    let down = &current[random.choose_item(&down_counts).min(current.len())..];
 
     missing.iter().for_each(|server| grid.kill_server(*server));
     world.unreliable_servers.iter().for_each(|server| world.take_snapshot(*server));
@@ -62,28 +70,7 @@ pub(super) async fn roll_back_disks(world: &World, random: &mut Random, duration
     // A server that is rolled back while a round counts its reply is a liar in that round.
     let clients = world.state.lock().clients.clone();
     clients.iter().for_each(|(_, node)| grid.get_network().kill_process(*node));
-    // Old disks can adopt an acknowledged version without a root only from k running holders. With
-    // fewer, the state is that of a power loss during an unfinished write: see docs/rollbacks.md.
-    let survivors = current.iter().filter(|server| !down.contains(server));
-    let [running_ids, stopped_ids] = [true, false].map(|is_running| {
-        let servers = survivors.clone().filter(|server| grid.is_running(**server) == is_running);
-        servers.map(|server| grid.get_server_id(*server)).collect::<Vec<_>>()
-    });
     let mut old_disks = world.unreliable_servers.clone();
-    if !world.plan.may_exceed_rollback_bound
-        && world
-            .observer
-            .inspect_ledger(|it| it.has_undelivered_fast_root(&running_ids, &stopped_ids))
-    {
-        let needed_count = world.plan.encoding.needed_shares();
-        let running_count = current.iter().filter(|server| grid.is_running(**server)).count();
-        down = &down[..down.len().min(running_count.saturating_sub(needed_count))];
-        // If another fault has stopped too many holders, the bound allows only f old disks.
-        if running_count < needed_count.min(current.len()) {
-            old_disks.truncate(world.plan.encoding.tolerated_liars());
-            tracing::info!(running_count, "limiting the rollback to f disks");
-        }
-    }
     // A version that full disks have decided survives only f faults: see docs/full-disks.md.
     let old_ids = Vec::from_iter(old_disks.iter().map(|server| grid.get_server_id(*server)));
     let mut file_ids = world.files.iter().map(|file| file.capability.get_file_id());
