@@ -78,7 +78,7 @@ pub(crate) struct Context {
     pub dirty_run_count: Counter,
     pub checkpoint_progress: Mutex<CheckpointProgress>,
     /// The memory of recently replaced versions.
-    pub retained_bytes: Counter,
+    pub replaced_tree_bytes: Counter,
     /// The records of direct writes whose entries are not committed yet.
     pub unwritten_bytes: Counter,
     pub direct_writes: RecentActivity,
@@ -130,7 +130,7 @@ impl Context {
             dirty_bytes: Counter::default(),
             dirty_run_count: Counter::default(),
             checkpoint_progress: Mutex::default(),
-            retained_bytes: Counter::default(),
+            replaced_tree_bytes: Counter::default(),
             unwritten_bytes: Counter::default(),
             direct_writes: RecentActivity::default(),
             share_cache_bytes: Counter::default(),
@@ -281,7 +281,7 @@ impl Context {
 
     /// Returns the memory of everything that is neither cached nor checkpointed.
     pub fn get_overlay_bytes(&self) -> u64 {
-        let counters = [&self.dirty_bytes, &self.retained_bytes, &self.unwritten_bytes];
+        let counters = [&self.dirty_bytes, &self.replaced_tree_bytes, &self.unwritten_bytes];
         counters.into_iter().map(Counter::get_total).sum()
     }
 }

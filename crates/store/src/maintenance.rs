@@ -160,7 +160,7 @@ impl Maintenance {
     async fn wait_for_retention(&self, snapshot: &CheckpointSnapshot, age: Duration) {
         let (context, start_time) = (&self.registry.context, Instant::now());
         let retention = context.options.retention;
-        while snapshot.has_retained_versions() && self.flush_count.get_total() == 0 {
+        while snapshot.has_replaced_trees() && self.flush_count.get_total() == 0 {
             let delay = match context.needs_checkpoint() || is_short_of_space(context) {
                 _ if context.is_overlay_nearly_full() => Duration::ZERO,
                 true => retention.min(age / 8),

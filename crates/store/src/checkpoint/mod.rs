@@ -90,8 +90,8 @@ impl CheckpointSnapshot {
     }
 
     /// Returns whether the checkpoint would end the retention of a version.
-    pub fn has_retained_versions(&self) -> bool {
-        self.snapshots.iter().any(|snapshot| snapshot.has_retained_versions)
+    pub fn has_replaced_trees(&self) -> bool {
+        self.snapshots.iter().any(|snapshot| snapshot.has_replaced_trees)
     }
 
     /// Writes the checkpoint and returns its position. After an error, a new snapshot can be written.

@@ -72,7 +72,7 @@ pub(crate) struct Snapshot {
     share: Arc<Share>,
     state: State,
     recent_roots: BTreeMap<Version, Arc<SignedRoot>>,
-    pub has_retained_versions: bool,
+    pub has_replaced_trees: bool,
 }
 
 impl Snapshot {
@@ -80,11 +80,11 @@ impl Snapshot {
     pub fn take_after(share: Arc<Share>, position: LogPosition) -> Option<Self> {
         let mut core = share.core.lock();
         core.state.accepted.iter_mut().for_each(|accepted| accepted.payload.freeze_fragments());
-        let (state, has_retained_versions) = (&core.state, !core.retained.is_empty());
+        let (state, has_replaced_trees) = (&core.state, !core.replaced_trees.is_empty());
         let (state, recent_roots) =
             (state.position > position).then(|| (state.clone(), core.recent_roots.clone()))?;
         drop(core);
-        Some(Self { share, state, recent_roots, has_retained_versions })
+        Some(Self { share, state, recent_roots, has_replaced_trees })
     }
 
     pub fn get_file_id(&self) -> FileId {
@@ -103,7 +103,7 @@ impl Snapshot {
     /// were pinned after the snapshot was taken become part of it.
     pub fn end_retention(&mut self) {
         let (mut guard, version) = (self.share.lock(), self.state.get_applied_version());
-        guard.core.retained = guard.core.retained.split_off(&version);
+        guard.core.replaced_trees = guard.core.replaced_trees.split_off(&version);
         for (pin_id, pin) in guard.core.state.pins.iter().filter(|(_, pin)| pin.version < version) {
             Arc::make_mut(&mut self.state.pins).insert(*pin_id, pin.clone());
         }

@@ -179,10 +179,10 @@ impl ShareGuard<'_> {
         }
     }
 
-    /// Expires retained versions, pins and stagings.
+    /// Expires recently replaced versions, pins and stagings.
     pub(crate) fn expire_state(&mut self, checkpointed_position: LogPosition, is_disk_full: bool) {
         let (now, retention) = (Instant::now(), self.share.context.options.retention);
-        self.core.retained.retain(|_, retained| now < retained.replaced_time + retention);
+        self.core.replaced_trees.retain(|_, tree| now < tree.replaced_time + retention);
         self.expire_pins(now, is_disk_full);
         self.expire_stagings(now);
         self.deactivate_if_idle(checkpointed_position);
@@ -194,7 +194,7 @@ impl ShareGuard<'_> {
         if state.position <= checkpointed_position
             && state.stagings.is_empty()
             && state.pins.is_empty()
-            && self.core.retained.is_empty()
+            && self.core.replaced_trees.is_empty()
             && let Some(active_shares) = self.share.active_shares.upgrade()
         {
             self.core.is_active = false;

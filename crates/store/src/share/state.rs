@@ -116,7 +116,7 @@ impl State {
 }
 
 /// A recently replaced version.
-pub(super) struct Retained {
+pub(super) struct ReplacedTree {
     pub tree: Tree,
     pub replaced_time: Instant,
     pub _memory: Charge,
@@ -126,7 +126,7 @@ pub(super) struct Retained {
 #[derive(Default)]
 pub(super) struct Core {
     pub state: State,
-    pub retained: BTreeMap<Version, Retained>,
+    pub replaced_trees: BTreeMap<Version, ReplacedTree>,
     /// The part of the history that is in no history block.
     pub recent_roots: BTreeMap<Version, Arc<SignedRoot>>,
     pub history_blocks: HistoryBlocks,
@@ -148,14 +148,14 @@ pub(super) struct Core {
 }
 
 impl Core {
-    /// Returns the tree of `version`, if it is applied, retained or pinned.
+    /// Returns the tree of `version`, if it is applied, recently replaced or pinned.
     pub fn find_tree(&self, version: Version) -> Option<Tree> {
         if version == Version(0) {
             return Some(Tree::default());
         }
         let find_pinned = || self.state.pins.values().find(|pin| pin.version == version);
         ((version == self.state.get_applied_version()).then_some(&self.state.tree))
-            .or_else(|| Some(&self.retained.get(&version)?.tree))
+            .or_else(|| Some(&self.replaced_trees.get(&version)?.tree))
             .or_else(|| Some(&find_pinned()?.tree))
             .cloned()
     }

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use truckee_format::{Change, DataEffect, NodeId, RootEffect, SignedRoot, StagingId, Version};
 
 use super::runs::LoggedRun;
-use super::state::{Accepted, Core, Retained, State};
+use super::state::{Accepted, Core, ReplacedTree, State};
 use super::{Entry, LoggedEntry, ShareGuard, Status};
 use crate::error::check_node;
 use crate::log::Replayed;
@@ -247,12 +247,12 @@ impl ShareGuard<'_> {
         Ok(Some(next))
     }
 
-    fn retain_version(&mut self, version: Version, tree: Tree) {
+    fn keep_replaced_tree(&mut self, version: Version, tree: Tree) {
         let byte_count = (usize::from(tree.level) + 1) * Link::NODE_BYTES;
-        let _memory = self.share.context.retained_bytes.charge_amount(byte_count as u64);
+        let _memory = self.share.context.replaced_tree_bytes.charge_amount(byte_count as u64);
         self.core
-            .retained
-            .insert(version, Retained { tree, replaced_time: Instant::now(), _memory });
+            .replaced_trees
+            .insert(version, ReplacedTree { tree, replaced_time: Instant::now(), _memory });
     }
 
     /// Makes `state` current.
@@ -285,11 +285,11 @@ impl ShareGuard<'_> {
             self.reserve_accepted_rewrites();
         }
         if ends_data {
-            self.core.retained.clear();
+            self.core.replaced_trees.clear();
         } else if (Version(1)..version).contains(&previous.get_applied_version()) {
             self.core.replaced_record_count +=
                 (previous.tree.count_records() + added_record_count).saturating_sub(record_count);
-            self.retain_version(previous.get_applied_version(), previous.tree);
+            self.keep_replaced_tree(previous.get_applied_version(), previous.tree);
         }
     }
 
@@ -352,11 +352,11 @@ impl ShareGuard<'_> {
         if let Replayed::Entry(LoggedEntry { entry, group_hashes }) = item
             && (self.core.state.status == Status::Intact || matches!(entry, Entry::Remove))
         {
-            // The version may have been retained when a later entry pinned it again.
+            // The version may have been recently replaced when a later entry pinned it again.
             if let Entry::Pin { pin_id, .. } | Entry::Unpin(pin_id) = &entry
                 && let Some(pin) = self.core.state.pins.get(pin_id)
             {
-                self.retain_version(pin.version, pin.tree.clone());
+                self.keep_replaced_tree(pin.version, pin.tree.clone());
             }
             let reader = Reader::for_store(&self.share.context, IoMode::Blocking);
             let next = self.begin_transition(reader, GroupHashes::from_hashes(group_hashes));
@@ -390,7 +390,7 @@ impl ShareGuard<'_> {
     /// Prepares a replayed share for use.
     pub(crate) fn finish_replay(&mut self) {
         // An interrupted checkpoint may have overwritten records of any earlier version.
-        self.core.retained.clear();
+        self.core.replaced_trees.clear();
         self.renew_accepted_staging();
     }
 }
