@@ -1,6 +1,7 @@
 //! What all shares of a store have in common: the files, the log, caches and space accounting.
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 use tokio::time::Instant;
+use truckee_format::FileId;
 
 use crate::cache::Cache;
 use crate::checkpoint::{Catalog, Leaks};
@@ -96,6 +98,9 @@ pub(crate) struct Context {
     pub maintenance_requested: Notify,
     /// Wakes the tick loop of an idle store.
     pub share_activated: Notify,
+    /// The shares whose retained versions' space awaits a measurement.
+    pub unmeasured_shares: Mutex<BTreeSet<FileId>>,
+    pub measurement_requested: Notify,
 }
 
 impl Context {
@@ -142,6 +147,8 @@ impl Context {
             garbage_backoff: Counter::default(),
             maintenance_requested: Notify::new(),
             share_activated: Notify::new(),
+            unmeasured_shares: Mutex::default(),
+            measurement_requested: Notify::new(),
         })
     }
 

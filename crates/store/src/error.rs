@@ -32,7 +32,7 @@ pub enum StoreError {
         /// The first subtree that differs.
         node: NodeId,
     },
-    /// The version is not applied, retained or pinned.
+    /// The version is not applied, recently replaced, pinned or retained.
     #[error("version {version} is not available; the applied version is {applied}")]
     VersionUnavailable {
         /// The requested version.

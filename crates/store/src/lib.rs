@@ -44,6 +44,6 @@ pub use options::{
     MAX_CONTROL_BYTES, MAX_HISTORIC_ROOT_COUNT, MAX_INLINE_BYTES, MAX_NODE_COUNT, MAX_PIN_COUNT,
     MAX_READ_BYTES, MAX_READ_SEGMENTS, MAX_SHARE_STAGING_COUNT, StoreOptions,
 };
-pub use share::{Share, ShareGuard, StagingBase};
+pub use share::{RetainedState, Share, ShareGuard, StagingBase};
 pub use store::{Store, StoreUsage};
-pub use tree::TreeView;
+pub use tree::{ScrubStep, TreeView, VersionSetView};

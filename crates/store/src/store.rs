@@ -18,7 +18,7 @@ use crate::maintenance::Maintenance;
 use crate::reader::{IoMode, Reader, run_inline};
 use crate::registry::Registry;
 use crate::replay::replay_log;
-use crate::share::{Entry, Status};
+use crate::share::{Entry, Status, run_space_measurements};
 use crate::space::{Margin, run_deferred_punches};
 use crate::{
     Disk, IoPriority, LogPosition, MAX_CONTROL_BYTES, Result, Share, StoreError, StoreOptions,
@@ -105,6 +105,7 @@ impl Store {
                 maintenance.run_checkpoints().boxed(),
                 maintenance.run_ticks().boxed(),
                 maintenance.run_leak_searches().boxed(),
+                run_space_measurements(&maintenance.registry).boxed(),
                 maintenance.run_log_growth().boxed(),
                 context.log.run_end_syncs(&*context.disk).boxed(),
                 context.log.run_zero_fill(&*context.disk).boxed(),

@@ -106,7 +106,7 @@ impl<'a> CopySchedule<'a> {
         let kind = match (base, share.get_membership_state()) {
             (StagingBase::Empty, _) => CopyKind::Proposal,
             (StagingBase::Applied, MembershipState::Target) => CopyKind::Move,
-            (StagingBase::Applied, _) => CopyKind::CatchUp,
+            (StagingBase::Applied | StagingBase::Retained(_), _) => CopyKind::CatchUp,
         };
         let state = Mutex::new(State { kind, is_large: false, next_check_time: Instant::now() });
         Self { repair, version: get_root_version(share.store.get_latest_root()), state }

@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{
-    Blob, Change, Encoding, Hash, ShareIndex, SignedProposal, SignedRoot, StagingId, Version,
+    Blob, Change, Encoding, Hash, NodeId, RetainedList, ShareIndex, SignedProposal, SignedRoot,
+    StagingId, Version,
 };
 
 use super::runs::LoggedRun;
+use super::subtree_sharing::SharingTarget;
 use super::{DirectWrite, StagingBase};
 use crate::space::Extent;
 use crate::tree::Geometry;
@@ -54,6 +56,15 @@ pub(crate) enum Entry {
         ttl_ms: u32,
     },
     Unpin(u128),
+    OfferRetainedList(Arc<RetainedList>),
+    InstallRetained(StagingId, Arc<SignedRoot>),
+    ExpireRetained(Version),
+    ShareSubtrees {
+        source: Version,
+        target: SharingTarget,
+        nodes: Vec<NodeId>,
+    },
+    SetRetainedRecordCount(u64),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -74,6 +85,8 @@ impl Entry {
                 | Self::StageHash(..)
                 | Self::DiscardStaging(_)
                 | Self::Unpin(_)
+                | Self::OfferRetainedList(_)
+                | Self::SetRetainedRecordCount(_)
         )
     }
 

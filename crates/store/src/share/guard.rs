@@ -20,9 +20,10 @@ use crate::{LogPosition, MAX_CONTROL_BYTES, MAX_INLINE_BYTES, MAX_NODE_COUNT, Re
 type SpaceCheck = fn(&Context, u64) -> Result<()>;
 
 impl ShareGuard<'_> {
-    /// Returns the disk space of the applied version's records.
+    /// Returns the disk space of the records of the applied and the retained versions.
     pub fn measure_stored_bytes(&self) -> u64 {
         self.core.state.tree.count_records() * self.share.geometry.get_slot_bytes() as u64
+            + self.get_retained_bytes()
     }
 
     /// Returns the number of records in the applied version.
@@ -65,7 +66,7 @@ impl ShareGuard<'_> {
         self.core.state.position
     }
 
-    /// Returns the position of the share's last mutation of a root or the control record.
+    /// Returns the position of the share's last mutation of a root, retained or not, or the control record.
     pub fn get_root_log_position(&self) -> LogPosition {
         self.core.state.root_position
     }
@@ -166,7 +167,8 @@ impl ShareGuard<'_> {
 
     /// Raises the latest root, and applies or drops an accepted proposal of the same version.
     ///
-    /// A `deleted` root is applied whatever was accepted, and frees all data. A root that changes
+    /// A `deleted` root is applied whatever was accepted, and frees all data that it does not retain.
+    /// It is only recorded until [`ShareGuard::find_retained_list`] has its list. A root that changes
     /// nothing is not logged, and no root starts a sync by itself. [`StoreError::Damaged`] means that
     /// the root was recorded, and the proposal could not be applied.
     pub fn record_root(&mut self, root: Arc<SignedRoot>) -> Result<()> {
@@ -234,6 +236,9 @@ impl ShareGuard<'_> {
         self.check_root(&root)?;
         self.check_writable()?;
         self.admit_runs(runs, check_space)?;
+        if !root.retained_digest.is_hole() {
+            self.check_copied_groups(changes)?;
+        }
         self.check_install_space(changes, runs)?;
         let runs = self.share.prepare_runs(runs)?;
         self.submit_entry(Entry::Install { root, changes: changes.to_vec(), runs })

@@ -1,12 +1,15 @@
 //! A share's header block, and the snapshot from which a checkpoint writes it.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{Encoding, FileId, ShareIndex, SignedRoot, Version};
 
 use super::history::{get_window, write_history};
+use super::retained::RetainedVersions;
+use super::retained_space::RetainedSpace;
 use super::state::State;
 use super::{HistoryBlocks, Share, ShareGuard, Status};
 use crate::checkpoint::Transaction;
@@ -45,12 +48,30 @@ pub(crate) struct Header {
     /// Without the applied and the latest root.
     recent_roots: Vec<Arc<SignedRoot>>,
     trees: Vec<StoredTree>,
+    trailer: Trailer,
+}
+
+/// The retained versions and their space. A header without any ends before them.
+struct Trailer(Option<(Arc<RetainedVersions>, RetainedSpace)>);
+
+impl BorshSerialize for Trailer {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.0.is_some() { self.0.serialize(writer) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for Trailer {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        // The end of the header reads as the tag of `None`.
+        Option::deserialize_reader(&mut reader.chain(&[0u8][..])).map(Self)
+    }
 }
 
 impl ShareGuard<'_> {
     /// Fills a new, empty share.
     pub(crate) fn restore_header(&mut self, header: Header, history_blocks: HistoryBlocks) {
-        let Header { mut state, mut recent_roots, trees, .. } = header;
+        let Header { mut state, mut recent_roots, trees, trailer, .. } = header;
+        (state.retained, state.retained_space) = trailer.0.unwrap_or_default();
         for (tree, stored) in state.list_trees_mut().zip(trees) {
             *tree = Tree::from_stored(self.share.geometry, stored);
         }
@@ -63,6 +84,7 @@ impl ShareGuard<'_> {
         self.add_recent_roots(recent_roots);
         self.renew_accepted_staging();
         self.reserve_accepted_rewrites();
+        self.queue_space_measurement();
         self.update_cache_charge();
     }
 }
@@ -146,7 +168,9 @@ impl Snapshot {
         let recent_roots = roots.cloned().collect();
         state.latest_root.take_if(|latest| state.applied_root.as_ref() == Some(latest));
         let identity = Identity { file_id, incarnation, encoding, share_index };
-        Header { identity, state, recent_roots, trees }
+        let trailer = Some((state.retained.clone(), state.retained_space));
+        let trailer = Trailer(trailer.filter(|(retained, _)| !retained.is_empty()));
+        Header { identity, state, recent_roots, trees, trailer }
     }
 
     /// Tells the share that the checkpoint is durable.

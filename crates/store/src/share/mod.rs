@@ -7,10 +7,13 @@ mod history;
 mod pins;
 mod reads;
 mod replay_prefetch;
+mod retained;
+mod retained_space;
 mod rewrites;
 mod runs;
 mod staging;
 mod state;
+mod subtree_sharing;
 mod transition;
 
 use std::collections::BTreeMap;
@@ -22,6 +25,8 @@ pub(crate) use entry::{Entry, LoggedEntry};
 pub(crate) use header::{Header, Identity, Snapshot};
 pub(crate) use history::HistoryBlocks;
 use parking_lot::{Mutex, MutexGuard, RwLockReadGuard};
+pub use retained::RetainedState;
+pub(crate) use retained_space::run_space_measurements;
 pub(crate) use runs::DirectWrite;
 pub use staging::StagingBase;
 use state::Core;
@@ -160,9 +165,18 @@ impl ShareGuard<'_> {
         if self.core.state.is_deleted() { Err(StoreError::ShareRemoved) } else { Ok(()) }
     }
 
+    /// Like [`Self::check_writable`], but a deleted file may stage its retained versions.
+    fn check_stageable(&self) -> Result<()> {
+        if self.get_retained_list().is_empty() {
+            self.check_writable()
+        } else {
+            self.check_intact()
+        }
+    }
+
     fn update_cache_charge(&mut self) {
         let core = &self.core;
-        let content = (&core.state, &core.recent_roots, &core.history_blocks);
+        let content = (&core.state, &core.state.retained, &core.recent_roots, &core.history_blocks);
         let byte_count = SHARE_MEMORY_BYTES + borsh::object_length(&content).unwrap_or(0);
         let counter = &self.share.context.share_cache_bytes;
         self.core.cache_charge = Some(counter.charge_amount(byte_count as u64));

@@ -5,7 +5,7 @@ use truckee_format::{Hash, NodeId, RangeData, SegmentRange, StagingId, View};
 use super::ShareGuard;
 use crate::reader::{IoMode, Reader, run_inline};
 use crate::tree::{GroupHashes, PayloadTree, Tree, TreeReader};
-use crate::{IoPriority, Result, StoreError, TreeView};
+use crate::{IoPriority, Result, StoreError, TreeView, VersionSetView};
 
 impl ShareGuard<'_> {
     fn build_view(&self, tree: Tree, mode: IoMode) -> TreeView {
@@ -18,6 +18,9 @@ impl ShareGuard<'_> {
     fn open_view(&self, view: View, mode: IoMode) -> Result<TreeView> {
         self.check_intact()?;
         let tree = match view {
+            View::Retained(version) if self.get_retained_root(version).is_some() => {
+                self.core.state.get_durable_tree(version)?.clone()
+            }
             View::Version(version) | View::Retained(version) => {
                 let applied = self.get_applied_version();
                 self.core
@@ -36,6 +39,20 @@ impl ShareGuard<'_> {
     /// Returns `view` for reads that do not block.
     pub fn get_view(&self, view: View, priority: IoPriority) -> Result<TreeView> {
         self.open_view(view, IoMode::Async(priority))
+    }
+
+    /// Returns the applied and the retained versions, for reads that do not block.
+    pub fn get_version_set_view(&self, priority: IoPriority) -> Result<VersionSetView> {
+        let (applied_version, retained) = (self.get_applied_version(), &self.core.state.retained);
+        Ok(VersionSetView {
+            applied_version,
+            applied: self.get_view(View::Version(applied_version), priority)?,
+            retained: retained
+                .stored
+                .iter()
+                .map(|(version, it)| (*version, it.tree.clone()))
+                .collect(),
+        })
     }
 
     /// Returns the stagings that a proposal may name.

@@ -1,8 +1,9 @@
 //! Estimates and reserves what a checkpoint rewrites for the mutations of one share.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
-use truckee_format::{Change, MAX_ROOT_BYTES, ProposalBody, RecordRun};
+use truckee_format::{Change, MAX_ROOT_BYTES, ProposalBody, RecordRun, RetainedList};
 
 use super::history::BLOCK_VERSION_COUNT;
 use super::runs::estimate_disk_bytes;
@@ -15,8 +16,13 @@ use crate::tree::find_covering_level;
 
 /// Both copies of a share's index page, and the parts of its header that are not in its state.
 const SHARE_REWRITE_BYTES: usize = 16 << 10;
-/// What a pin or a history block adds to the header and the index entry.
+/// What a tree or a history block adds to the header and the index entry.
 const REFERENCE_BYTES: usize = 192;
+
+/// Returns what `list` and the tree that it retains add to the header and the index entry.
+fn measure_list(list: &RetainedList) -> usize {
+    borsh::object_length(list).unwrap_or(0) + MAX_ROOT_BYTES + REFERENCE_BYTES
+}
 
 impl ShareGuard<'_> {
     /// Returns the most disk space that applying `changes` adds to a checkpoint, apart from records.
@@ -56,12 +62,38 @@ impl ShareGuard<'_> {
         self.check_rewrites(changes, runs, Margin::Quarter)
     }
 
-    /// Like [`ShareGuard::check_install_space`], for accepting `body`. A deletion is always admitted.
+    /// A hole within a group copies the rest of it. If a retained version keeps the original, that
+    /// space does not come back, so the copy is admitted as new records are.
+    pub(super) fn check_copied_groups(&self, changes: &[Change]) -> Result<()> {
+        let geometry = self.share.geometry;
+        let holes = (changes.iter()).filter(|change| {
+            change.hash.is_hole() && change.node.level < geometry.get_group_level()
+        });
+        let groups: BTreeSet<_> = holes.map(|hole| geometry.find_group(hole.node)).collect();
+        let byte_count = groups.len() * geometry.get_group_bytes();
+        self.share.context.check_space_using_reserve(byte_count as u64)
+    }
+
+    /// Like [`ShareGuard::check_install_space`], for accepting `body`. A deletion is always admitted, and
+    /// so is a proposal without changes that frees a retained version.
     pub fn check_proposal_space(&self, body: &ProposalBody, runs: &[RecordRun]) -> Result<()> {
         let is_truncation = self.get_applied_root().is_some_and(|root| body.size < root.size);
         let margin = if is_truncation { Margin::Eighth } else { Margin::Quarter };
-        match self.get_accepted().map(|accepted| &accepted.body) {
-            accepted if body.deleted || accepted == Some(body) => Ok(()),
+        let stored = &self.core.state.retained.stored;
+        let kept_count = body.get_new_retained_list().map_or(stored.len(), |list| {
+            stored.keys().filter(|version| list.find_entry(**version).is_some()).count()
+        });
+        let accepted = self.get_accepted().map(|accepted| &accepted.body);
+        if body.deleted
+            || accepted == Some(body)
+            || (body.changes.is_empty() && kept_count < stored.len())
+        {
+            return Ok(());
+        }
+        if !is_truncation && (kept_count > 0 || body.retains_parent()) {
+            self.check_copied_groups(&body.changes)?;
+        }
+        match accepted {
             // The request's parent root will turn the accepted proposal's reservation into rewrites.
             Some(accepted) if accepted.version < body.version => {
                 let byte_count = self.estimate_change_bytes(&body.changes, runs);
@@ -85,7 +117,13 @@ impl ShareGuard<'_> {
         let mut byte_count = root_count * MAX_ROOT_BYTES
             + match entry {
                 Entry::Create { control, .. } | Entry::SetControl(control) => control.len(),
-                Entry::Accept { proposal, .. } => size_of_val(&proposal.body.changes[..]),
+                Entry::Accept { proposal, .. } => {
+                    let list = proposal.body.get_new_retained_list();
+                    size_of_val(&proposal.body.changes[..])
+                        + list.map_or(0, |list| measure_list(list))
+                }
+                Entry::OfferRetainedList(list) => measure_list(list),
+                Entry::InstallRetained(..) => MAX_ROOT_BYTES + REFERENCE_BYTES,
                 Entry::Pin { .. } | Entry::CreateStaging(..) => REFERENCE_BYTES,
                 _ => 0,
             };
@@ -93,8 +131,8 @@ impl ShareGuard<'_> {
         if std::mem::replace(&mut self.core.charged_generation, generation) != generation {
             let (state, block_count) = (&self.core.state, self.core.history_blocks.len());
             byte_count += SHARE_REWRITE_BYTES
-                + borsh::object_length(state).unwrap_or(0)
-                + (state.pins.len() + block_count) * REFERENCE_BYTES
+                + borsh::object_length(&(state, &state.retained)).unwrap_or(0)
+                + (state.pins.len() + state.retained.stored.len() + block_count) * REFERENCE_BYTES
                 + block_count.min(1) * BLOCK_VERSION_COUNT as usize * MAX_ROOT_BYTES;
         }
         context.rewrite_bytes.add_amount(byte_count as u64);

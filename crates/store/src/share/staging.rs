@@ -30,6 +30,8 @@ pub enum StagingBase {
     Empty,
     /// The applied tree. The staging can be installed only while that tree is applied.
     Applied,
+    /// The tree of this version, which is retained or applied.
+    Retained(Version),
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -50,13 +52,20 @@ impl Staging {
 }
 
 impl State {
-    pub fn create_staging(&mut self, staging_id: StagingId, base: StagingBase) {
+    pub fn create_staging(&mut self, staging_id: StagingId, base: StagingBase) -> Result<()> {
         let mut staging = Staging::default();
-        if base == StagingBase::Applied {
-            staging.tree = self.tree.clone();
-            staging.base = Some((self.stamp, self.get_applied_version()));
+        match base {
+            StagingBase::Empty => {}
+            StagingBase::Applied => {
+                staging.tree = self.tree.clone();
+                staging.base = Some((self.stamp, self.get_applied_version()));
+            }
+            StagingBase::Retained(version) => {
+                staging.tree = self.get_durable_tree(version)?.clone()
+            }
         }
         Arc::make_mut(&mut self.stagings).insert(staging_id, staging);
+        Ok(())
     }
 
     pub fn get_staging(&self, staging_id: StagingId) -> Result<&Staging> {
@@ -135,7 +144,7 @@ impl ShareGuard<'_> {
 
     /// Starts a staging, replacing any with the same `staging_id`.
     pub fn create_staging(&mut self, staging_id: StagingId, base: StagingBase) -> Result<()> {
-        self.check_writable()?;
+        self.check_stageable()?;
         let (context, stagings) = (&self.share.context, self.core.state.stagings.clone());
         let uses = &self.core.staging_uses;
         if !stagings.contains_key(&staging_id) {
@@ -175,7 +184,7 @@ impl ShareGuard<'_> {
     /// Runs may come in any order; ascending order is the fastest. To refill a damaged node in
     /// pieces, pass it to [`ShareGuard::stage_hole`] first. An error may leave a prefix staged.
     pub fn stage_records(&mut self, staging_id: StagingId, run: &RecordRun) -> Result<()> {
-        self.check_writable()?;
+        self.check_stageable()?;
         self.renew_staging(staging_id)?;
         if run.records.is_empty() {
             return Ok(());
@@ -220,7 +229,7 @@ impl ShareGuard<'_> {
 
     /// Stages a node whose hash is known and whose content is not: a leaf, or one of level 4 or more.
     pub fn stage_damage(&mut self, staging_id: StagingId, change: Change) -> Result<()> {
-        self.check_writable()?;
+        self.check_stageable()?;
         check_node(change.node)?;
         self.renew_staging(staging_id)?;
         // The applied tree keeps what the staging copies, so this space does not come back.
@@ -246,7 +255,7 @@ impl ShareGuard<'_> {
     ///
     /// For a sealed staging it only renews the idle timeout.
     pub fn close_staging(&mut self, staging_id: StagingId) -> Result<()> {
-        self.check_writable()?;
+        self.check_stageable()?;
         self.renew_staging(staging_id)?;
         if self.core.state.get_staging(staging_id)?.is_sealed {
             return Ok(());

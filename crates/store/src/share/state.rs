@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::Instant;
-use truckee_format::{Blob, Hash, SignedProposal, SignedRoot, StagingId, Version};
+use truckee_format::{Blob, Hash, RetainedList, SignedProposal, SignedRoot, StagingId, Version};
 
 use super::history::HistoryBlocks;
 use super::pins::{Pin, PinLease};
+use super::retained::RetainedVersions;
+use super::retained_space::RetainedSpace;
 use super::staging::Staging;
 use crate::LogPosition;
 use crate::counter::Charge;
@@ -54,6 +56,11 @@ pub(super) struct State {
     pub stamp: u64,
     pub stagings: Arc<BTreeMap<StagingId, Staging>>,
     pub pins: Arc<BTreeMap<u128, Pin>>,
+    /// A header stores this and the next field at its end.
+    #[borsh(skip)]
+    pub retained: Arc<RetainedVersions>,
+    #[borsh(skip)]
+    pub retained_space: RetainedSpace,
 }
 
 fn get_version(root: &Option<Arc<SignedRoot>>) -> Version {
@@ -79,16 +86,18 @@ impl State {
 
     /// Iterates over all trees, in the order of a header.
     pub fn list_trees_mut(&mut self) -> impl Iterator<Item = &mut Tree> {
+        let retained = Arc::make_mut(&mut self.retained).stored.values_mut();
         ([&mut self.tree].into_iter())
             .chain(self.accepted.iter_mut().map(|accepted| accepted.payload.convert_to_tree()))
             .chain(Arc::make_mut(&mut self.stagings).values_mut().map(|staging| &mut staging.tree))
             .chain(Arc::make_mut(&mut self.pins).values_mut().map(|pin| &mut pin.tree))
+            .chain(retained.map(|version| &mut version.tree))
     }
 
-    /// Returns the records of the applied tree and the stagings, counting shared ones repeatedly.
+    /// Returns the applied, retained and staged records, counting shared ones repeatedly.
     pub fn count_records(&self) -> u64 {
         let staged = self.stagings.values().map(|staging| staging.tree.count_records());
-        self.tree.count_records() + staged.sum::<u64>()
+        self.tree.count_records() + self.retained.count_records() + staged.sum::<u64>()
     }
 
     pub fn raise_latest_root(&mut self, root: &Arc<SignedRoot>) {
@@ -97,20 +106,27 @@ impl State {
         }
     }
 
-    /// Applies `root` with `tree`. Applying the same version again heals it, and its pins.
-    pub fn apply_root(&mut self, root: &Arc<SignedRoot>, tree: Tree) {
-        if root.version > self.get_applied_version() {
-            self.accepted = None;
-        } else {
-            let pins = Arc::make_mut(&mut self.pins).values_mut();
-            pins.filter(|pin| pin.version == root.version).for_each(|pin| pin.tree = tree.clone());
-        }
-        self.raise_latest_root(root);
-        (self.applied_root, self.tree) = (Some(root.clone()), tree);
-        self.stamp = self.stamp.wrapping_add(1);
+    /// Replaces the tree of the applied version, and of its pins, with an equal one.
+    pub fn heal_applied_tree(&mut self, tree: Tree) {
+        let version = self.get_applied_version();
+        let pins = Arc::make_mut(&mut self.pins).values_mut();
+        pins.filter(|pin| pin.version == version).for_each(|pin| pin.tree = tree.clone());
+        (self.tree, self.stamp) = (tree, self.stamp.wrapping_add(1));
     }
 
-    pub fn drop_trees(&mut self) {
+    /// Applies `root` with `tree` and its retained `list`. Applying the same version again heals it.
+    pub fn apply_root(&mut self, root: &Arc<SignedRoot>, tree: Tree, list: Arc<RetainedList>) {
+        if root.version > self.get_applied_version() {
+            self.adopt_retained_list(root, list);
+            (self.tree, self.accepted, self.stamp) = (tree, None, self.stamp.wrapping_add(1));
+        } else {
+            self.heal_applied_tree(tree);
+        }
+        self.raise_latest_root(root);
+        self.applied_root = Some(root.clone());
+    }
+
+    pub fn drop_unretained_trees(&mut self) {
         (self.tree, self.accepted, self.stagings, self.pins) = Default::default();
     }
 }

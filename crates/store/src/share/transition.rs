@@ -7,6 +7,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use truckee_format::{Change, DataEffect, NodeId, RootEffect, SignedRoot, StagingId, Version};
 
+use super::retained_space::RetainedSpace;
 use super::runs::LoggedRun;
 use super::state::{Accepted, Core, ReplacedTree, State};
 use super::{Entry, LoggedEntry, ShareGuard, Status};
@@ -29,18 +30,23 @@ pub(super) struct Transition {
     pub state: State,
     pub editor: Editor,
     /// The records that the entry adds to the applied tree.
-    added_record_count: u64,
+    pub added_record_count: u64,
 }
 
-/// Returns the nodes of `changes`, if they are ascending and disjoint.
-fn list_nodes(changes: &[Change]) -> Result<Vec<NodeId>> {
-    let nodes: Vec<NodeId> = changes.iter().map(|change| change.node).collect();
+/// Fails unless `nodes` are ascending and disjoint.
+pub(super) fn check_nodes(nodes: &[NodeId]) -> Result<()> {
     nodes.iter().try_for_each(|node| check_node(*node))?;
     if !nodes.is_sorted_by(|first, second| first.get_segments().end <= second.get_segments().start)
     {
         return Err(StoreError::InvalidArgument("changes must be ascending, disjoint nodes"));
     }
-    Ok(nodes)
+    Ok(())
+}
+
+/// Returns the nodes of `changes`, if they are ascending and disjoint.
+fn list_nodes(changes: &[Change]) -> Result<Vec<NodeId>> {
+    let nodes: Vec<NodeId> = changes.iter().map(|change| change.node).collect();
+    check_nodes(&nodes).map(|()| nodes)
 }
 
 impl Transition {
@@ -55,8 +61,10 @@ impl Transition {
         if tree.compute_root_hash() != root.tree_root {
             return Err(StoreError::PayloadMismatch { node: NodeId::ROOT });
         }
+        let list = (self.state.find_retained_list(root.retained_digest))
+            .ok_or(StoreError::InvalidArgument("the root's retained list was not offered"))?;
         let kept_root = applied_root.filter(|old| !root.supersedes_root(Some(old)));
-        self.state.apply_root(kept_root.as_ref().unwrap_or(root), tree);
+        self.state.apply_root(kept_root.as_ref().unwrap_or(root), tree, list);
         Ok(())
     }
 
@@ -79,16 +87,22 @@ impl Transition {
             (state.applied_root.as_deref(), state.latest_root.as_deref());
         let matches_accepted = names_accepted.map(|_| tree.is_some());
         let effect = RootEffect::classify(root, applied_root, latest_root, matches_accepted);
-        match effect.data {
-            DataEffect::None if !effect.sets_latest_root => return Ok(false),
-            DataEffect::None => {}
-            DataEffect::ReplaceCertified => state.applied_root = Some(root.clone()),
-            DataEffect::DropAccepted => state.accepted = None,
-            DataEffect::Delete => {
-                state.apply_root(root, Tree::default());
-                state.drop_trees();
+        match (effect.data, state.find_retained_list(root.retained_digest)) {
+            // Without its list, a deletion could free trees that it retains.
+            (DataEffect::None, _) | (DataEffect::Delete, None) => {
+                if !effect.sets_latest_root {
+                    return Ok(false);
+                }
             }
-            DataEffect::ApplyAccepted => {
+            (DataEffect::ReplaceCertified, _) => state.applied_root = Some(root.clone()),
+            (DataEffect::DropAccepted, _) | (DataEffect::ApplyAccepted, None) => {
+                state.accepted = None
+            }
+            (DataEffect::Delete, Some(list)) => {
+                state.apply_root(root, Tree::default(), list);
+                state.drop_unretained_trees();
+            }
+            (DataEffect::ApplyAccepted, Some(list)) => {
                 let (accepted, tree) =
                     state.accepted.take().zip(tree).expect("the proposal matches");
                 self.added_record_count = accepted.payload.count_records();
@@ -97,7 +111,7 @@ impl Transition {
                 {
                     Arc::make_mut(&mut state.stagings).remove(&staging_id);
                 }
-                state.apply_root(root, tree);
+                state.apply_root(root, tree, list);
             }
         }
         state.raise_latest_root(root);
@@ -220,7 +234,9 @@ impl ShareGuard<'_> {
             Entry::Release(changes) => {
                 next.state.tree = self.graft_hashes(&mut next.editor, &next.state.tree, changes)?;
             }
-            Entry::CreateStaging(staging_id, base) => next.state.create_staging(*staging_id, *base),
+            Entry::CreateStaging(staging_id, base) => {
+                next.state.create_staging(*staging_id, *base)?
+            }
             Entry::StageRecords(staging_id, runs) => {
                 self.stage_runs(&mut next, *staging_id, runs)?
             }
@@ -243,6 +259,20 @@ impl ShareGuard<'_> {
                 };
             }
             Entry::Unpin(pin_id) => drop(Arc::make_mut(&mut next.state.pins).remove(pin_id)),
+            Entry::OfferRetainedList(list) => {
+                Arc::make_mut(&mut next.state.retained).offered_list = Some(list.clone());
+            }
+            Entry::InstallRetained(staging_id, root) => next.install_retained(*staging_id, root)?,
+            Entry::ExpireRetained(version) => {
+                Arc::make_mut(&mut next.state.retained).expire_version(*version);
+            }
+            Entry::ShareSubtrees { source, target, nodes } => {
+                next.share_subtrees(*source, *target, nodes)?
+            }
+            Entry::SetRetainedRecordCount(count) => {
+                next.state.retained_space =
+                    RetainedSpace { record_count: *count, is_estimated: false };
+            }
         }
         Ok(Some(next))
     }
@@ -260,7 +290,8 @@ impl ShareGuard<'_> {
         let (context, geometry) = (&self.share.context, self.share.geometry);
         state.position = position;
         if state.status != Status::Intact {
-            state.drop_trees();
+            state.drop_unretained_trees();
+            (state.retained, state.retained_space) = Default::default();
         }
         let ends_data = state.status != Status::Intact || state.is_deleted();
         let freed_count = self.core.state.count_records().saturating_sub(state.count_records());
@@ -284,6 +315,7 @@ impl ShareGuard<'_> {
         if self.get_accepted_digest() != previous.accepted.as_ref().map(|it| it.digest) {
             self.reserve_accepted_rewrites();
         }
+        self.queue_space_measurement();
         if ends_data {
             self.core.replaced_trees.clear();
         } else if (Version(1)..version).contains(&previous.get_applied_version()) {
@@ -297,9 +329,10 @@ impl ShareGuard<'_> {
     pub(super) fn commit_entry(
         &mut self,
         entry: Entry,
-        next: Transition,
+        mut next: Transition,
         replayed_position: Option<LogPosition>,
     ) -> Result<()> {
+        next.estimate_retained_records(&self.core.state, &entry);
         let (context, Transition { mut state, editor, added_record_count }) =
             (&self.share.context, next);
         let (roots, control_bytes) = match &entry {
@@ -325,10 +358,11 @@ impl ShareGuard<'_> {
         context.dirty_bytes.add_amount((editor.dirty_bytes + memory_bytes) as u64);
         context.rewrite_bytes.add_amount(editor.rewrite_bytes);
         self.charge_block_rewrites(&entry, roots.len());
+        let installs_retained = matches!(entry, Entry::InstallRetained(..));
         let logged = LoggedEntry { entry, group_hashes: editor.group_hashes.into_hashes() };
         let append_entry = || context.log.append_entry(self.share.file_id, logged);
         let position = replayed_position.map_or_else(append_entry, Ok)?;
-        if !roots.is_empty() || control_bytes.is_some() {
+        if !roots.is_empty() || control_bytes.is_some() || installs_retained {
             state.root_position = position;
         }
         self.commit_state(position, state, added_record_count);

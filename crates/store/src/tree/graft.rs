@@ -93,6 +93,11 @@ impl GroupHashes {
         matches!(self, Self::Computed(_))
     }
 
+    pub fn count_hashes(&self) -> usize {
+        let (Self::Computed(hashes) | Self::Given { hashes, .. }) = self;
+        hashes.len()
+    }
+
     pub fn into_hashes(self) -> Vec<Hash> {
         let (Self::Computed(hashes) | Self::Given { hashes, .. }) = self;
         hashes

@@ -140,6 +140,18 @@ impl Link {
         Arc::as_ptr(content).addr()
     }
 
+    /// Returns whether both links refer to one copy of a subtree.
+    pub(super) fn has_same_storage(&self, other: &Self) -> bool {
+        self.hash == other.hash
+            && match (self.get_content(), other.get_content()) {
+                (Content::Stored(first), Content::Stored(second)) => first == second,
+                (Content::Branch(_) | Content::Group(_), _) => {
+                    self.get_node_identity() == other.get_node_identity()
+                }
+                _ => false,
+            }
+    }
+
     /// Releases the memory of a node that is now durable at `location`.
     pub fn mark_written(&self, location: Location) {
         if let Source::Dirty(content) = &self.source {

@@ -12,6 +12,7 @@ mod payload;
 mod prefetch;
 mod records;
 mod tile;
+mod version_set;
 mod view;
 
 pub(crate) use geometry::{Geometry, Location, MAX_GROUP_LEVEL};
@@ -22,5 +23,6 @@ pub(crate) use group_map::GroupMap;
 pub(crate) use link::{Content, Link, StoredTree, Tree, find_covering_level};
 pub(crate) use payload::{PayloadParts, PayloadTree};
 pub(crate) use tile::{StoredTile, Tile};
+pub use version_set::{ScrubStep, VersionSetView};
 pub(crate) use view::TreeReader;
 pub use view::TreeView;

@@ -69,7 +69,7 @@ impl TreeReader {
         }
     }
 
-    fn get_batch_length(&self) -> usize {
+    pub(super) fn get_batch_length(&self) -> usize {
         (BATCH_BYTES / self.geometry.get_group_bytes()).max(1)
     }
 
@@ -272,7 +272,7 @@ impl TreeView {
         Ok(damaged)
     }
 
-    async fn scrub_groups(
+    pub(super) async fn scrub_groups(
         &self,
         groups: &[(NodeId, Link)],
         range: SegmentRange,

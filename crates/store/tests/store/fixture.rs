@@ -1,15 +1,15 @@
 //! A plain model of a share's versions, and a store that can be crashed and reopened.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::task::JoinHandle;
 use truckee_format::{
     Ballot, Change, Encoding, EncryptedMetadata, FileId, Hash, NodeId, Payload, Proposal,
-    ProposalBody, ProposalKind, PublicKey, RecordRun, SegmentRange, ShareIndex, Signature, Signed,
-    SignedProposal, SignedRoot, StagingId, Version, View, WriteId, compute_segment_hashes,
-    hash_children, list_siblings,
+    ProposalBody, ProposalKind, PublicKey, RecordRun, RetainedEntry, RetainedList, RetainedUpdate,
+    SegmentRange, ShareIndex, Signature, Signed, SignedProposal, SignedRoot, StagingId, Stamp,
+    StampRange, Version, View, WriteId, compute_segment_hashes, hash_children, list_siblings,
 };
 use truckee_store::{
     BlockKind, Disk, FoundBlock, MemoryDisk, PowerLoss, Result, Share, ShareGuard, StagingBase,
@@ -44,6 +44,8 @@ fn build_record(tag: u64, segment: u64) -> Vec<u8> {
 pub struct Content {
     pub root: Option<Arc<SignedRoot>>,
     pub segments: BTreeMap<u64, (u64, Hash)>,
+    /// The versions in the root's retained list.
+    pub listed: BTreeMap<Version, Arc<Content>>,
 }
 
 /// A proposal with everything needed to accept, install or verify it.
@@ -57,6 +59,34 @@ pub struct Candidate {
 impl Candidate {
     pub fn get_root(&self) -> Arc<SignedRoot> {
         self.content.root.clone().unwrap()
+    }
+
+    /// Changes the proposal's body, and rebuilds its root.
+    pub fn update_body(mut self, update: impl FnOnce(&mut ProposalBody)) -> Self {
+        let tree_root = self.content.compute_hash(NodeId::ROOT);
+        let body = &mut Arc::make_mut(&mut self.proposal).content.body;
+        update(body);
+        let root = body.build_root(build_encoding(), tree_root);
+        self.content.root = Some(Arc::new(Signed::from_parts(root, SIGNATURE).into()));
+        self
+    }
+
+    fn update_list(self) -> Self {
+        let list = self.content.build_retained_list();
+        self.update_body(|body| body.retained = RetainedUpdate::Replaced(list))
+    }
+
+    /// Adds `parent` to the retained list.
+    pub fn retain_parent(mut self, parent: &Content) -> Self {
+        let parent = Content { listed: BTreeMap::new(), ..parent.clone() };
+        self.content.listed.insert(parent.get_version(), Arc::new(parent));
+        self.update_list()
+    }
+
+    /// Removes `version` from the retained list.
+    pub fn drop_version(mut self, version: Version) -> Self {
+        self.content.listed.remove(&version);
+        self.update_list()
     }
 
     pub fn offer_siblings(&self, share: &Share) {
@@ -146,6 +176,9 @@ impl Content {
             size: 0,
             metadata: EncryptedMetadata::default(),
             changes,
+            retained: RetainedUpdate::Unchanged(
+                self.root.as_ref().map_or(Hash::HOLE, |root| root.retained_digest),
+            ),
             ..ProposalBody::from_parent(file_id, None, WriteId(tag.into()), ProposalKind::Legacy)
         };
         let root = body.build_root(encoding, content.compute_hash(NodeId::ROOT));
@@ -154,6 +187,37 @@ impl Content {
         let proposal =
             Arc::new(Signed::from_parts(Proposal { ballot, body, is_repeated: false }, SIGNATURE));
         Candidate { proposal, payload: Payload { staging: None, runs }, content }
+    }
+
+    pub fn build_retained_list(&self) -> Arc<RetainedList> {
+        let entries = self.listed.values().map(|content| RetainedEntry {
+            stamps: Some(StampRange { after: Stamp(0), through: Stamp(1) }),
+            ..RetainedEntry::from_root(content.root.as_ref().unwrap(), 0)
+        });
+        Arc::new(RetainedList::new(entries.collect()).unwrap())
+    }
+
+    /// Builds the next version with the segments of `source`, which it takes from `staging_id`.
+    pub fn build_restore(&self, source: &Content, staging_id: StagingId) -> Candidate {
+        let root = source.root.as_ref().unwrap();
+        let mut candidate = self.build_edits(root.file_id, &[], [], 0);
+        candidate.content.segments = source.segments.clone();
+        candidate.payload.staging = Some(staging_id);
+        let change = Change { node: NodeId::ROOT, hash: root.tree_root };
+        candidate.update_body(|body| body.changes = vec![change])
+    }
+
+    pub fn build_deletion(&self, file_id: FileId) -> Candidate {
+        let candidate = self.build_edit(file_id, NodeId::ROOT.get_segments(), [], 0);
+        candidate.update_body(|body| body.deleted = true)
+    }
+
+    /// Returns the nodes of `level` in which this content differs from `other`.
+    pub fn list_differences(&self, other: &Content, level: u8) -> Vec<NodeId> {
+        let (own, other) = (&self.segments, &other.segments);
+        let segments = own.keys().chain(other.keys()).filter(|key| own.get(key) != other.get(key));
+        let indexes: BTreeSet<u64> = segments.map(|segment| segment >> level).collect();
+        indexes.into_iter().map(|index| NodeId { level, index }).collect()
     }
 
     pub fn build_write(&self, start: u64, end: u64) -> Candidate {
@@ -194,6 +258,12 @@ impl Content {
         })
     }
 
+    /// Asserts that the share retains this version, with its root.
+    pub fn verify_retained(&self, share: &Share) {
+        assert_eq!(share.lock().get_retained_root(self.get_version()), self.root.as_ref());
+        self.verify_view(&share.lock(), View::Retained(self.get_version())).unwrap();
+    }
+
     pub fn verify_version(&self, share: &Share) -> Result<()> {
         self.verify_view(&share.lock(), View::Version(self.get_version()))
     }
@@ -220,6 +290,28 @@ pub async fn stage_candidate(
     }
     candidate.payload.staging = Some(staging_id);
     share.seal_staging(staging_id).await
+}
+
+/// Stores the listed version `target` as its difference from `base`, which the share has.
+pub fn install_difference(share: &Share, target: &Content, base: &Content) -> Result<()> {
+    let (mut guard, staging_id) = (share.lock(), StagingId(8));
+    guard.create_staging(staging_id, StagingBase::Retained(base.get_version()))?;
+    for node in target.list_differences(base, 4) {
+        guard.stage_hole(staging_id, node)?;
+        for run in target.build_runs(node.get_segments()) {
+            guard.stage_records(staging_id, &run)?;
+        }
+    }
+    guard.close_staging(staging_id)?;
+    guard.install_retained(target.root.clone().unwrap(), staging_id)
+}
+
+/// Builds the child of `parent` that restores `source`, and seals its staging.
+pub fn stage_restore(share: &Share, parent: &Content, source: &Content) -> Result<Candidate> {
+    let (mut guard, staging_id) = (share.lock(), StagingId(7));
+    guard.create_staging(staging_id, StagingBase::Retained(source.get_version()))?;
+    guard.close_staging(staging_id)?;
+    Ok(parent.build_restore(source, staging_id))
 }
 
 /// A store and its background task.

@@ -14,6 +14,7 @@ mod log_end;
 mod migration;
 mod model;
 mod overwrites;
+mod retained;
 mod saturation;
 mod slot_reads;
 mod space;
