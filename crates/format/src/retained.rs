@@ -84,11 +84,13 @@ impl RetainedEntry {
     }
 
     /// Returns whether the entry may replace `previous`. Its `automatic` and `name` may differ, and
-    /// its `stamps` may be removed.
+    /// its `stamps` may be removed. It may not expire later, since a share may have freed it by then.
     fn is_update_of(&self, previous: &Self) -> bool {
         let (automatic, name) = (self.automatic, self.name.clone());
         let stamps = self.stamps.and(previous.stamps);
+        let get_expiry = |entry: &Self| entry.get_expiry_unix_ms().unwrap_or(u64::MAX);
         *self == Self { automatic, name, stamps, ..previous.clone() }
+            && get_expiry(self) <= get_expiry(previous)
     }
 }
 

@@ -1,6 +1,7 @@
 //! What a server reports of its own failures.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use truckee_format::{FileId, Version};
 
 use crate::refusal::escape_text;
 
@@ -27,6 +28,10 @@ pub struct HealthReport {
     pub stalled_share_count: u64,
     /// Why one of them cannot.
     pub catch_up_error: Option<String>,
+    /// The number of retained versions of which the grid has too few intact copies.
+    pub unrecoverable_version_count: u64,
+    /// One of them.
+    pub unrecoverable_version: Option<(FileId, Version)>,
 }
 
 impl HealthReport {
@@ -54,7 +59,13 @@ impl HealthReport {
             (None, Some(error)) => {
                 format!("{} shares cannot catch up: {error}", self.stalled_share_count)
             }
-            (None, None) => return None,
+            (None, None) => {
+                let (file_id, version) = self.unrecoverable_version?;
+                format!(
+                    "{} retained versions are unrecoverable, such as version {version} of file {file_id}",
+                    self.unrecoverable_version_count
+                )
+            }
         })
     }
 }

@@ -73,7 +73,7 @@ pub use register::{
     SignedPlacementProposal,
 };
 pub use request_cost::DiskAccess;
-pub use retention::RetentionReport;
+pub use retention::{CopyState, RetentionReport};
 pub use roster::{
     MAX_FEATURE_LEVEL, MAX_ROSTER_SERVERS, Roster, RosterError, ServerEntry, ServerId, ServerState,
     SignedRoster, VerifiedRoster,

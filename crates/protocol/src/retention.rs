@@ -1,7 +1,20 @@
 //! What a share reports of the versions in its retained list.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use truckee_format::{MAX_RETAINED_VERSIONS, Version};
+use truckee_format::{MAX_RETAINED_VERSIONS, RetainedList, Version};
+
+/// The state of one share's copy of a listed version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum CopyState {
+    /// It is complete, with no known damage.
+    Stored,
+    /// The share has yet to fetch or heal it.
+    Missing,
+    /// It is missing, and the grid has fewer than k intact copies.
+    Unrecoverable,
+    /// The share has freed it, or never fetched it, since its peers agreed on its expiry.
+    Expired,
+}
 
 /// A share's own account of the retained list of its applied root. Each field is ascending.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -10,13 +23,38 @@ pub struct RetentionReport {
     pub stored_versions: Vec<Version>,
     /// The listed versions that it has yet to fetch or heal. One that it has freed as expired is not here.
     pub missing_versions: Vec<Version>,
-    /// The listed versions that it has freed, or whose expiry has passed by its own clock.
+    /// The listed versions whose expiry has passed by its own clock.
     pub expired_versions: Vec<Version>,
     /// The missing versions of which it has found fewer than k intact copies in the grid.
     pub unrecoverable_versions: Vec<Version>,
 }
 
 impl RetentionReport {
+    /// Describes the versions in `list` at the time `unix_ms`.
+    pub fn new(
+        list: &RetainedList,
+        unix_ms: u64,
+        get_state: impl Fn(Version) -> CopyState,
+    ) -> Self {
+        let mut report = Self::default();
+        for entry in list.get_entries() {
+            let (version, state) = (entry.version, get_state(entry.version));
+            match state {
+                CopyState::Stored => report.stored_versions.push(version),
+                CopyState::Missing => report.missing_versions.push(version),
+                CopyState::Unrecoverable => {
+                    report.missing_versions.push(version);
+                    report.unrecoverable_versions.push(version);
+                }
+                CopyState::Expired => {}
+            }
+            if entry.get_expiry_unix_ms().is_some_and(|expiry| expiry <= unix_ms) {
+                report.expired_versions.push(version);
+            }
+        }
+        report
+    }
+
     /// Returns whether no field is longer than a retained list.
     pub fn is_well_formed(&self) -> bool {
         let Self { stored_versions, missing_versions, expired_versions, unrecoverable_versions } =

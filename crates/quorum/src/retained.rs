@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use truckee_format::{Hash, RetainedEntry, RetainedList, SignedRoot, View};
+use truckee_format::{RetainedEntry, RetainedList, SignedRoot, View};
 use truckee_protocol::{FileRequest, Reply};
 use truckee_transport::Lane;
 
@@ -26,14 +26,14 @@ impl TreeSource {
 }
 
 impl RemoteFile {
-    /// Returns the retained list with `digest`, which is that of `root`. Shares keep only the list of
+    /// Returns the retained list of `root`. Shares keep only the list of
     /// their applied root, so after a failure [`Self::get_highest_root`] may have a later one.
     pub async fn fetch_retained_list(
         &self,
         root: &Arc<SignedRoot>,
-        digest: Hash,
         timeout: Duration,
     ) -> Result<Arc<RetainedList>, FetchError> {
+        let digest = root.retained_digest;
         if digest.is_hole() {
             return Ok(Arc::default());
         }

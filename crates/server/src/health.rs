@@ -103,6 +103,7 @@ impl Server {
             StoreError::DiskFull => "the file system has no free blocks or no free inodes".into(),
             error => error.to_string(),
         });
+        let unrecoverable_versions = self.retained_repairs.list_unrecoverable_versions(self);
         let table = self.catch_up_failures.0.lock();
         let mut errors = table.failures.values().filter_map(|failure| failure.stall_error.as_ref());
         HealthReport {
@@ -116,6 +117,8 @@ impl Server {
             checkpoint_error,
             stalled_share_count: errors.clone().count() as u64,
             catch_up_error: errors.next().cloned(),
+            unrecoverable_version_count: unrecoverable_versions.len() as u64,
+            unrecoverable_version: unrecoverable_versions.first().copied(),
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::Server;
 use crate::backlog::Backlog;
 use crate::error::convert_store_error;
 use crate::recovery::RecoveryState;
-use crate::repair::SpaceShortage;
+use crate::repair::{RetentionState, SpaceShortage};
 use crate::requests::RootDemand;
 use crate::space_refusals::SpaceRefusals;
 
@@ -46,6 +46,7 @@ pub(crate) struct State {
     pub(crate) root_demand: RootDemand,
     /// The subtrees to fetch again although their hashes match.
     pub(crate) damaged_nodes: Vec<NodeId>,
+    pub(crate) retention: RetentionState,
     pub(crate) space_shortage: Option<SpaceShortage>,
     pub(crate) space_refusals: SpaceRefusals,
     /// Whether a repair task exists for the share.
@@ -86,6 +87,7 @@ impl HostedShare {
             recovery: RecoveryState::default(),
             root_demand: RootDemand::default(),
             damaged_nodes: Vec::new(),
+            retention: RetentionState::default(),
             space_shortage: None,
             space_refusals: SpaceRefusals::default(),
             is_repairing: false,

@@ -141,6 +141,7 @@ impl Server {
             (Gauge, "checkpoint_failing", "1 if checkpoints fail", health.checkpoint_error.is_some().into()),
             (Gauge, "log_full", "1 if failing checkpoints have filled the log", health.is_log_full.into()),
             (Gauge, "stalled_shares", "Shares that cannot catch up", health.stalled_share_count),
+            (Gauge, "unrecoverable_versions", "Retained versions with too few intact copies", health.unrecoverable_version_count),
             (Gauge, "overlay_bytes", "Memory that awaits a checkpoint", usage.overlay_bytes),
             (Gauge, "roster_serial", "The serial of the roster", self.pool.get_roster().serial),
             (Counter, "group_commits", "Syncs of the log", usage.commit_count),

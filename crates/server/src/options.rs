@@ -7,7 +7,8 @@ use std::time::{Duration, SystemTime};
 use truckee_config::{DEFAULT_LOG_BYTES, ServerConfig};
 use truckee_store::StoreOptions;
 
-/// The source of the time that a server reports to clients. No decision of the server depends on it.
+/// The source of the time that a server reports to clients. It also ends retained versions, but only if
+/// over f peers agree.
 pub trait WallClock: Debug + Send + Sync {
     /// Returns the current time.
     fn get_time(&self) -> SystemTime;

@@ -62,7 +62,9 @@ impl Prefetch {
                 let oldest = newest.0.saturating_sub(u64::from(MAX_ROOT_COUNT.min(*count)));
                 (None, Some(Detail::History(Version(oldest)..=*newest)))
             }
-            FileRequest::GetVotes(version) => (None, Some(Detail::History(*version..=*version))),
+            FileRequest::GetVotes(version) | FileRequest::GetRetainedRoot(version) => {
+                (None, Some(Detail::History(*version..=*version)))
+            }
             FileRequest::Stage { staging_id, step: StagingStep::Append(run) } => {
                 (None, Some(Detail::StagedRun(*staging_id, run.clone())))
             }

@@ -9,7 +9,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use truckee_format::{Entropy, FileId, ShareIndex, SigningKey, encode_to_vec};
 use truckee_protocol::machine::share::{Control, ShareHost};
-use truckee_protocol::{ServerId, ServerStatus, SignedTombstone};
+use truckee_protocol::{ServerId, ServerStatus, SignedPlacement, SignedTombstone};
+use truckee_quorum::RemoteFile;
 use truckee_store::{Disk, Store, StoreError, StoreUsage};
 use truckee_transport::{Handler, Pool};
 
@@ -22,7 +23,7 @@ use crate::hosted_share::HostedShare;
 use crate::metrics::{RepairMetrics, RequestMetrics};
 use crate::read_quorums::ReadQuorums;
 use crate::recovery::{AuditSchedule, WatchList, run_audits, run_recoveries};
-use crate::repair::{self, RepairLimits};
+use crate::repair::{self, RepairLimits, RetainedRepairs};
 use crate::requests::{Announcements, DelayBudget, Leases, RequestHandler, RequestQueues, Uploads};
 use crate::rollback::{
     BlockedFiles, DirectoryCheck, RollbackDetector, WitnessTable, run_rollback_detection,
@@ -60,6 +61,7 @@ pub struct Server {
     pub(crate) disk_watchdog: DiskWatchdog,
     pub(crate) repair_limits: RepairLimits,
     pub(crate) repair_queue: mpsc::Sender<Arc<HostedShare>>,
+    pub(crate) retained_repairs: RetainedRepairs,
     pub(crate) announcements: Announcements,
     pub(crate) leases: Leases,
     pub(crate) request_queues: RequestQueues,
@@ -141,6 +143,7 @@ impl Server {
             delay_budget: DelayBudget::default(),
             uploads: Uploads::default(),
             repair_queue,
+            retained_repairs: RetainedRepairs::new(),
             repair_receiver: Mutex::new(Some(repair_receiver)),
             shares: Mutex::default(),
         }))
@@ -156,7 +159,7 @@ impl Server {
     pub async fn run(&self) -> ServerError {
         let receiver = self.repair_receiver.lock().take().expect("run is called once");
         let background = async {
-            tokio::join!(biased; repair::run_repairs(self, receiver), repair::run_sweeps(self), repair::run_scrubber(self), run_rollback_detection(self), run_recoveries(self), run_fork_checks(self), run_audits(self), self.disk_watchdog.watch_store(&self.store), self.announcements.run_saves(), self.run_quorum_reports(), self.run_lease_expiry());
+            tokio::join!(biased; repair::run_repairs(self, receiver), self.retained_repairs.run_tasks(self), repair::run_sweeps(self), repair::run_scrubber(self), run_rollback_detection(self), run_recoveries(self), run_fork_checks(self), run_audits(self), self.disk_watchdog.watch_store(&self.store), self.announcements.run_saves(), self.run_quorum_reports(), self.run_lease_expiry());
             std::future::pending().await
         };
         let requests = self.request_queues.run_tasks().then(|()| std::future::pending());
@@ -167,6 +170,10 @@ impl Server {
                 .into_iter()
                 .collect();
         parts.next().await.expect("there are three futures").into()
+    }
+
+    pub(crate) fn open_remote_file(&self, placement: Arc<SignedPlacement>) -> RemoteFile {
+        RemoteFile::new(self.pool.clone(), self.entropy.clone(), placement)
     }
 
     pub(crate) fn is_share_loaded(&self, file_id: FileId) -> bool {

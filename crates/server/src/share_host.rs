@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use truckee_format::{
-    Ballot, Payload, ShareIndex, SignedProposal, SignedRoot, Version, encode_to_vec,
+    Ballot, Payload, RetainedList, ShareIndex, SignedProposal, SignedRoot, Version, encode_to_vec,
 };
 use truckee_protocol::machine::share::{Control, ReadGrant, ShareHost};
 use truckee_protocol::{
-    Acceptor, BootTime, CacheGrants, LeaseRecord, Refusal, ServerId, SyncState,
+    Acceptor, BootTime, CacheGrants, LeaseRecord, Refusal, RetentionReport, ServerId, SyncState,
 };
 use truckee_store::{Share, StoreError};
 
@@ -102,6 +102,21 @@ impl ShareHost for LockedShare<'_> {
         self.store.get_permanent_pin()
     }
 
+    fn get_retained_list(&self) -> &RetainedList {
+        self.store.get_retained_list()
+    }
+
+    fn build_retention_report(&self) -> RetentionReport {
+        RetentionReport::new(
+            self.get_retained_list(),
+            self.server.options.get_unix_ms(),
+            |version| {
+                let stored = self.store.get_retained_state(version).expect("the version is listed");
+                self.state.retention.get_copy_state(version, stored)
+            },
+        )
+    }
+
     fn get_read_grant(&self) -> Option<ReadGrant> {
         self.state.read_grant
     }
@@ -165,6 +180,10 @@ impl ShareHost for LockedShare<'_> {
 
     fn log_pinned_parent(&mut self, version: Option<Version>) -> Result<(), StoreError> {
         self.store.set_permanent_pin(version)
+    }
+
+    fn log_expiry(&mut self, version: Version) -> Result<(), StoreError> {
+        self.store.expire_retained(version)
     }
 
     fn adopt_root(&mut self, root: &Arc<SignedRoot>) -> Result<(), StoreError> {

@@ -21,7 +21,7 @@ pub const MAX_HISTORIC_ROOT_COUNT: usize = 4096;
 /// The most pins on one share.
 pub const MAX_PIN_COUNT: usize = 1024;
 /// The most stagings on one share.
-pub const MAX_SHARE_STAGING_COUNT: usize = 12;
+pub const MAX_SHARE_STAGING_COUNT: usize = 13;
 
 /// The store's configuration. The defaults use at most about 400 MiB of memory, without a cache budget.
 #[derive(Clone, Debug)]

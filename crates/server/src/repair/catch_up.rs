@@ -6,15 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use truckee_format::{NodeId, SignedRoot, Version};
+use truckee_format::{NodeId, SignedRoot, Version, View};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{Fork, MAX_ROOT_COUNT, MembershipState};
 use truckee_quorum::{RemoteFile, TreeSource, TreeWalk, VersionPin};
-use truckee_store::{StagingBase, StoreError};
+use truckee_store::StoreError;
 use truckee_transport::Lane;
 
 use super::difference::Difference;
-use super::sink::Sink;
+use super::sink::{CopyPurpose, Sink};
 use super::{FETCH_TIMEOUT, Repair, RepairError, RepairResult, SpaceShortage};
 
 const MAX_PIN_ATTEMPT_COUNT: usize = 8;
@@ -51,7 +51,7 @@ impl Repair<'_> {
     }
 
     async fn copy_latest_version(&self) -> RepairResult {
-        let sink = Sink::new(self, StagingBase::Applied).await;
+        let sink = Sink::new(self, CopyPurpose::LatestVersion).await;
         let _pin = self.pin_version_for_move().await?;
         let (root, applied_version, damaged_nodes) = {
             let mut share = self.hosted.lock(self.server);
@@ -77,22 +77,21 @@ impl Repair<'_> {
         };
         let mut result =
             self.copy_version(&self.remote, sink, &root, applied_version, &damaged_nodes).await;
-        let previous_placement =
-            self.hosted.lock(self.server).get_control().previous_placement.clone();
-        if let (Err(RepairError::Fetch(_)), Some(previous)) = (&result, previous_placement)
+        if let Err(RepairError::Fetch(_)) = &result
             && self.remote.get_highest_version() == root.version
+            && let Some(former) = self.open_previous_placement()
         {
-            // After a move, former members may be among the few that have the newest blocks.
-            let former =
-                RemoteFile::new(self.server.pool.clone(), self.server.entropy.clone(), previous);
-            let sink = Sink::new(self, StagingBase::Applied).await;
+            let sink = Sink::new(self, CopyPurpose::LatestVersion).await;
             result = self.copy_version(&former, sink, &root, applied_version, &damaged_nodes).await;
         }
         {
             let mut share = self.hosted.lock(self.server);
             share.state.is_healing = false;
             match &result {
-                Ok(()) => share.state.damaged_nodes.retain(|node| !damaged_nodes.contains(node)),
+                Ok(()) => {
+                    share.state.damaged_nodes.retain(|node| !damaged_nodes.contains(node));
+                    share.report_retained_damage(applied_version, damaged_nodes.iter().copied());
+                }
                 Err(RepairError::Store(StoreError::Damaged { node })) => {
                     share.report_damage([*node])
                 }
@@ -143,12 +142,15 @@ impl Repair<'_> {
     ) -> RepairResult {
         remote.remember_root(root);
         let _pin = VersionPin::request(remote, root);
+        let list = self.prepare_retained_list(remote, root).await?;
         let mut source = TreeSource::from_root(Some(root), Lane::Bulk, FETCH_TIMEOUT);
         source.excluded =
             remote.get_placement().find_share_index(&self.server.id).into_iter().collect();
         let store_share = &self.hosted.store_share;
         sink.superseded_version = (root.version > applied_version).then_some(applied_version);
-        let difference = Difference::new(&mut sink, applied_version, damaged_nodes).await?;
+        sink.retains_superseded_version = list.find_entry(applied_version).is_some();
+        let difference =
+            Difference::new(&mut sink, View::Version(applied_version), damaged_nodes).await?;
         let walk = TreeWalk::from_root(remote, &source);
         let free_bytes = self.server.get_status().free_bytes;
         let result = sink.copy_tree(remote, &source, walk, Some(difference)).await;
@@ -168,6 +170,7 @@ impl Repair<'_> {
         if share.get_applied_version() != applied_version {
             return Err(RepairError::Outdated);
         }
+        share.offer_retained_list(list)?;
         Ok(match sink.staging_id {
             Some(staging_id) => share.install_staging(root.clone(), staging_id),
             None if root.version <= reserve_version => {

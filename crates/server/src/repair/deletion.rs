@@ -30,9 +30,17 @@ impl Repair<'_> {
         // Only an alarm keeps the data. Silent peers must not keep a full disk full.
         drop(self.check_branch().await);
         self.adopt_findings()?;
+        self.hosted.lock(self.server).check_fork().map_err(|_| RepairError::Forked)?;
+        let list = match self.prepare_retained_list(&self.remote, &root).await {
+            Err(RepairError::Fetch(_)) if let Some(former) = self.open_previous_placement() => {
+                self.prepare_retained_list(&former, &root).await?
+            }
+            result => result?,
+        };
         {
             let mut share = self.hosted.lock(self.server);
             share.check_fork().map_err(|_| RepairError::Forked)?;
+            share.store.offer_retained_list(list)?;
             self.server.catch_up_failures.clear_failure(&root.file_id);
             share.store.record_root(root)?;
         }

@@ -1,12 +1,12 @@
-//! Finds the subtrees of a newer version that a share must fetch.
+//! Finds the subtrees of another version that a share must fetch.
 
 use std::collections::BTreeSet;
 
-use truckee_format::{Change, NodeId, Version, View};
+use truckee_format::{Change, NodeId, View};
 use truckee_store::{IoPriority, StoreError};
 
-use super::RepairResult;
 use super::sink::Sink;
+use super::{RepairError, RepairResult};
 
 /// Damage makes a comparison start again, so one covers at most this many nodes.
 const COMPARED_NODE_COUNT: usize = 512;
@@ -16,7 +16,8 @@ fn are_overlapping(first: NodeId, second: NodeId) -> bool {
 }
 
 pub(super) struct Difference<'a> {
-    applied_version: Version,
+    /// The tree that the copy starts from.
+    base: View,
     /// Nodes to fetch even if their hashes match.
     reported_damage: &'a [NodeId],
     /// The damaged nodes that are holes in the staging.
@@ -26,7 +27,7 @@ pub(super) struct Difference<'a> {
 impl<'a> Difference<'a> {
     pub(super) async fn new(
         sink: &mut Sink<'_>,
-        applied_version: Version,
+        base: View,
         reported_damage: &'a [NodeId],
     ) -> RepairResult<Self> {
         let cleared_nodes: BTreeSet<NodeId> = reported_damage.iter().copied().collect();
@@ -34,10 +35,10 @@ impl<'a> Difference<'a> {
         for node in cleared_nodes.iter().rev() {
             sink.clear_node(*node).await?;
         }
-        Ok(Self { applied_version, reported_damage, cleared_nodes })
+        Ok(Self { base, reported_damage, cleared_nodes })
     }
 
-    /// Returns those of `subtrees` that the applied version lacks, or has only damaged.
+    /// Returns those of `subtrees` that the base lacks or has only damaged, and that no other version supplies.
     pub(super) async fn select_missing(
         &mut self,
         sink: &mut Sink<'_>,
@@ -50,8 +51,7 @@ impl<'a> Difference<'a> {
                 !self.reported_damage.iter().any(|next| are_overlapping(*node, *next))
             });
             let hashes = loop {
-                let view = View::Version(self.applied_version);
-                let view = sink.get_share().lock().get_view(view, IoPriority::Bulk)?;
+                let view = sink.get_share().lock().get_view(self.base, IoPriority::Bulk)?;
                 let damaged = match view.get_node_hashes(&nodes).await {
                     Err(StoreError::Damaged { node }) => node,
                     result => break result?,
@@ -67,6 +67,43 @@ impl<'a> Difference<'a> {
                     .is_none_or(|own| own.1 != subtree.hash)
             }));
         }
+        self.share_local_subtrees(sink, &mut missing).await?;
         Ok(missing)
+    }
+
+    /// Removes from `missing` the subtrees that the share has in other versions, and stages those. So
+    /// versions share what they share on the peers, also after a restore.
+    async fn share_local_subtrees(
+        &self,
+        sink: &mut Sink<'_>,
+        missing: &mut Vec<Change>,
+    ) -> RepairResult {
+        let group_level = sink.get_share().get_group_length().ilog2() as u8;
+        // Another version probably shares any damage of the base.
+        let is_shareable = |Change { node, hash }: &Change| {
+            node.level >= group_level
+                && !hash.is_hole()
+                && !self.cleared_nodes.iter().any(|cleared| are_overlapping(*node, *cleared))
+        };
+        let mut candidates: Vec<_> = missing.iter().copied().filter(is_shareable).collect();
+        for version in sink.list_local_versions() {
+            let nodes: Vec<_> = candidates.iter().map(|subtree| subtree.node).collect();
+            let view = sink.get_share().lock().get_view(View::Retained(version), IoPriority::Bulk);
+            let Ok(hashes) = async { view?.get_node_hashes(&nodes).await }.await else { continue };
+            let matches =
+                candidates.iter().zip(hashes).filter(|(subtree, hash)| subtree.hash == *hash);
+            let nodes: Vec<_> = matches.map(|(subtree, _)| subtree.node).collect();
+            if nodes.is_empty() {
+                continue;
+            }
+            match sink.share_subtrees(version, &nodes).await {
+                Err(RepairError::Outdated) => continue,
+                result => result?,
+            }
+            let shared_nodes = BTreeSet::from_iter(nodes);
+            candidates.retain(|subtree| !shared_nodes.contains(&subtree.node));
+            missing.retain(|subtree| !shared_nodes.contains(&subtree.node));
+        }
+        Ok(())
     }
 }

@@ -8,6 +8,7 @@ mod driver;
 mod pacer;
 mod proposal_fetch;
 mod redundancy;
+mod retained;
 mod schedule;
 mod scrub;
 mod sink;
@@ -21,6 +22,7 @@ use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 
 pub(crate) use proposal_fetch::fetch_proposal_blocks;
+pub(crate) use retained::{RetainedRepairs, RetentionState};
 use schedule::LargePasses;
 pub(crate) use schedule::RepairLimits;
 pub(crate) use scrub::run_scrubber;
@@ -121,13 +123,7 @@ async fn repair_share(server: &Server, hosted: &Arc<HostedShare>, origin: Repair
     let give_up_time = if origin == RepairOrigin::Queue { GIVE_UP_TIME } else { Duration::ZERO };
     let (copy_slots, mut copy_slot, mut is_deferred) =
         (&server.repair_limits.copy_slots, None, false);
-    let placement = hosted.lock(server).get_control().placement.clone();
-    let repair = Repair {
-        server,
-        hosted,
-        remote: RemoteFile::new(server.pool.clone(), server.entropy.clone(), placement),
-        large_passes: Mutex::default(),
-    };
+    let repair = Repair::new(server, hosted);
     server.repair_metrics.active_repairs.inc();
     let (mut retry_delay, mut failing_since) = (FIRST_RETRY_DELAY, None);
     let mut was_catch_up = false;
@@ -193,7 +189,19 @@ async fn repair_share(server: &Server, hosted: &Arc<HostedShare>, origin: Repair
     copy_slots.resume_copy(server);
 }
 
-impl Repair<'_> {
+impl<'a> Repair<'a> {
+    fn new(server: &'a Server, hosted: &'a Arc<HostedShare>) -> Self {
+        let remote = server.open_remote_file(hosted.lock(server).get_control().placement.clone());
+        Self { server, hosted, remote, large_passes: Mutex::default() }
+    }
+
+    /// Returns the members of the previous placement. After a move, they may be among the few that have
+    /// the newest blocks.
+    fn open_previous_placement(&self) -> Option<RemoteFile> {
+        let placement = self.hosted.lock(self.server).get_control().previous_placement.clone();
+        Some(self.server.open_remote_file(placement?))
+    }
+
     fn get_applied_version(&self) -> Version {
         self.hosted.store_share.lock().get_applied_version()
     }
@@ -234,6 +242,7 @@ impl Repair<'_> {
             return std::mem::take(&mut share.state.needs_resync).then_some(Step::ReportFork(fork));
         }
         share.apply_backlog();
+        share.start_retained_repair();
         match share.get_membership_state() {
             _ if self.hosted.store_share.is_removed() => None,
             MembershipState::Released => None,

@@ -10,10 +10,10 @@ use truckee_protocol::{
     get_root_version,
 };
 use truckee_quorum::{RemoteFile, TreeSource, TreeWalk};
-use truckee_store::{IoPriority, StagingBase, StoreError};
+use truckee_store::{IoPriority, StoreError};
 use truckee_transport::Lane;
 
-use super::sink::Sink;
+use super::sink::{CopyPurpose, Sink};
 use super::{FETCH_TIMEOUT, Repair, RepairError, RepairResult};
 use crate::Server;
 use crate::hosted_share::HostedShare;
@@ -73,10 +73,9 @@ impl Repair<'_> {
             return Ok(RepairEvent::Completed);
         }
         let (mut sink, mut payload) =
-            (Sink::new(self, StagingBase::Empty).await, Payload::default());
+            (Sink::new(self, CopyPurpose::Proposal).await, Payload::default());
         if !build_report().holds_body(&proposal.body) {
-            let remote =
-                RemoteFile::new(server.pool.clone(), server.entropy.clone(), source.clone());
+            let remote = server.open_remote_file(source.clone());
             match self.copy_proposal(&remote, &proposal.body, holders, &mut sink).await {
                 _ if is_covered() => return Ok(RepairEvent::Completed),
                 // In another epoch the same indexes name other servers, whose denials prove nothing.
@@ -163,12 +162,10 @@ pub(crate) async fn fetch_proposal_blocks<T>(
     proposal: &SignedProposal,
     accept: impl FnOnce(&Payload) -> Result<T, Refusal>,
 ) -> Result<T, Refusal> {
-    let placement = hosted.lock(server).get_control().placement.clone();
-    let mut peers = placement.get_all_shares();
+    let repair = Repair::new(server, hosted);
+    let mut peers = repair.remote.get_placement().get_all_shares();
     peers.remove(hosted.store_share.get_share_index());
-    let remote = RemoteFile::new(server.pool.clone(), server.entropy.clone(), placement);
-    let repair = Repair { server, hosted, remote, large_passes: Default::default() };
-    let mut sink = Sink::new(&repair, StagingBase::Empty).await;
+    let mut sink = Sink::new(&repair, CopyPurpose::Proposal).await;
     let copy = Box::pin(repair.copy_proposal(&repair.remote, &proposal.body, peers, &mut sink));
     let payload = copy.await.map_err(|error| {
         tracing::debug!(file_id = %hosted.get_file_id(), %error, "cannot fetch a proposal");

@@ -21,7 +21,7 @@ const MAX_ROUND_COUNT: usize = 6;
 impl Server {
     /// Returns whether the file has a tombstone, or its other members make this share redundant.
     pub(crate) async fn is_share_redundant(&self, placement: Arc<SignedPlacement>) -> bool {
-        let remote = RemoteFile::new(self.pool.clone(), self.entropy.clone(), placement);
+        let remote = self.open_remote_file(placement);
         if let Ok(Some(hosted)) = self.find_share(remote.get_file_id()) {
             hosted.store_share.lock().get_latest_root().inspect(|root| remote.remember_root(root));
         }
@@ -80,7 +80,9 @@ impl Server {
                 *check = self.start_redundancy_check(remote);
                 return RedundancyVerdict::Repeat;
             }
-            if remote.authenticate_report(&report.acceptor, None) {
+            if remote.authenticate_report(&report.acceptor, None)
+                && report.retention.is_well_formed()
+            {
                 reports.insert(index, (*report, sync_state));
             }
             let verdict = check.judge_round(remote.get_highest_root().as_ref(), &reports);

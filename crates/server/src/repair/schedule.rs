@@ -13,12 +13,12 @@ use truckee_protocol::{
     FileRequest, MembershipState, Reply, get_max_range_segments, get_root_version,
 };
 use truckee_quorum::{Event, Round};
-use truckee_store::StagingBase;
 use truckee_transport::Lane;
 
 use super::Repair;
 use super::copy_slots::CopySlots;
 use super::pacer::FetchPacer;
+use super::sink::CopyPurpose;
 use crate::scheduler::{Permit, WorkClass};
 
 /// The copies of one kind that may hold fetched records in memory at once, up to 8 MiB each.
@@ -43,13 +43,17 @@ enum CopyKind {
     /// A member's missed versions or damage. It is paced once it is large.
     CatchUp,
     Move,
+    /// A retained version. It is paced like a move, and is never urgent.
+    Retained,
 }
+
+const KIND_COUNT: usize = CopyKind::Retained as usize + 1;
 
 /// The limits that all copies of one server share.
 pub(crate) struct RepairLimits {
     /// One for each [`CopyKind`].
-    small_copies: [Arc<Semaphore>; 4],
-    large_copies: [Arc<Semaphore>; 4],
+    small_copies: [Arc<Semaphore>; KIND_COUNT],
+    large_copies: [Arc<Semaphore>; KIND_COUNT],
     pub(crate) fetch_pacer: FetchPacer,
     pub(super) copy_slots: CopySlots,
 }
@@ -57,8 +61,8 @@ pub(crate) struct RepairLimits {
 impl RepairLimits {
     pub(crate) fn new(max_move_bytes_per_second: u64) -> Self {
         Self {
-            small_copies: [MAX_SMALL_COPIES; 4].map(Semaphore::new).map(Arc::new),
-            large_copies: [MAX_LARGE_COPIES; 4].map(Semaphore::new).map(Arc::new),
+            small_copies: [MAX_SMALL_COPIES; KIND_COUNT].map(Semaphore::new).map(Arc::new),
+            large_copies: [MAX_LARGE_COPIES; KIND_COUNT].map(Semaphore::new).map(Arc::new),
             fetch_pacer: FetchPacer::new(max_move_bytes_per_second),
             copy_slots: CopySlots::new(),
         }
@@ -101,12 +105,13 @@ struct State {
 }
 
 impl<'a> CopySchedule<'a> {
-    pub(super) fn new(repair: &'a Repair<'a>, base: StagingBase) -> Self {
+    pub(super) fn new(repair: &'a Repair<'a>, purpose: CopyPurpose) -> Self {
         let share = repair.hosted.lock(repair.server);
-        let kind = match (base, share.get_membership_state()) {
-            (StagingBase::Empty, _) => CopyKind::Proposal,
-            (StagingBase::Applied, MembershipState::Target) => CopyKind::Move,
-            (StagingBase::Applied | StagingBase::Retained(_), _) => CopyKind::CatchUp,
+        let kind = match (purpose, share.get_membership_state()) {
+            (CopyPurpose::Proposal, _) => CopyKind::Proposal,
+            (CopyPurpose::RetainedVersion { .. }, _) => CopyKind::Retained,
+            (CopyPurpose::LatestVersion, MembershipState::Target) => CopyKind::Move,
+            (CopyPurpose::LatestVersion, _) => CopyKind::CatchUp,
         };
         let state = Mutex::new(State { kind, is_large: false, next_check_time: Instant::now() });
         Self { repair, version: get_root_version(share.store.get_latest_root()), state }
@@ -138,7 +143,7 @@ impl<'a> CopySchedule<'a> {
 
     async fn acquire_permit(
         &self,
-        semaphores: &[Arc<Semaphore>; 4],
+        semaphores: &[Arc<Semaphore>; KIND_COUNT],
     ) -> Option<OwnedSemaphorePermit> {
         if !self.is_urgent() {
             let mut permit = pin!(semaphores[self.get_kind() as usize].clone().acquire_owned());
@@ -164,8 +169,10 @@ impl<'a> CopySchedule<'a> {
     pub(super) async fn wait_for_turn(&self, segments: SegmentRange) {
         let (pacer, State { kind, is_large, .. }) =
             (&self.repair.server.repair_limits.fetch_pacer, *self.state.lock());
-        let (is_move, is_busy) =
-            (kind == CopyKind::Move, self.repair.server.scheduler.has_foreground());
+        let (is_move, is_busy) = (
+            matches!(kind, CopyKind::Move | CopyKind::Retained),
+            self.repair.server.scheduler.has_foreground(),
+        );
         let is_paced =
             if is_move { is_busy || pacer.has_move_limit() } else { is_busy && is_large };
         if !is_paced {
@@ -196,7 +203,10 @@ impl<'a> CopySchedule<'a> {
 
     /// Makes the copy urgent for good, if a check is due and finds no spare voter.
     async fn update_urgency(&self) {
-        if self.is_urgent() || Instant::now() < self.state.lock().next_check_time {
+        if self.is_urgent()
+            || self.get_kind() == CopyKind::Retained
+            || Instant::now() < self.state.lock().next_check_time
+        {
             return;
         }
         let has_spare_voter = Box::pin(self.has_spare_voter()).await;

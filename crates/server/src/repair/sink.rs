@@ -8,6 +8,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use truckee_format::{Change, Hash, NodeId, RecordRun, SegmentRange, StagingId, Version};
+use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
     MAX_INLINE_BYTES, MAX_NODE_COUNT, ServerStatus, get_max_range_segments, get_root_version,
 };
@@ -35,9 +36,20 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The least time between two releases that are not needed yet. Each starts a checkpoint.
 const RELEASE_INTERVAL: Duration = Duration::from_millis(250);
 
+/// What a copy is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CopyPurpose {
+    /// The changed subtrees of a proposal.
+    Proposal,
+    /// The replacement of the applied tree.
+    LatestVersion,
+    /// A listed version, in a staging that the caller creates. Only healing may use the disk's reserve.
+    RetainedVersion { is_healing: bool },
+}
+
 pub(super) struct Sink<'a> {
     repair: &'a Repair<'a>,
-    base: StagingBase,
+    purpose: CopyPurpose,
     schedule: Arc<CopySchedule<'a>>,
     /// The subtrees that are not in the staging.
     pub(super) changes: Vec<Change>,
@@ -51,18 +63,20 @@ pub(super) struct Sink<'a> {
     synced_bytes: u64,
     /// The applied version, if the copy is of a later one.
     pub(super) superseded_version: Option<Version>,
+    /// Whether the later version retains it, so that none of it may be released.
+    pub(super) retains_superseded_version: bool,
     superseded_ranges: SupersededRanges,
     release_time: Option<Instant>,
 }
 
 impl<'a> Sink<'a> {
-    pub(super) async fn new(repair: &'a Repair<'a>, base: StagingBase) -> Self {
-        let schedule = Arc::new(CopySchedule::new(repair, base));
+    pub(super) async fn new(repair: &'a Repair<'a>, purpose: CopyPurpose) -> Self {
+        let schedule = Arc::new(CopySchedule::new(repair, purpose));
         let small_copy_permit = schedule.admit_small_copy().await;
         Self {
             schedule,
             repair,
-            base,
+            purpose,
             changes: Vec::new(),
             runs: Vec::new(),
             inline_bytes: 0,
@@ -71,6 +85,7 @@ impl<'a> Sink<'a> {
             staged_bytes: 0,
             synced_bytes: 0,
             superseded_version: None,
+            retains_superseded_version: false,
             superseded_ranges: SupersededRanges::default(),
             release_time: None,
         }
@@ -122,15 +137,14 @@ impl<'a> Sink<'a> {
             let (store, share) = (&self.repair.server.store, self.get_share());
             store.wait_for_log_space().await?;
             let check_space = || share.lock().check_install_space(&self.changes, &self.runs);
-            if self.base == StagingBase::Empty
+            if self.purpose == CopyPurpose::Proposal
                 || (self.check_reserve(self.inline_bytes).is_ok() && check_space().is_ok())
             {
                 return Ok(());
             }
         }
         // A staging can take several checkpoints, and free the applied version meanwhile.
-        self.start_staging().await?;
-        let staging_id = self.staging_id.expect("the staging has started");
+        let staging_id = self.start_staging().await?;
         Ok(self.repair.hosted.store_share.seal_staging(staging_id).await?)
     }
 
@@ -154,7 +168,7 @@ impl<'a> Sink<'a> {
             if delays_clients { MIN_CONCURRENT_FETCHES } else { MAX_CONCURRENT_FETCHES }
                 .min(MIN_CONCURRENT_FETCHES * max_length / lengths.max().unwrap_or(1));
         let replaces_data =
-            self.base == StagingBase::Applied && self.superseded_version != Some(Version(0));
+            self.purpose != CopyPurpose::Proposal && self.superseded_version != Some(Version(0));
         let runtime = &remote.get_pool().get_runtime(Lane::Bulk);
         let fetch_group = move |segments, hole: Option<NodeId>| async move {
             if let Some(node) = hole {
@@ -213,22 +227,64 @@ impl<'a> Sink<'a> {
         Ok(())
     }
 
-    async fn start_staging(&mut self) -> RepairResult {
-        if self.staging_id.is_none() {
-            // Waiting for a long copy to end must not hold up the small ones.
-            self.small_copy_permit = None;
+    async fn admit_large_copy(&mut self) {
+        // Waiting for a long copy to end must not hold up the small ones.
+        if self.small_copy_permit.take().is_some() {
             self.schedule.admit_large_copy().await;
-            let staging_id = StagingId(self.repair.server.entropy.generate_u128());
-            self.repair.hosted.store_share.lock().create_staging(staging_id, self.base)?;
-            self.staging_id = Some(staging_id);
         }
-        self.flush_to_staging().await
+    }
+
+    pub(super) fn create_staging(&mut self, base: StagingBase) -> RepairResult<StagingId> {
+        let staging_id = StagingId(self.repair.server.entropy.generate_u128());
+        self.get_share().lock().create_staging(staging_id, base)?;
+        Ok(*self.staging_id.insert(staging_id))
+    }
+
+    async fn start_staging(&mut self) -> RepairResult<StagingId> {
+        if self.staging_id.is_none() {
+            self.admit_large_copy().await;
+            let is_proposal = self.purpose == CopyPurpose::Proposal;
+            self.create_staging(if is_proposal {
+                StagingBase::Empty
+            } else {
+                StagingBase::Applied
+            })?;
+        }
+        self.flush_to_staging().await?;
+        Ok(self.staging_id.expect("the staging has started"))
+    }
+
+    /// Returns the versions whose subtrees the copy may share, newest first.
+    pub(super) fn list_local_versions(&self) -> Vec<Version> {
+        let share = self.repair.hosted.lock(self.repair.server);
+        let mut versions = share.build_retention_report().stored_versions;
+        if self.purpose != CopyPurpose::LatestVersion && !share.is_behind() {
+            versions.push(share.store.get_applied_version());
+        }
+        versions.into_iter().rev().collect()
+    }
+
+    /// Takes the ascending `nodes`, which are groups or larger, from the share's own `version`.
+    pub(super) async fn share_subtrees(
+        &mut self,
+        version: Version,
+        nodes: &[NodeId],
+    ) -> RepairResult {
+        let staging_id = self.start_staging().await?;
+        self.repair.server.store.wait_for_log_space().await?;
+        let prefetch = self.get_share().lock().prefetch_nodes(Some(staging_id), nodes.to_vec());
+        Box::pin(prefetch).await;
+        // A catch-up may have released parts of the applied version meanwhile.
+        if !self.list_local_versions().contains(&version) {
+            return Err(RepairError::Outdated);
+        }
+        Ok(self.get_share().lock().stage_subtrees(staging_id, version, nodes)?)
     }
 
     /// Makes the damaged `node` a hole in the staging, so that it can be refilled in pieces.
     pub(super) async fn clear_node(&mut self, node: NodeId) -> RepairResult {
         self.changes.push(Change { node, hash: Hash::HOLE });
-        self.start_staging().await
+        self.start_staging().await.map(drop)
     }
 
     /// Waits until replacing `range` in the staging neither blocks nor overfills the log.
@@ -243,7 +299,7 @@ impl<'a> Sink<'a> {
     async fn flush_to_staging(&mut self) -> RepairResult {
         let Some(staging_id) = self.staging_id else { return Ok(()) };
         for Change { node, hash } in std::mem::take(&mut self.changes) {
-            if hash.is_hole() && self.base == StagingBase::Applied {
+            if hash.is_hole() && self.purpose != CopyPurpose::Proposal {
                 self.stage_hole(staging_id, node).await?;
                 self.superseded_ranges.add_range(self.get_share(), node.get_segments());
             }
@@ -262,10 +318,13 @@ impl<'a> Sink<'a> {
             self.stage_run(staging_id, &run).await?;
         }
         self.inline_bytes = 0;
+        if self.staged_bytes > MAX_INLINE_BYTES as u64 {
+            self.admit_large_copy().await;
+        }
         Ok(())
     }
 
-    /// Fails if a catch-up's next `byte_count` bytes would take the reserve for freeing space.
+    /// Fails if the copy's next `byte_count` bytes would take the reserve for freeing space.
     fn check_reserve(&self, byte_count: usize) -> Result<(), StoreError> {
         let Repair { server, hosted, .. } = self.repair;
         let is_exempt = || {
@@ -280,7 +339,15 @@ impl<'a> Sink<'a> {
                     .space_refusals
                     .may_use_reserve(get_root_version(latest), growth_bytes)
         };
-        if self.superseded_version.is_none() || server.leaves_reserve(byte_count) || is_exempt() {
+        let has_space = match self.purpose {
+            CopyPurpose::RetainedVersion { is_healing } => is_healing || server.has_space(),
+            _ => {
+                self.superseded_version.is_none()
+                    || server.leaves_reserve(byte_count)
+                    || is_exempt()
+            }
+        };
+        if has_space {
             return Ok(());
         }
         server.store.report_space_shortage();
@@ -357,7 +424,9 @@ impl<'a> Sink<'a> {
     /// finds them damaged and fetches them again.
     async fn release_superseded_ranges(&mut self) -> RepairResult {
         let (share, ranges) = (self.get_share(), self.superseded_ranges.take_ranges());
-        let Some(version) = self.superseded_version.filter(|version| version.0 > 0) else {
+        let Some(version) =
+            self.superseded_version.filter(|it| it.0 > 0 && !self.retains_superseded_version)
+        else {
             return Ok(());
         };
         for range in ranges {

@@ -10,8 +10,7 @@ use tokio::time::{Instant, sleep};
 use truckee_format::{FileId, SignedProposal, Version};
 use truckee_protocol::machine::repair::{InspectionMachine, RepairOutcome};
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{Epoch, Evidence, MembershipState, ShareSet};
-use truckee_quorum::RemoteFile;
+use truckee_protocol::{Epoch, Evidence, MembershipState, RetentionReport, ShareSet};
 
 use super::{Repair, RepairError, RepairOrigin, RepairResult, repair_share};
 use crate::Server;
@@ -111,7 +110,13 @@ impl Sweep<'_> {
         let _ = self.expire_if_abandoned(&hosted).await;
         let share = hosted.lock(server);
         match share.get_membership_state() {
-            MembershipState::Voting => share.is_synced() && !share.is_behind(),
+            MembershipState::Voting => {
+                let RetentionReport { missing_versions, unrecoverable_versions, .. } =
+                    share.build_retention_report();
+                share.is_synced()
+                    && !share.is_behind()
+                    && missing_versions == unrecoverable_versions
+            }
             MembershipState::Joining | MembershipState::Retired => false,
             MembershipState::Target | MembershipState::Released => true,
         }
@@ -172,13 +177,8 @@ impl Sweep<'_> {
     /// Returns whether the peers confirm that an abandoned share holds nothing that the file needs.
     async fn is_expendable(&self, hosted: &Arc<HostedShare>) -> RepairResult<bool> {
         let server = self.server;
-        let placement = hosted.lock(server).get_control().placement.clone();
-        let repair = Repair {
-            server,
-            hosted,
-            remote: RemoteFile::new(server.pool.clone(), server.entropy.clone(), placement.clone()),
-            large_passes: Default::default(),
-        };
+        let repair = Repair::new(server, hosted);
+        let placement = repair.remote.get_placement();
         // This adopts any root or newer placement that a peer has.
         let attempt = repair.run_machine(|share, actions| {
             InspectionMachine::start(share, share.get_live_shares(), actions)

@@ -31,7 +31,7 @@ pub(crate) use leases::Leases;
 pub(crate) use queue::RequestQueues;
 pub(crate) use root_demand::RootDemand;
 use tokio::time::Instant;
-use truckee_format::{FileId, SignedRoot};
+use truckee_format::{FileId, SignedRoot, View};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{FileRequest, MembershipState, Refusal, Reply, Request, Role, ServerId};
 use truckee_transport::{Admission, Caller, Handler, NoticeSender, Outcome};
@@ -325,17 +325,20 @@ impl Server {
             FileRequest::GetTime => Ok(Reply::Time { unix_ms: self.options.get_unix_ms() }.into()),
             FileRequest::GetRetainedList(root) => {
                 share.receive_root(caller, Some(&root))?;
-                Ok(Reply::RetainedList(Arc::default()).into())
+                share.answer_list_request(&root)
             }
-            FileRequest::GetRetainedRoot(_) | FileRequest::ScrubRetained(..) => {
-                Err(Refusal::NotRetained { is_expired: false })
+            FileRequest::GetRetainedRoot(version) => share.answer_retained_root_request(version),
+            FileRequest::ScrubRetained(version, range) => {
+                share.scrub_range(View::Retained(version), range)
             }
             FileRequest::Pin { pin_id, root } => {
                 share.receive_root(caller, Some(&root))?;
                 share.pin_version(caller, pin_id, root.version)
             }
             FileRequest::Unpin { pin_id } => share.release_pin(caller, pin_id),
-            FileRequest::Scrub(range) => share.scrub_range(range),
+            FileRequest::Scrub(range) => {
+                share.scrub_range(View::Version(share.store.get_applied_version()), range)
+            }
             FileRequest::PromisePlacement(ballot) => share.promise_placement(&ballot),
             FileRequest::ProposePlacement(proposal) => share.accept_placement(&proposal),
             FileRequest::Create { .. }

@@ -80,6 +80,7 @@ impl LockedShare<'_> {
             // The caller may be the peer that the share has been waiting for.
             self.start_repair();
         }
+        self.start_retained_repair();
         if caller.role != Role::Server {
             report.membership_state = self.get_effective_membership_state();
             return self.answer_durably(Reply::Share(report));

@@ -31,6 +31,8 @@ pub(super) enum ReadSubject {
 /// requests do not wait for it.
 pub(super) struct PendingRead {
     hosted: Arc<HostedShare>,
+    /// The name of the tree in `view`.
+    name: View,
     view: TreeView,
     subject: ReadSubject,
 }
@@ -38,8 +40,8 @@ pub(super) struct PendingRead {
 impl PendingRead {
     /// Adds the result to `reply`. If the reply's data is optional, a failure only omits it.
     pub(super) async fn complete_reply(self, server: &Server, mut reply: Reply) -> Response {
-        let Self { hosted, view, subject } = self;
-        let convert_error = |error| hosted.lock(server).handle_store_error(error);
+        let Self { hosted, name, view, subject } = self;
+        let convert_error = |error| hosted.lock(server).handle_view_error(name, error);
         match subject {
             ReadSubject::Range(range, version, omissions) => {
                 let view = if omissions.skips_server_cache { view.skip_cache() } else { view };
@@ -74,7 +76,12 @@ impl PendingRead {
             }
             ReadSubject::Damage(range) => {
                 let nodes = Box::pin(view.find_damage(range)).await.map_err(convert_error)?;
-                hosted.lock(server).report_damage(nodes);
+                match name {
+                    View::Retained(version) => {
+                        hosted.lock(server).report_retained_damage(version, nodes)
+                    }
+                    _ => hosted.lock(server).report_damage(nodes),
+                }
             }
         }
         Ok(reply)
@@ -124,9 +131,9 @@ impl LockedShare<'_> {
         self.check_view(view)?;
         let is_scrub = matches!(subject, ReadSubject::Damage(_));
         let priority = if is_scrub { IoPriority::Bulk } else { IoPriority::Foreground };
-        let view =
-            self.store.get_view(view, priority).map_err(|error| self.handle_store_error(error))?;
-        Ok(PendingRead { hosted: self.hosted.clone(), view, subject })
+        let result = self.store.get_view(view, priority);
+        let tree = result.map_err(|error| self.handle_view_error(view, error))?;
+        Ok(PendingRead { hosted: self.hosted.clone(), name: view, view: tree, subject })
     }
 
     pub(super) fn start_applied_read(
@@ -172,8 +179,7 @@ impl LockedShare<'_> {
         Ok(Reply::Roots(roots).into())
     }
 
-    pub(super) fn scrub_range(&mut self, range: SegmentRange) -> Answered {
-        let view = View::Version(self.store.get_applied_version());
+    pub(super) fn scrub_range(&mut self, view: View, range: SegmentRange) -> Answered {
         self.answer_with_read(view, ReadSubject::Damage(range))
     }
 }

@@ -18,8 +18,8 @@ use crate::hosted_share::HostedShare;
 
 /// Uploads leave one in this many of the store's stagings to repair.
 const REPAIR_RESERVE_DIVISOR: usize = 32;
-/// The other stagings of a share are for its catch-up and for the adoption of a proposal.
-const MAX_FILE_UPLOAD_COUNT: usize = MAX_SHARE_STAGING_COUNT - 2;
+/// The other stagings of a share are for its catch-up, the adoption of a proposal and a retained version.
+const MAX_FILE_UPLOAD_COUNT: usize = MAX_SHARE_STAGING_COUNT - 3;
 
 type UploadId = (FileId, StagingId);
 

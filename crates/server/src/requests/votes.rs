@@ -29,7 +29,7 @@ impl LockedShare<'_> {
         Ok(self.answer_durably(Reply::Promised {
             report,
             has_space: self.server.has_space(),
-            retained_list: None,
+            retained_list: self.select_promised_list(),
             unix_ms: self.server.options.get_unix_ms(),
         }))
     }
@@ -157,8 +157,8 @@ impl LockedShare<'_> {
                 return Err(Refusal::Moved(self.get_control().placement.clone()));
             }
             StagingStep::Seal => self.store.close_staging(staging_id),
-            StagingStep::BeginFromRetained(_) => {
-                return Err(Refusal::NotRetained { is_expired: false });
+            StagingStep::BeginFromRetained(version) => {
+                return self.stage_retained_version(staging_id, version);
             }
             _ if !self.server.has_space() => Err(StoreError::DiskFull),
             StagingStep::Begin => self.store.create_staging(staging_id, StagingBase::Empty),

@@ -51,6 +51,7 @@ mod regression_seeds;
 mod regressions;
 mod repair_cost;
 mod restarts;
+mod retained_shares;
 mod rollback_limits;
 mod round_trips;
 mod server_permissions;

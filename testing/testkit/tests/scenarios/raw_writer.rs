@@ -33,6 +33,13 @@ pub struct FastEdit {
     pub contents: Vec<u8>,
 }
 
+impl FastEdit {
+    /// Wraps a `body` that has no records and leaves the file empty.
+    pub fn from_body(body: ProposalBody) -> Self {
+        Self { body, payloads: vec![Payload::default(); 10], contents: Vec::new() }
+    }
+}
+
 /// A file at version 1 on ten of 16 racks. Methods take share indexes.
 pub struct RawWriter {
     pub grid: SimulatedGrid,

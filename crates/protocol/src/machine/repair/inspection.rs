@@ -1,5 +1,6 @@
 //! Asks all members of the installed placement for their reports, and adopts what is newer.
 
+use super::expiry::free_expired_versions;
 use super::{PeerRound, RepairAction, RepairEvent, RepairMachine, RepairOutcome};
 use crate::machine::Timer;
 use crate::machine::share::ShareHost;
@@ -70,6 +71,7 @@ impl InspectionMachine {
             }
         }
         self.round.record_event(host, event)?;
+        free_expired_versions(host, &self.round)?;
         match self.phase {
             _ if self.has_moved(host) => return Ok(Some(RepairOutcome::Moved)),
             Phase::Locating => return Ok(is_located.then_some(RepairOutcome::Done)),

@@ -4,6 +4,7 @@
 //! They have the same events and actions, so one driver runs them all. Each machine is one attempt,
 //! and changes its share through the [`ShareHost`] that comes with each event.
 
+mod expiry;
 mod handover;
 mod inspection;
 mod peers;

@@ -4,7 +4,7 @@
 //! current placement has that version's root, or has adopted the proposal with its blocks. So the first
 //! round learns every root that matters, and the second lets the members of a busy file apply it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use truckee_format::{ShareIndex, SignedRoot, Version};
@@ -32,7 +32,8 @@ pub enum RedundancyVerdict {
     Redundant,
 }
 
-/// Verifies that the other members store the latest version as durably as an acknowledged write.
+/// Verifies that the other members store the latest version, and each version that it retains, as durably
+/// as an acknowledged write.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RedundancyCheck {
     placement: Arc<SignedPlacement>,
@@ -60,7 +61,9 @@ impl RedundancyCheck {
         latest_root: Option<&Arc<SignedRoot>>,
         reports: &BTreeMap<ShareIndex, (ShareReport, SyncState)>,
     ) -> RedundancyVerdict {
-        if self.reason == FreeingReason::Unusable && latest_root.is_some_and(|root| root.deleted) {
+        if self.reason == FreeingReason::Unusable
+            && latest_root.is_some_and(|root| root.deleted && root.retained_digest.is_hole())
+        {
             return RedundancyVerdict::Redundant;
         }
         let select_voters = |predicate: &dyn Fn(&ShareReport) -> bool| -> ShareSet {
@@ -83,7 +86,19 @@ impl RedundancyCheck {
         let joiner_count = states.filter(|state| *state == MembershipState::Joining).count();
         let awaits_handover = self.reason != FreeingReason::Unusable
             && joiner_count > self.placement.encoding.tolerated_liars();
-        match self.is_stored_by(holders) && !awaits_handover {
+        // An honest holder reports each version that it lacks, unless a root or its expiry has ended it.
+        let missing_versions: BTreeSet<_> =
+            reports.values().flat_map(|(report, _)| &report.retention.missing_versions).collect();
+        let awaits_retained_version =
+            missing_versions.range::<&Version, _>(..=&version).any(|missing| {
+                let non_holders =
+                    select_voters(&|it| it.retention.missing_versions.contains(missing));
+                let witnesses =
+                    select_voters(&|it| it.retention.unrecoverable_versions.contains(missing));
+                !self.is_stored_by(holders.difference(non_holders))
+                    && witnesses.count_shares() <= self.placement.encoding.tolerated_liars()
+            });
+        match self.is_stored_by(holders) && !awaits_handover && !awaits_retained_version {
             true => RedundancyVerdict::Redundant,
             false => RedundancyVerdict::Needed,
         }

@@ -1,15 +1,16 @@
 //! A share without blocks or a disk, for tests and the model checker.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use truckee_format::{
-    Ballot, DataEffect, RootEffect, ShareIndex, SignedProposal, SignedRoot, Version,
+    Ballot, DataEffect, RetainedList, RootEffect, ShareIndex, SignedProposal, SignedRoot, Version,
 };
 
 use super::{Control, ReadGrant, ShareHost};
 use crate::{
-    Acceptor, BootTime, CacheGrants, Epoch, LeaseRecord, Refusal, ServerId, SignedPlacement,
-    SyncState, get_root_version,
+    Acceptor, BootTime, CacheGrants, CopyState, Epoch, LeaseRecord, Refusal, RetentionReport,
+    ServerId, SignedPlacement, SyncState, get_root_version,
 };
 
 /// A share's whole state as a value. To model a crash or a rollback, restore an earlier clone and
@@ -40,6 +41,12 @@ pub struct MemoryShare {
     pub pinned_parent: Option<Version>,
     /// The first version for whose blocks the disk has no space.
     pub full_version: Option<Version>,
+    /// The retained list of `applied_root`.
+    pub retained_list: Arc<RetainedList>,
+    /// The listed versions that are not missing.
+    pub retained_copies: BTreeMap<Version, CopyState>,
+    /// The server's wall clock.
+    pub unix_ms: u64,
 }
 
 impl MemoryShare {
@@ -62,7 +69,25 @@ impl MemoryShare {
             applied_root,
             pinned_parent: None,
             full_version: None,
+            retained_list: Arc::default(),
+            retained_copies: BTreeMap::new(),
+            unix_ms: 0,
         }
+    }
+
+    /// Replaces the data with that of the later `root`, and keeps the versions that its `list` names.
+    pub fn apply_root(&mut self, root: &Arc<SignedRoot>, list: Arc<RetainedList>) {
+        let replaced = self.applied_root.replace(root.clone()).filter(|it| !it.is_certified());
+        self.retained_copies.extend(replaced.map(|root| (root.version, CopyState::Stored)));
+        self.retained_copies.retain(|version, _| list.find_entry(*version).is_some());
+        (self.retained_list, self.accepted) = (list, None);
+    }
+
+    fn find_retained_list(&self, root: &SignedRoot) -> Option<Arc<RetainedList>> {
+        let proposed = self.accepted.as_ref().and_then(|held| held.body.get_new_retained_list());
+        let mut lists =
+            [Arc::default(), self.retained_list.clone()].into_iter().chain(proposed.cloned());
+        lists.find(|list| list.compute_digest() == root.retained_digest)
     }
 
     /// Returns whether the blocks of `version` fit on the disk.
@@ -137,6 +162,16 @@ impl ShareHost for MemoryShare {
         self.pinned_parent
     }
 
+    fn get_retained_list(&self) -> &RetainedList {
+        &self.retained_list
+    }
+
+    fn build_retention_report(&self) -> RetentionReport {
+        RetentionReport::new(&self.retained_list, self.unix_ms, |version| {
+            self.retained_copies.get(&version).copied().unwrap_or(CopyState::Missing)
+        })
+    }
+
     fn get_read_grant(&self) -> Option<ReadGrant> {
         self.read_grant
     }
@@ -185,7 +220,9 @@ impl ShareHost for MemoryShare {
             DataEffect::ReplaceCertified => self.applied_root = Some(root.clone()),
             DataEffect::DropAccepted => self.accepted = None,
             DataEffect::ApplyAccepted | DataEffect::Delete => {
-                (self.applied_root, self.accepted) = (Some(root.clone()), None)
+                if let Some(list) = self.find_retained_list(root) {
+                    self.apply_root(root, list);
+                }
             }
         }
         Ok(())
@@ -193,6 +230,11 @@ impl ShareHost for MemoryShare {
 
     fn log_pinned_parent(&mut self, version: Option<Version>) -> Result<(), Refusal> {
         self.pinned_parent = version;
+        Ok(())
+    }
+
+    fn log_expiry(&mut self, version: Version) -> Result<(), Refusal> {
+        self.retained_copies.insert(version, CopyState::Expired);
         Ok(())
     }
 

@@ -19,12 +19,12 @@ use std::sync::Arc;
 pub use control::{Control, LeaseControl};
 pub use memory::MemoryShare;
 pub use reads::{ReadAccess, ReadGrant};
-use truckee_format::{Ballot, ShareIndex, SignedProposal, SignedRoot, Version};
+use truckee_format::{Ballot, RetainedList, ShareIndex, SignedProposal, SignedRoot, Version};
 
 use crate::{
     Acceptor, AcceptorReport, BootTime, CacheGrants, CacheLeaseId, CastVote, Epoch, FastVotes,
-    LeaseRecord, MembershipState, Refusal, ServerId, ShareReport, SyncState, VersionVotes,
-    VoteSubject, get_root_version,
+    LeaseRecord, MembershipState, Refusal, RetentionReport, ServerId, ShareReport, SyncState,
+    VersionVotes, VoteSubject, get_root_version,
 };
 
 /// The storage and the environment of one share.
@@ -59,6 +59,10 @@ pub trait ShareHost: Sized {
     fn is_catch_up_blocked(&self) -> bool;
     /// Returns the last logged pinned parent.
     fn get_pinned_parent(&self) -> Option<Version>;
+    /// Returns the retained list of the applied root.
+    fn get_retained_list(&self) -> &RetainedList;
+    /// Returns the state of the versions in that list.
+    fn build_retention_report(&self) -> RetentionReport;
     /// Returns the last grant of a handover.
     fn get_read_grant(&self) -> Option<ReadGrant>;
 
@@ -85,6 +89,8 @@ pub trait ShareHost: Sized {
     /// Keeps the records of the applied `version` after a later one replaces them. `None` frees them,
     /// which a driver logs once W shares store a later version.
     fn log_pinned_parent(&mut self, version: Option<Version>) -> Result<(), Self::Error>;
+    /// Frees the retained `version`, and records that it needs no fetch.
+    fn log_expiry(&mut self, version: Version) -> Result<(), Self::Error>;
     /// Starts the work that lets the share vote. With `needs_resync`, it asks its peers even if synced.
     fn request_repair(&mut self, needs_resync: bool);
     /// Returns the refusal that reports `error`.
@@ -195,7 +201,7 @@ pub trait ShareHost: Sized {
             displaced_ballots: control.lease_control.displaced_ballots.clone(),
             shared_ballot: control.lease_control.shared_ballot.clone(),
             leases: self.build_lease_record(),
-            retention: crate::RetentionReport::default(),
+            retention: self.build_retention_report(),
         }
     }
 }

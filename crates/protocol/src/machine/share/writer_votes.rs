@@ -66,6 +66,14 @@ impl<H: ShareHost> ShareMachine<'_, H> {
     ) -> Result<(), Refusal> {
         self.check_vote(epoch)?;
         let raises_promised = self.host.get_acceptor().check_proposal(proposal)?;
+        if let Some(list) = proposal.body.get_new_retained_list().filter(|_| !self.host.is_behind())
+        {
+            let result = self
+                .host
+                .get_retained_list()
+                .check_successor(list, get_root_version(self.host.get_acceptor().applied_root));
+            result.map_err(|error| Refusal::Invalid(error.to_string()))?;
+        }
         let rank = Rank::from(&proposal.ballot);
         self.check_rank(rank)?;
         if self.host.is_healing() {

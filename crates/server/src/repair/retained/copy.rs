@@ -1,0 +1,128 @@
+//! Copies or heals one retained version. It shares every subtree that the share has in another version.
+
+use std::sync::Arc;
+
+use truckee_format::{SignedRoot, Version, View};
+use truckee_protocol::machine::repair::InspectionMachine;
+use truckee_protocol::machine::share::ShareHost;
+use truckee_quorum::{RemoteFile, TreeSource, TreeWalk};
+use truckee_store::{StagingBase, StoreError};
+use truckee_transport::Lane;
+
+use super::holders::Holders;
+use crate::hosted_share::LockedShare;
+use crate::repair::difference::Difference;
+use crate::repair::sink::{CopyPurpose, Sink};
+use crate::repair::{FETCH_TIMEOUT, Repair, RepairError, RepairResult};
+
+impl LockedShare<'_> {
+    /// Returns the stored tree that probably differs least from the retained `version`.
+    fn select_staging_base(&self, version: Version) -> StagingBase {
+        if self.store.get_retained_root(version).is_some() {
+            return StagingBase::Retained(version);
+        }
+        let stored_versions = self.build_retention_report().stored_versions;
+        let successor = stored_versions.into_iter().find(|stored| *stored > version);
+        successor.map_or(StagingBase::Applied, StagingBase::Retained)
+    }
+}
+
+impl Repair<'_> {
+    /// Lets the peers confirm the expiry of missing versions, which they may have freed already.
+    pub(super) async fn skip_expired_versions(&self) {
+        let own = self.hosted.lock(self.server).build_retention_report();
+        if own.missing_versions.iter().any(|version| own.expired_versions.contains(version)) {
+            let attempt = self.run_machine(|share, actions| {
+                InspectionMachine::start(share, share.get_live_shares(), actions)
+            });
+            // After a failure, the versions are fetched.
+            drop(Box::pin(attempt).await);
+        }
+    }
+
+    /// Copies `version` from the members, or else from any other holders in the grid.
+    pub(super) async fn fetch_retained_version(&self, version: Version) -> RepairResult {
+        let result = self.copy_retained_version(&self.remote, version).await;
+        let placement = self.remote.get_placement();
+        if !matches!(result, Err(RepairError::Fetch(_)))
+            || !placement.quorums.is_read_quorum(self.remote.get_reachable_shares(&placement))
+        {
+            return result;
+        }
+        let mut holders = Holders::search_grid(self.server, &self.remote, version).await;
+        loop {
+            self.adopt_findings()?;
+            let remote = self.server.open_remote_file(holders.build_placement());
+            let error = match self.copy_retained_version(&remote, version).await {
+                Err(RepairError::Fetch(error)) => error,
+                result => return result,
+            };
+            if holders.replace_failed_servers(&error) {
+                continue;
+            }
+            let mut share = self.hosted.lock(self.server);
+            if holders.is_unrecoverable(&remote, &error)
+                && share.list_versions_to_fetch().contains(&version)
+                && share.state.retention.mark_unrecoverable(version)
+            {
+                tracing::error!(file_id = %placement.file_id, version = version.0, %error, "a retained version is unrecoverable");
+            }
+            return Err(error.into());
+        }
+    }
+
+    async fn find_retained_root(
+        &self,
+        remote: &RemoteFile,
+        version: Version,
+    ) -> RepairResult<Arc<SignedRoot>> {
+        let list = {
+            let store = self.hosted.store_share.lock();
+            if let Some(root) = store.get_retained_root(version) {
+                return Ok(root.clone());
+            }
+            store.get_retained_list().clone()
+        };
+        let entry = list.find_entry(version).ok_or(RepairError::Outdated)?;
+        Ok(remote.fetch_retained_root(entry, FETCH_TIMEOUT).await?)
+    }
+
+    async fn copy_retained_version(&self, remote: &RemoteFile, version: Version) -> RepairResult {
+        let (server, hosted) = (self.server, self.hosted);
+        let damaged_nodes = hosted.lock(server).state.retention.list_damaged_nodes(version);
+        let purpose = CopyPurpose::RetainedVersion { is_healing: !damaged_nodes.is_empty() };
+        let mut sink = Sink::new(self, purpose).await;
+        let root = self.find_retained_root(remote, version).await?;
+        let (base, latest_root) = {
+            let share = hosted.lock(server);
+            // A share that is behind may have released parts of its applied tree.
+            if !share.list_versions_to_fetch().contains(&version) {
+                return Err(RepairError::Outdated);
+            }
+            let latest_root = share.store.get_latest_root().expect("a root lists the version");
+            (share.select_staging_base(version), latest_root.clone())
+        };
+        let staging_id = sink.create_staging(base)?;
+        let mut source = TreeSource::from_retained(&root, &latest_root, Lane::Bulk, FETCH_TIMEOUT);
+        source.excluded = remote.get_placement().find_share_index(&server.id).into_iter().collect();
+        let copy = async {
+            let base = View::Staged(staging_id);
+            let difference = Difference::new(&mut sink, base, &damaged_nodes).await?;
+            let walk = TreeWalk::from_root(remote, &source);
+            sink.copy_tree(remote, &source, walk, Some(difference)).await
+        };
+        let result = Box::pin(copy).await;
+        let mut share = hosted.lock(server);
+        if let Err(RepairError::Store(StoreError::Damaged { node })) = result {
+            match base {
+                StagingBase::Retained(version) => share.report_retained_damage(version, [node]),
+                StagingBase::Applied | StagingBase::Empty => share.report_damage([node]),
+            }
+        }
+        result?;
+        share.store.install_retained(root, staging_id)?;
+        share.state.retention.record_copy(version, &damaged_nodes);
+        server.repair_metrics.healed_ranges.inc_by(damaged_nodes.len() as u64);
+        Ok(())
+    }
+}

@@ -1,0 +1,163 @@
+//! Fetches and heals the retained versions of shares.
+//!
+//! This work has its own tasks and memory, so that a copy of hours delays no sync, handover or catch-up.
+
+mod copy;
+mod holders;
+mod list;
+mod state;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, StreamExt};
+use parking_lot::Mutex;
+pub(crate) use state::RetentionState;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+use truckee_format::{FileId, NodeId, Version};
+use truckee_protocol::MembershipState;
+use truckee_protocol::machine::share::ShareHost;
+use truckee_store::RetainedState;
+
+use super::{GIVE_UP_TIME, Repair};
+use crate::Server;
+use crate::hosted_share::{HostedShare, LockedShare};
+
+const MAX_TASK_COUNT: usize = 256;
+/// A request or a sweep finds the shares beyond this many again.
+const MAX_QUEUED_SHARES: usize = 16384;
+/// Further shares still retry, and are not counted in the alarm.
+const MAX_FAILED_SHARES: usize = 4096;
+
+/// The shares of one server that lack retained versions.
+pub(crate) struct RetainedRepairs {
+    sender: mpsc::Sender<Arc<HostedShare>>,
+    receiver: Mutex<mpsc::Receiver<Arc<HostedShare>>>,
+    /// The shares whose last pass failed. Holding them keeps their [`RetentionState`] in memory.
+    failed_shares: Mutex<BTreeMap<FileId, Arc<HostedShare>>>,
+}
+
+impl RetainedRepairs {
+    pub(crate) fn new() -> Self {
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_SHARES);
+        Self { sender, receiver: Mutex::new(receiver), failed_shares: Mutex::default() }
+    }
+
+    /// Runs one task for each queued share.
+    pub(crate) async fn run_tasks(&self, server: &Server) {
+        let shares = stream::poll_fn(|context| self.receiver.lock().poll_recv(context));
+        shares
+            .for_each_concurrent(MAX_TASK_COUNT, |hosted| async move {
+                self.repair_share(server, &hosted).await;
+                hosted.lock(server).state.retention.is_queued = false;
+            })
+            .await;
+    }
+
+    /// Repeats passes until no version is missing, or the next pass is so late that a sweep starts it.
+    async fn repair_share(&self, server: &Server, hosted: &Arc<HostedShare>) {
+        while !hosted.lock(server).list_versions_to_fetch().is_empty() {
+            let Some(duration) = Box::pin(run_pass(server, hosted)).await else {
+                hosted.lock(server).state.retention.record_successful_pass();
+                continue;
+            };
+            self.add_failed_share(hosted);
+            let delay = hosted.lock(server).state.retention.record_failed_pass(duration);
+            if 2 * delay > GIVE_UP_TIME {
+                return;
+            }
+            sleep(delay).await;
+        }
+        self.failed_shares.lock().remove(&hosted.get_file_id());
+    }
+
+    fn add_failed_share(&self, hosted: &Arc<HostedShare>) {
+        let (mut shares, file_id) = (self.failed_shares.lock(), hosted.get_file_id());
+        if shares.len() < MAX_FAILED_SHARES || shares.contains_key(&file_id) {
+            shares.insert(file_id, hosted.clone());
+        }
+    }
+
+    /// Returns the versions that raise the alarm. No share may be locked.
+    pub(crate) fn list_unrecoverable_versions(&self, server: &Server) -> Vec<(FileId, Version)> {
+        let mut versions = Vec::new();
+        self.failed_shares.lock().retain(|file_id, hosted| {
+            let share = hosted.lock(server);
+            if !share.needs_retained_versions() {
+                return false;
+            }
+            let report = share.build_retention_report();
+            versions.extend(report.unrecoverable_versions.iter().map(|it| (*file_id, *it)));
+            !report.missing_versions.is_empty()
+        });
+        versions
+    }
+}
+
+/// Tries each missing version once, newest first. If any fails, returns the time that the failures took.
+async fn run_pass(server: &Server, hosted: &Arc<HostedShare>) -> Option<Duration> {
+    let repair = Repair::new(server, hosted);
+    repair.skip_expired_versions().await;
+    let (versions, mut failure_duration) = (hosted.lock(server).list_versions_to_fetch(), None);
+    for version in versions.into_iter().rev() {
+        let start_time = Instant::now();
+        let result = repair.fetch_retained_version(version).await;
+        repair.end_large_passes();
+        if let Err(error) = result.and(repair.adopt_findings()) {
+            server.repair_metrics.failed_steps.inc();
+            tracing::debug!(file_id = %hosted.get_file_id(), version = version.0, %error, "cannot fetch a retained version");
+            *failure_duration.get_or_insert_default() += start_time.elapsed();
+        }
+    }
+    let LockedShare { state, store, .. } = &mut hosted.lock(server);
+    state.retention.remove_unlisted_versions(store.get_retained_list());
+    failure_duration
+}
+
+impl LockedShare<'_> {
+    /// Returns whether the share is a member or a target of a file that has one history.
+    fn needs_retained_versions(&self) -> bool {
+        use MembershipState::{Joining, Target, Voting};
+        matches!(self.get_membership_state(), Voting | Joining | Target)
+            && !self.hosted.store_share.is_removed()
+            && self.check_fork().is_ok()
+    }
+
+    /// Returns the missing versions. A share that is behind catches up first, since its list may be old.
+    fn list_versions_to_fetch(&self) -> Vec<Version> {
+        let versions = self.build_retention_report().missing_versions;
+        let must_wait = || self.is_behind() || !self.needs_retained_versions();
+        if versions.is_empty() || must_wait() { Vec::new() } else { versions }
+    }
+
+    /// Makes sure that a task fetches the listed versions that the share lacks.
+    pub(crate) fn start_retained_repair(&mut self) {
+        if !self.state.retention.is_queued
+            && !self.list_versions_to_fetch().is_empty()
+            && self.state.retention.is_retry_due()
+        {
+            let result = self.server.retained_repairs.sender.try_send(self.hosted.clone());
+            self.state.retention.is_queued = result.is_ok();
+        }
+    }
+
+    /// Schedules the replacement of damaged subtrees of the retained `version`.
+    pub(crate) fn report_retained_damage(
+        &mut self,
+        version: Version,
+        nodes: impl IntoIterator<Item = NodeId>,
+    ) {
+        if self.store.get_retained_state(version) != Some(RetainedState::Stored) {
+            return;
+        }
+        for node in nodes {
+            if self.state.retention.add_damage(version, node) {
+                tracing::warn!(file_id = %self.hosted.get_file_id(), version = version.0, level = node.level, index = node.index, "found damaged data in a retained version");
+                self.server.repair_metrics.damaged_ranges.inc();
+            }
+        }
+        self.start_retained_repair();
+    }
+}

@@ -1,0 +1,3 @@
+//! Retained versions on the servers.
+
+mod requests;
