@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream;
 use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::io::StreamReader;
@@ -33,10 +34,9 @@ const MIN_EDIT_BYTES: usize = 16 << 10;
 const MIN_UPLOAD_BYTES: usize = MAX_COMMITTING_BYTES / 8;
 /// The shortest time between two log lines about failed requests.
 const LOG_INTERVAL: Duration = Duration::from_secs(1);
-/// The size of each write that fills a range with allocated zeros.
-const ZERO_CHUNK_BYTES: u64 = 1 << 20;
-/// The most ranges that are filled with allocated zeros at once.
-const MAX_ZERO_FILL_COUNT: usize = 64;
+/// The most uploads of allocated zeros at once. Each can have 4 GiB, so they leave half of
+/// [`MAX_COMMITTING_BYTES`] to other writes.
+const MAX_ZERO_FILL_COUNT: usize = 4;
 /// The most bytes that one block status reply describes. Its cost grows with the data among them.
 const MAX_STATUS_BYTES: u64 = 256 << 20;
 /// The most runs of data in one block status reply.
@@ -236,27 +236,6 @@ impl Export {
         }
     }
 
-    /// Carries out a validated request that changes data, but only within its `ranges`.
-    pub(crate) async fn change_ranges(
-        &self,
-        (command, request, payload): (Command, Request, Bytes),
-        ranges: Vec<Range<u64>>,
-        arrival_time: Instant,
-    ) -> Result<(), Failure> {
-        let mut edit = Edit::new();
-        for Range { start, end } in ranges {
-            if command == Command::Write {
-                let indexes = (start - request.offset) as usize..(end - request.offset) as usize;
-                edit = edit.write(start, payload.slice(indexes));
-            } else if command == Command::PunchHole {
-                edit = edit.zero(start, end - start);
-            } else {
-                self.fill_with_zeros(start..end, arrival_time).await?;
-            }
-        }
-        self.commit_edit(edit, payload.len(), arrival_time).await.map(drop)
-    }
-
     async fn read_range(
         &self,
         range: Range<u64>,
@@ -312,16 +291,12 @@ impl Export {
         range: Range<u64>,
         arrival_time: Instant,
     ) -> Result<Response, Failure> {
-        let _permit = self.zero_fill_permits.acquire().await;
-        let zeros = Bytes::from(vec![0; ZERO_CHUNK_BYTES.min(range.end - range.start) as usize]);
-        let mut offset = range.start;
-        while offset < range.end {
-            let end = range.end.min((offset + 1).next_multiple_of(ZERO_CHUNK_BYTES));
-            let data = zeros.slice(..(end - offset) as usize);
-            self.write_bytes(offset, data, arrival_time).await?;
-            offset = end;
-        }
-        Ok(Response::Empty)
+        let length = range.end - range.start;
+        let is_upload = length >= MAX_UNSTAGED_BYTES as u64;
+        let _permit = self.zero_fill_permits.acquire_many(is_upload.into()).await;
+        let open_source = || tokio::io::repeat(0).take(length);
+        let buffered_bytes = MIN_UPLOAD_BYTES.min(length as usize);
+        self.write_stream(range.start, open_source, buffered_bytes, arrival_time).await
     }
 
     /// Writes the consecutive `payloads` from `offset` on as one version.
@@ -334,15 +309,27 @@ impl Export {
         if let [payload] = &payloads[..] {
             return self.write_bytes(offset, payload.clone(), arrival_time).await.map(drop);
         }
-        let stage_payloads = || {
-            let (file, chunks) =
-                (self.file.clone(), payloads.clone().into_iter().map(std::io::Result::Ok));
-            let (position, source) =
-                (StreamPosition::Offset(offset), StreamReader::new(stream::iter(chunks)));
+        let open_source = || {
+            StreamReader::new(stream::iter(payloads.clone().into_iter().map(std::io::Result::Ok)))
+        };
+        let buffered_bytes = payloads.iter().map(Bytes::len).sum();
+        self.write_stream(offset, open_source, buffered_bytes, arrival_time).await.map(drop)
+    }
+
+    /// Writes a source from `offset` on as one version. Each attempt calls `open_source`.
+    async fn write_stream<S: AsyncRead + Unpin + Send + 'static>(
+        &self,
+        offset: u64,
+        open_source: impl Fn() -> S,
+        buffered_bytes: usize,
+        arrival_time: Instant,
+    ) -> Result<Response, Failure> {
+        let stage_source = || {
+            let (file, position, source) =
+                (self.file.clone(), StreamPosition::Offset(offset), open_source());
             self.run_transfer(async move { file.stage_stream(position, source, Edit::new()).await })
         };
-        let byte_count = payloads.iter().map(Bytes::len).sum();
-        self.build_and_commit(stage_payloads, byte_count, arrival_time).await.map(drop)
+        self.build_and_commit(stage_source, buffered_bytes, arrival_time).await
     }
 
     async fn write_bytes(

@@ -12,6 +12,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::SemaphorePermit;
+use tokio::task::coop::has_budget_remaining;
 use tokio::time::Instant;
 use tokio_util::io::poll_read_buf;
 
@@ -65,6 +66,8 @@ pub(crate) struct FramedStream<'a, S> {
     header_buffer: BytesMut,
     replies: VecDeque<QueuedReply<'a>>,
     is_output_closed: bool,
+    /// When a write to the socket last succeeded or had to wait.
+    last_output_time: Option<Instant>,
     /// It is `None` for a stream that cannot delay requests.
     liveness: Option<Liveness>,
     /// How many bytes of the next reply's magic number are already queued or sent.
@@ -87,6 +90,7 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> FramedStream<'a, S> {
             header_buffer: BytesMut::with_capacity(HEADER_BUFFER_BYTES),
             replies: VecDeque::new(),
             is_output_closed: false,
+            last_output_time: None,
             liveness: probe.map(Liveness::new),
             early_byte_count: 0,
         }
@@ -178,10 +182,18 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> FramedStream<'a, S> {
         required_time: Instant,
         reserved_byte_count: usize,
     ) -> Poll<io::Result<()>> {
-        let Some(liveness) = &mut self.liveness else { return Poll::Ready(Ok(())) };
+        let needs_output = match &self.liveness {
+            Some(liveness) => liveness.needs_output(required_time),
+            // A write to a local socket fails at once if the client has closed it.
+            None if self.is_output_closed => {
+                return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
+            }
+            None if self.last_output_time >= Some(required_time) => return Poll::Ready(Ok(())),
+            None => true,
+        };
         let magic = get_reply_magic(self.session.has_structured_replies);
         if self.replies.is_empty()
-            && liveness.needs_output(required_time)
+            && needs_output
             && let Some(byte) =
                 magic[..magic.len() - reserved_byte_count].get(self.early_byte_count)
         {
@@ -189,6 +201,11 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> FramedStream<'a, S> {
             let header = Bytes::copy_from_slice(&[*byte]);
             self.replies.push_back(QueuedReply { header, data: Bytes::new(), _permit: None });
         }
+        let Some(liveness) = &mut self.liveness else {
+            // The caller's next `poll_output` decides.
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        };
         liveness.poll_proof(context, required_time)
     }
 
@@ -212,8 +229,12 @@ impl<'a, S: AsyncRead + AsyncWrite + Unpin> FramedStream<'a, S> {
             slice_count += 1;
         }
         let (stream, time) = (Pin::new(&mut self.stream), Instant::now());
-        let mut written_bytes =
-            ready!(stream.poll_write_vectored(context, &slices[..slice_count]))?;
+        let result = stream.poll_write_vectored(context, &slices[..slice_count]);
+        // Without budget, tokio reports a socket as pending and does not try it.
+        if result.is_ready() || has_budget_remaining() {
+            self.last_output_time = Some(time);
+        }
+        let mut written_bytes = ready!(result)?;
         if written_bytes == 0 {
             return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
         }

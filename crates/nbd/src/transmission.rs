@@ -27,7 +27,7 @@ use crate::receive_queue::ReceiveQueue;
 use crate::wire::{
     Command, Errno, Failure, MAX_PAYLOAD_BYTES, REQUEST_HEADER_BYTES, Request, Response, Session,
 };
-use crate::write_order::{Backlog, Reservation};
+use crate::write_order::{Backlog, Passing, Reservation};
 use crate::write_runs::{MIN_JOINED_BYTES, WriteRuns};
 use crate::{Export, ReceiveQueueProbe, SendQueueProbe};
 
@@ -71,38 +71,34 @@ struct Hold {
 async fn run_request<'a, 'export>(
     (export, runs, read_state): (&'export Export, &WriteRuns<'export>, &ReadState),
     (request, command, payload, arrival_time): (Request, Command, Bytes, Instant),
-    reservation: Option<Reservation<'_>>,
+    mut reservation: Option<Reservation<'_>>,
     read_permits: &'a Semaphore,
     proof_requests: &ProofRequests,
 ) -> Reply<'a> {
-    let (mut permit, mut remaining_ranges, mut failure_message) = (None, None, None);
+    let (mut permit, mut early_result) = (None, None);
     if let Some(reservation) = &reservation {
         reservation.wait_for_predecessors().await;
-        if let Some((read_time, ranges)) = reservation.find_inversions(true) {
-            remaining_ranges = reservation.find_inversions(false).map(|(_, ranges)| ranges);
-            // A write with precedence may be older or newer. That matters only if this connection has ended,
-            // since unanswered writes of open ones have no order.
-            if remaining_ranges.as_ref() != Some(&ranges)
-                && !Box::pin(request_proof(proof_requests, read_time)).await
+        // A passed write is applied whole or not at all, since a read may have seen the other one alone.
+        // Unanswered writes of open connections have no order, but a closed one's may be obsolete.
+        early_result = match reservation.find_passing() {
+            Some(Passing::Overwritten) => Some(Ok(Response::Empty)),
+            Some(Passing::Overlapped { read_time })
+                if !Box::pin(request_proof(proof_requests, read_time)).await =>
             {
-                let message =
-                    "another connection's write has replaced this write of an ended connection";
-                (remaining_ranges, failure_message) = (Some(ranges), Some(message));
+                let message = "not applied: another connection's write has passed this write of \
+                               a closed or silent connection";
+                Some(Err(Failure::new(Errno::InputOutput, message)))
             }
-        }
-        if reservation.is_expired() {
-            let message = "too many writes have passed this one while its client read no replies";
-            (remaining_ranges, failure_message) = (Some(Vec::new()), Some(message));
-        }
+            _ => None,
+        };
     } else if request.returns_content() {
         let data_bytes = if command == Command::Read { request.length } else { 0 };
         let permit_count = data_bytes.max(MAX_READ_BYTES / MAX_READ_COUNT);
         permit = read_permits.acquire_many(permit_count).await.ok();
     }
-    let result = if let Some(ranges) = remaining_ranges {
-        let failure = failure_message.map(|message| Failure::new(Errno::InputOutput, message));
-        let change = export.change_ranges((command, request, payload), ranges, arrival_time);
-        Box::pin(change).await.and(failure.map_or(Ok(Response::Empty), Err))
+    let result = if let Some(result) = early_result {
+        reservation = None;
+        result
     } else if command == Command::Write && payload.len() >= MIN_JOINED_BYTES {
         let commit = runs.add_write(export, request.offset, payload, arrival_time);
         commit.await.map(|()| Response::Empty)
@@ -264,9 +260,6 @@ pub(crate) async fn serve_requests(
             }
             let mut requests = proof_requests.lock();
             while let Some(request) = requests.pop_front() {
-                if has_disconnected {
-                    continue;
-                }
                 match stream.poll_liveness(context, request.required_time, 0) {
                     Poll::Ready(Ok(())) => _ = request.sender.send(()),
                     Poll::Pending if stream.get_silence_duration() <= PROOF_TIMEOUT => {

@@ -28,7 +28,7 @@ const MAX_BACKLOG_BYTES: usize = 64 << 20;
 const MIN_BACKLOG_REQUEST_BYTES: usize = 512;
 /// Obsolete inversions are removed each time this many have been recorded.
 const INVERSION_SWEEP_INTERVAL: u64 = 1024;
-/// Past this many inversions, the writes of suspended backlogs expire.
+/// Past this many inversions, each write of a suspended backlog counts as overlapped.
 const MAX_INVERSION_COUNT: usize = 1 << 18;
 /// The second part of the key of a backlog's entry.
 const BACKLOG_INDEX: u64 = 0;
@@ -52,7 +52,7 @@ struct State {
     max_inversion_number: u64,
     /// The number of reservations whose sequence number is above their arrival number.
     deferred_count: usize,
-    /// Such a reservation has expired if its arrival number is below this.
+    /// The inversions of such a reservation are forgotten if its arrival number is below this.
     min_deferred_number: u64,
     /// No range in `inversions` is longer.
     max_inversion_bytes: u64,
@@ -115,6 +115,15 @@ pub(crate) struct Reservation<'a> {
     read_time: Instant,
     /// The result of [`RecentWrites::add_write`].
     pub(crate) overlap_time: Option<Instant>,
+}
+
+/// How applied writes of other connections have passed a write.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Passing {
+    /// One newer write covers its whole range. It counts as applied immediately before that one.
+    Overwritten,
+    /// They may overlap it. None was read after `read_time`.
+    Overlapped { read_time: Instant },
 }
 
 impl State {
@@ -337,42 +346,38 @@ impl Reservation<'_> {
         }
     }
 
-    /// Returns whether so many writes have passed this one that their ranges are forgotten.
-    pub(crate) fn is_expired(&self) -> bool {
-        self.arrival_number < self.sequence_number
-            && self.arrival_number < self.order.0.lock().min_deferred_number
-    }
-
     /// Looks for overlapping writes of other connections that arrived after this one and are applied.
-    /// Returns when the last one was read, and the parts of this write's range that none covers.
-    /// Without `includes_precedence`, it ignores the writes that flow control may have delayed.
-    pub(crate) fn find_inversions(
-        &self,
-        includes_precedence: bool,
-    ) -> Option<(Instant, Vec<Range<u64>>)> {
+    pub(crate) fn find_passing(&self) -> Option<Passing> {
         let state = self.order.0.lock();
+        if self.is_deferred() && self.arrival_number < state.min_deferred_number {
+            // The ranges of the writes that have passed this one are forgotten.
+            return Some(Passing::Overlapped { read_time: self.read_time });
+        }
         if state.max_inversion_number <= self.arrival_number {
             return None;
         }
-        let range = &state.entries[&self.key].range;
-        let Range { mut start, end } = *range;
+        let Range { start, end } = state.entries[&self.key].range;
         let keys = (start.saturating_sub(state.max_inversion_bytes), 0)..(end, 0);
-        let (mut read_time, mut remaining_ranges) = (None, Vec::new());
         let is_inverted = |other: &&Inversion| {
             other.connection != self.key.0
-                && other.range.start.max(range.start) < other.range.end.min(end)
+                && other.range.start.max(start) < other.range.end.min(end)
                 && other.sequence_number < self.sequence_number
                 && other.arrival_number > self.arrival_number
-                && (includes_precedence || other.sequence_number > self.arrival_number)
         };
+        let mut read_time = None;
         for other in state.inversions.range(keys).map(|(_, other)| other).filter(is_inverted) {
+            // A write with precedence may have been sent before this one.
+            let is_newer = other.sequence_number > self.arrival_number;
+            if is_newer && other.range.start <= start && end <= other.range.end {
+                return Some(Passing::Overwritten);
+            }
             read_time = read_time.max(Some(other.read_time));
-            remaining_ranges.push(start..other.range.start);
-            start = start.max(other.range.end);
         }
-        remaining_ranges.extend(read_time.map(|_| start..end));
-        remaining_ranges.retain(|range| !range.is_empty());
-        Some((read_time?, remaining_ranges))
+        Some(Passing::Overlapped { read_time: read_time? })
+    }
+
+    fn is_deferred(&self) -> bool {
+        self.sequence_number > self.arrival_number
     }
 
     fn find_predecessor(&self) -> Option<CancellationToken> {
@@ -390,7 +395,9 @@ impl Reservation<'_> {
 
 impl Drop for Reservation<'_> {
     fn drop(&mut self) {
-        self.order.0.lock().remove_entry(self.key);
+        let mut state = self.order.0.lock();
+        state.deferred_count -= usize::from(self.is_deferred());
+        state.remove_entry(self.key);
     }
 }
 
@@ -399,19 +406,37 @@ mod tests {
     use super::*;
     use crate::ReceiveStatus;
 
+    fn suspend_backlog(order: &WriteOrder, connection: ConnectionId) -> Backlog<'_> {
+        let status = ReceiveStatus { unread_bytes: 100, is_flow_controlled: false };
+        let queue = Arc::new(ReceiveQueue::new(Box::new(move || Some(status))));
+        let backlog = order.reserve_backlog(connection, queue);
+        backlog.set_suspended(true);
+        backlog
+    }
+
     #[test]
     fn suspended_backlog_expires_before_its_inversions_exceed_their_limit() {
         let order = WriteOrder::default();
         let (stalled, busy) = (order.register_connection(), order.register_connection());
-        let status = ReceiveStatus { unread_bytes: 100, is_flow_controlled: false };
-        let queue = Arc::new(ReceiveQueue::new(Box::new(move || Some(status))));
-        let backlog = order.reserve_backlog(stalled, queue);
-        backlog.set_suspended(true);
-        assert!(!order.reserve_range(stalled, 0..1, 50).is_expired());
+        let _backlog = suspend_backlog(&order, stalled);
+        assert_eq!(order.reserve_range(stalled, 0..1, 50).find_passing(), None);
         for offset in 0..MAX_INVERSION_COUNT as u64 + INVERSION_SWEEP_INTERVAL {
             order.reserve_range(busy, offset..offset + 1, offset).record_success();
         }
         assert_eq!(order.0.lock().inversions.len(), 0);
-        assert!(order.reserve_range(stalled, 0..1, 100).is_expired());
+        let passing = order.reserve_range(stalled, 0..1, 100).find_passing();
+        assert!(matches!(passing, Some(Passing::Overlapped { .. })), "{passing:?}");
+    }
+
+    #[test]
+    fn no_inversion_is_recorded_after_the_last_deferred_write() {
+        let order = WriteOrder::default();
+        let (stalled, busy) = (order.register_connection(), order.register_connection());
+        let backlog = suspend_backlog(&order, stalled);
+        let reservation = order.reserve_range(stalled, 0..1, 50);
+        assert!(reservation.is_deferred());
+        drop((backlog, reservation));
+        order.reserve_range(busy, 0..1, 0).record_success();
+        assert_eq!(order.0.lock().inversion_count, 0);
     }
 }

@@ -219,3 +219,26 @@ fn consecutive_large_writes_share_versions_and_all_apply() {
         assert!(result.version.0 - old_version.0 <= 4);
     });
 }
+
+#[test]
+fn allocated_zeros_are_written_whole_or_not_at_all() {
+    const FILE_BYTES: usize = 6 << 20;
+    run_simulation(async {
+        let fixture = Fixture::start(FILE_BYTES as u64).await;
+        let mut client = fixture.connect_client(false).await;
+        fixture.grid.get_network().set_extra_delay(fixture.export_node, Duration::from_millis(20));
+        let mut zero_counts = BTreeSet::new();
+        for close_delay_ms in [1, 100, 200, 5000] {
+            client.write_range(0, &vec![1; FILE_BYTES]).await.unwrap();
+            let mut closing_client = fixture.connect_client(false).await;
+            let request = encode_request(WRITE_ZEROES, NO_HOLE, 0, 1, FILE_BYTES as u32 - 2);
+            closing_client.send_bytes(&request).await;
+            sleep(Duration::from_millis(close_delay_ms)).await;
+            drop(closing_client);
+            sleep(Duration::from_secs(1)).await;
+            let data = client.read_range(0, FILE_BYTES as u32).await.unwrap();
+            zero_counts.insert(data.iter().filter(|byte| **byte == 0).count());
+        }
+        assert_eq!(zero_counts, BTreeSet::from([0, FILE_BYTES - 2]));
+    });
+}

@@ -8,6 +8,7 @@ mod fixture;
 mod handshake;
 mod leases;
 mod parsers;
+mod passed_writes;
 mod queues;
 mod reconnects;
 mod sequential_reads;

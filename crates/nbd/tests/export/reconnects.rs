@@ -190,29 +190,6 @@ fn backlog_of_a_client_that_reads_no_replies_blocks_no_write() {
     });
 }
 
-#[test]
-fn unread_write_of_a_client_that_reads_no_replies_replaces_no_later_write() {
-    const READ_COUNT: usize = 5000;
-    run_simulation(async {
-        let mut fixture = start_fixture().await;
-        fixture.socket_buffer_bytes = 256 << 10;
-        let mut stalled_client = fixture.connect_client(true).await;
-        stalled_client.send_bytes(&encode_request(READ, 0, 0, 0, 4096).repeat(READ_COUNT)).await;
-        sleep(Duration::from_secs(1)).await;
-        stalled_client.send_write(0, b"oldoldold").await;
-        let mut client = fixture.connect_client(false).await;
-        client.write_range(3, b"new").await.unwrap();
-        client.write_range(100, b"old").await.unwrap();
-        stalled_client.send_write(100, b"new").await;
-        sleep(Duration::from_secs(60)).await;
-        for _ in 0..READ_COUNT + 2 {
-            stalled_client.receive_reply(0).await.1.unwrap();
-        }
-        assert_eq!(client.read_range(0, 9).await.unwrap(), b"oldnewold");
-        assert_eq!(client.read_range(100, 3).await.unwrap(), b"new");
-    });
-}
-
 /// A 3-byte write passes a 6-byte write in a suspended backlog. With `has_passing_read`, a read does too.
 fn check_passed_write_atomicity(has_passing_read: bool) {
     const READ_COUNT: usize = 5000;
@@ -245,7 +222,6 @@ fn write_that_only_a_write_has_passed_is_atomic() {
 }
 
 #[test]
-#[should_panic(expected = "the passed write is not atomic")]
 fn write_that_a_write_and_a_read_have_passed_is_atomic() {
     check_passed_write_atomicity(true);
 }
