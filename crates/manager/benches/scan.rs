@@ -85,13 +85,16 @@ impl SyntheticServer {
 impl Handler for SyntheticServer {
     fn handle_request(&self, _caller: &Caller, request: Request) -> Outcome {
         Outcome::Ready(match request {
-            Request::GetStatus => Ok(Reply::Status(ServerStatus {
-                capacity_bytes: 16 << 40,
-                free_bytes: 12 << 40,
-                share_count: self.file_indexes.len() as u64,
-                has_quarantines: false,
-                accepts_new_shares: true,
-            })),
+            Request::GetPaddedStatus(padding) => Ok(Reply::PaddedStatus(
+                ServerStatus {
+                    capacity_bytes: 16 << 40,
+                    free_bytes: 12 << 40,
+                    share_count: self.file_indexes.len() as u64,
+                    has_quarantines: false,
+                    accepts_new_shares: true,
+                },
+                padding,
+            )),
             Request::ListShares { after } => Ok(Reply::Shares(self.list_shares(after))),
             _ => Err(Refusal::Overloaded("requests".into())),
         })

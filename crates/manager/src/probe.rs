@@ -9,8 +9,9 @@ use futures::future::{join_all, join3};
 use tokio::time::{Instant, sleep, timeout};
 use truckee_format::PublicKey;
 use truckee_protocol::{
-    Announcement, MAX_MANAGER_COUNT, MAX_QUARANTINE_COUNT, Quarantine, RelayedAnnouncement, Reply,
-    Request, ServerId, SignedAnnouncement, VerifiedRoster,
+    Announcement, MAX_MANAGER_COUNT, MAX_QUARANTINE_COUNT, ProbePadding, Quarantine,
+    RelayedAnnouncement, Reply, Request, ServerId, ServerStatus, SignedAnnouncement,
+    VerifiedRoster,
 };
 use truckee_quorum::Failure;
 use truckee_transport::{CallError, Lane};
@@ -100,12 +101,20 @@ impl Manager {
         self.state.lock().servers.update_totals(&roster);
     }
 
+    async fn fetch_server_status(&self, server: ServerId, is_padded: bool) -> Option<ServerStatus> {
+        let request =
+            if is_padded { Request::GetPaddedStatus(ProbePadding) } else { Request::GetStatus };
+        match self.call_server(server, Lane::Interactive, request, PROBE_TIMEOUT).await? {
+            Reply::Status(status) | Reply::PaddedStatus(status, _) => Some(status),
+            _ => None,
+        }
+    }
+
     pub(crate) async fn probe_server(&self, server: ServerId) {
-        let call_server =
-            |request| self.call_server(server, Lane::Interactive, request, PROBE_TIMEOUT);
+        let is_padded = self.state.lock().servers.get_record_mut(server).begin_probe();
         let (status, health, ()) = join3(
-            call_server(Request::GetStatus),
-            call_server(Request::GetHealth),
+            self.fetch_server_status(server, is_padded),
+            self.call_server(server, Lane::Interactive, Request::GetHealth, PROBE_TIMEOUT),
             self.probe_sync_status(server),
         )
         .await;
@@ -115,10 +124,7 @@ impl Manager {
         };
         // A server whose disk is hung answers probes from memory, and casts no vote.
         let is_hung = health.as_ref().is_some_and(|health| health.disk_error.is_some());
-        let status = match status {
-            Some(Reply::Status(status)) if !is_hung => Some(status),
-            _ => None,
-        };
+        let status = status.filter(|_| !is_hung);
         let mut state = self.state.lock();
         if status.is_some() {
             state.baseline.stopped_servers.remove(&server);
@@ -149,9 +155,7 @@ impl Manager {
             | Failure::Call(CallError::MalformedReply) => false,
             // A server that drops one request and answers the next has withheld its reply.
             Failure::Silent | Failure::Call(CallError::ConnectionLost | CallError::TimedOut) => {
-                self.call_server(server, Lane::Interactive, Request::GetStatus, PROBE_TIMEOUT)
-                    .await
-                    .is_none()
+                self.fetch_server_status(server, true).await.is_none()
             }
             Failure::Call(_) => true,
         }

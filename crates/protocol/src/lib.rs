@@ -24,6 +24,7 @@ mod partial_proof;
 mod placement;
 mod position;
 mod priority;
+mod probe_padding;
 mod quorums;
 mod refusal;
 mod register;
@@ -66,6 +67,7 @@ pub use position::{
     SignedPosition, SyncStatus, select_witnesses,
 };
 pub use priority::Priority;
+pub use probe_padding::{PROBE_PADDING_BYTES, ProbePadding};
 pub use quorums::{QuorumError, Quorums, ShareSet, count_rack_sizes};
 pub use refusal::Refusal;
 pub use register::{

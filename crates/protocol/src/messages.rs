@@ -87,6 +87,8 @@ pub enum Request {
     GetReadQuorums(Vec<ServerId>),
     /// Marks stopped servers that no file needs, and asks for [`Reply::EmptyServers`]. Only a manager may.
     MarkEmptyServers(Vec<ServerId>),
+    /// Asks for [`Reply::PaddedStatus`].
+    GetPaddedStatus(crate::ProbePadding),
 }
 
 impl Request {
@@ -403,6 +405,8 @@ pub enum Reply {
     EmptyServers(Vec<(ServerId, bool)>),
     /// The share's stagings whose clients are connected.
     Uploads(Vec<StagingId>),
+    /// Like [`Self::Status`], in full-sized packets.
+    PaddedStatus(ServerStatus, crate::ProbePadding),
 }
 
 /// The hashes that turn a parent's tree root into that of its child.

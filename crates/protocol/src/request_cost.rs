@@ -35,6 +35,7 @@ impl Request {
         match self {
             Self::File(_, request) => request.estimate_reply_bytes(),
             Self::ListShares { .. } => MAX_LISTED_SHARES as usize * SUMMARY_ESTIMATE_BYTES,
+            Self::GetPaddedStatus(_) => crate::PROBE_PADDING_BYTES,
             Self::GetStatus
             | Self::GetQuarantines
             | Self::GetRebuiltBytes

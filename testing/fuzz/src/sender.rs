@@ -299,6 +299,7 @@ impl<'a> Sender<'a> {
         let announcement = Arc::new(self.client.key.sign_record(announcement));
         let requests = [
             Request::GetStatus,
+            Request::GetPaddedStatus(truckee_protocol::ProbePadding),
             Request::ListShares { after: None },
             Request::ExchangeAnnouncements(Some(announcement)),
         ];

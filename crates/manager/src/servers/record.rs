@@ -21,6 +21,8 @@ const MAX_EXCUSED_LOSSES: u32 = 2;
 const MAX_INBOUND_MOVES: usize = crate::repair::SLOTS_PER_SERVER;
 /// A lower rate is the decaying average of copies that have ended or stalled.
 const MIN_PROGRESS_BYTES_PER_SECOND: u64 = 256;
+/// Padding each probe of 600 servers would cost a manager 1 MiB/s in each direction.
+const PADDED_PROBE_INTERVAL: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(crate) struct ServerRecord {
@@ -34,6 +36,7 @@ pub(crate) struct ServerRecord {
     pub(crate) is_unresponsive: bool,
     down_since: Option<Instant>,
     pub(crate) last_probe_failure: Option<Instant>,
+    next_padded_probe_time: Option<Instant>,
     /// The disk space of the shares that placements assign to it. It does not rest on its own word.
     pub(crate) assigned_bytes: u64,
     pub(crate) assigned_shares: u64,
@@ -65,6 +68,15 @@ fn compute_backoff(first: Duration, doubling_count: u32) -> Duration {
 }
 
 impl ServerRecord {
+    /// Returns whether the probe that starts now must be padded. Only such a probe ends an outage.
+    pub(crate) fn begin_probe(&mut self) -> bool {
+        let is_padded = !self.is_up() || !is_pending(self.next_padded_probe_time);
+        if is_padded {
+            self.next_padded_probe_time = Some(Instant::now() + PADDED_PROBE_INTERVAL);
+        }
+        is_padded
+    }
+
     pub(crate) fn record_probe(&mut self, status: Option<ServerStatus>) {
         if status.is_some() {
             (self.status, self.down_since) = (status, None);

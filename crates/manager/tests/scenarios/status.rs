@@ -132,6 +132,32 @@ fn server_without_room_to_catch_up_says_so() {
 }
 
 #[test]
+fn server_behind_an_mtu_black_hole_is_down() {
+    for (max_sent_bytes, max_received_bytes) in
+        [(1500, usize::MAX), (usize::MAX, 1500), (8950, usize::MAX), (usize::MAX, 8950)]
+    {
+        run_simulation(async {
+            let grid = start_grid(10, 10, 0);
+            ModeledFile::create(&grid, 4 * KIB).await;
+            let manager = SimulatedManager::start_with_options(&grid, ManagerOptions::default());
+            sleep(Duration::from_secs(1)).await;
+            for node in (0..4).map(|server| grid.get_node(server)) {
+                grid.get_network().limit_packet_size(node, max_sent_bytes, max_received_bytes);
+            }
+            let status = survey_grid(&grid).await;
+            assert_eq!(count_servers(&status, ServerHealth::Down), 4);
+            assert!(!status.can_lose_two_racks);
+            sleep(Duration::from_secs(30)).await;
+            for _ in 0..60 {
+                let status = manager.get_manager().get_status();
+                assert_eq!(count_servers(&status, ServerHealth::Down), 4);
+                sleep(Duration::from_secs(1)).await;
+            }
+        });
+    }
+}
+
+#[test]
 fn reported_problem_is_escaped_and_shortened() {
     run_simulation(async {
         let grid = start_grid(10, 10, 0);

@@ -95,6 +95,9 @@ impl Handler for RequestHandler {
         server.request_metrics.count_request(&request);
         let answered = match request {
             Request::GetStatus => Ok(Reply::Status(server.get_status()).into()),
+            Request::GetPaddedStatus(padding) => {
+                Ok(Reply::PaddedStatus(server.get_status(), padding).into())
+            }
             Request::GetQuarantines => {
                 Ok(Reply::Quarantines(server.list_quarantined_servers()).into())
             }

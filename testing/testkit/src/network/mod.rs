@@ -134,6 +134,11 @@ impl SimulatedNetwork {
         self.0.lock().nodes[node.0].has_deep_queue = true;
     }
 
+    /// Creates an MTU black hole: a larger write from or to `node` stalls its direction of the connection.
+    pub fn limit_packet_size(&self, node: Node, max_sent_bytes: usize, max_received_bytes: usize) {
+        self.0.lock().nodes[node.0].max_packet_bytes = [max_sent_bytes, max_received_bytes];
+    }
+
     /// Holds back everything that `sources` send to `destinations`. The reverse direction works.
     pub fn block_direction(&self, sources: &[Node], destinations: &[Node]) {
         self.add_to_block_counts(sources, destinations, 1);

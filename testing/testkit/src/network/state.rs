@@ -34,6 +34,8 @@ pub(super) struct NodeState {
     pub(super) has_deep_queue: bool,
     /// When the limited link has sent, and received, everything that is queued for it.
     link_idle_times: [Option<Instant>; 2],
+    /// The largest write that the node can send, and receive.
+    pub(super) max_packet_bytes: [usize; 2],
     pub(super) remaining_write_count: Option<u64>,
     pub(super) listener: Option<Listener>,
     pub(super) tasks: Vec<AbortHandle>,
@@ -52,6 +54,7 @@ impl NodeState {
             bits_per_second: None,
             has_deep_queue: false,
             link_idle_times: [None; 2],
+            max_packet_bytes: [usize::MAX; 2],
             remaining_write_count: None,
             listener: None,
             tasks: Vec::new(),
@@ -68,7 +71,7 @@ pub(super) struct Socket {
     pub(super) incoming_bytes: usize,
     pub(super) is_closed: bool,
     /// Whether the network discards everything that is sent to it.
-    is_unreachable: bool,
+    pub(super) is_unreachable: bool,
     pub(super) read_waker: Option<Waker>,
     pub(super) write_waker: Option<Waker>,
 }

@@ -123,6 +123,9 @@ impl AsyncWrite for SimulatedStream {
         state.nodes[node.0].traffic.sent_bytes += bytes.len() as u64;
         let arrival_time =
             state.reserve_bandwidth(route, bytes.len()) + state.generate_delay(node, destination);
+        let max_packet_bytes = (state.nodes[node.0].max_packet_bytes[0])
+            .min(state.nodes[destination.0].max_packet_bytes[1]);
+        state.get_socket(id ^ 1).is_unreachable |= bytes.len() > max_packet_bytes;
         state.get_socket(id ^ 1).push_chunk(arrival_time, Bytes::copy_from_slice(bytes));
         Poll::Ready(Ok(bytes.len()))
     }

@@ -145,6 +145,7 @@ fn each_request_needs_its_role_and_key() {
             file_requests.map(|(request, roles)| (Request::File(file_id, request), roles));
         let server_requests = [
             (Request::GetStatus, ANYONE),
+            (Request::GetPaddedStatus(truckee_protocol::ProbePadding), ANYONE),
             (Request::GetQuarantines, ANYONE),
             (Request::GetRebuiltBytes, ANYONE),
             (Request::ListShares { after: None }, MANAGERS),

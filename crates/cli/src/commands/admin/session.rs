@@ -13,7 +13,8 @@ use truckee_config::{Authority, ClientConfig, GridDirectory, load_roster, save_r
 use truckee_format::Entropy;
 use truckee_manager::{Manager, ManagerOptions};
 use truckee_protocol::{
-    Reply, Request, Role, Roster, ServerEntry, ServerId, ServerState, ServerStatus, VerifiedRoster,
+    ProbePadding, Reply, Request, Role, Roster, ServerEntry, ServerId, ServerState, ServerStatus,
+    VerifiedRoster,
 };
 use truckee_quorum::{Failure, Unavailable};
 use truckee_transport::{Lane, Pool};
@@ -141,10 +142,10 @@ impl AdminSession {
 
     async fn probe_roster(&self, roster: Arc<VerifiedRoster>) -> ProbeReport {
         let probe_server = async |entry: &ServerEntry| {
-            let probe =
-                self.pool.send_with_retries(entry.id, Lane::Interactive, Request::GetStatus, None);
+            let request = Request::GetPaddedStatus(ProbePadding);
+            let probe = self.pool.send_with_retries(entry.id, Lane::Interactive, request, None);
             let result = match timeout(self.timeout, probe).await {
-                Ok(Ok(Ok(Reply::Status(status)))) => Ok(status),
+                Ok(Ok(Ok(Reply::PaddedStatus(status, _)))) => Ok(status),
                 Ok(Ok(Ok(_))) => Err(Failure::InvalidReply),
                 Ok(Ok(Err(refusal))) => Err(Failure::Refused(refusal)),
                 Ok(Err(error)) => Err(Failure::Call(error)),
