@@ -23,6 +23,11 @@ pub fn create_secret_file(path: &Path, secret: &str) -> Result<(), ConfigError> 
     write_atomically(path, format_args!("{secret}\n"), FileKind::Irreplaceable)
 }
 
+/// Replaces or creates the file at `path`, with mode 0644 less the umask.
+pub fn replace_public_file(path: &Path, content: &str) -> Result<(), ConfigError> {
+    write_atomically(path, content, FileKind::Public)
+}
+
 /// Writes `content` to `path`, and creates missing directories.
 pub(crate) fn write_atomically(
     path: &Path,

@@ -132,6 +132,7 @@ impl GridDirectory {
             private_key,
             roster_path: ROSTER_FILE_NAME.into(),
             data_directory: template.data_directory.clone().unwrap_or_else(|| "data".into()),
+            initializes_at_first_start: true,
             listen_address: parse_loopback_address(&entry.address),
             capacity_bytes: template.capacity_bytes,
             log_bytes: None,

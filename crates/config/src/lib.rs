@@ -13,7 +13,7 @@ mod roster;
 mod server;
 mod values;
 
-pub use atomic_write::create_secret_file;
+pub use atomic_write::{create_secret_file, replace_public_file};
 pub use authority::Authority;
 pub use client::{ClientConfig, get_user_directory};
 pub use credentials::{load_credentials, save_credentials};

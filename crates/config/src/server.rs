@@ -33,6 +33,7 @@ struct ServerFile {
     private_key: PrivateKey,
     roster: PathBuf,
     data_directory: PathBuf,
+    initialize_at_first_start: Option<bool>,
     listen_address: Option<SocketAddr>,
     capacity: Option<Size>,
     log_size: Option<Size>,
@@ -120,6 +121,9 @@ pub struct ServerConfig {
     pub roster_path: PathBuf,
     /// The directory of the server's shares.
     pub data_directory: PathBuf,
+    /// Whether the server creates its store if it has never recorded one. Earlier releases recorded
+    /// none, so their files lack this setting.
+    pub initializes_at_first_start: bool,
     /// The address to bind. The default is the roster's port on all interfaces.
     pub listen_address: Option<SocketAddr>,
     /// The most bytes to store.
@@ -146,6 +150,7 @@ impl ServerConfig {
             private_key: file.private_key.0,
             roster_path: resolve_path(path, &file.roster)?,
             data_directory: resolve_path(path, &file.data_directory)?,
+            initializes_at_first_start: file.initialize_at_first_start.unwrap_or(false),
             listen_address: file.listen_address,
             capacity_bytes: file.capacity.map(|size| size.0),
             log_bytes: file.log_size.map(|size| size.0),
@@ -168,6 +173,7 @@ impl ServerConfig {
             private_key: PrivateKey(self.private_key.clone()),
             roster: relativize_path(path, &self.roster_path)?,
             data_directory: relativize_path(path, &self.data_directory)?,
+            initialize_at_first_start: self.initializes_at_first_start.then_some(true),
             listen_address: self.listen_address,
             capacity: self.capacity_bytes.map(Size),
             log_size: self.log_bytes.map(Size),

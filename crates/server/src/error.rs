@@ -8,6 +8,9 @@ use truckee_config::ConfigError;
 use truckee_protocol::{Refusal, ServerId};
 use truckee_store::StoreError;
 
+const DISK_REMEDY: &str = "mount the server's disk there. If that disk was replaced or emptied, or the \
+    server is new, run `truckee server --config FILE --confirm-replaced-disk` once";
+
 /// Why a server did not start, or stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum ServerError {
@@ -31,6 +34,21 @@ pub enum ServerError {
         owner: ServerId,
         /// This server.
         id: ServerId,
+    },
+    /// The data directory has no store, and this is not known to be the server's first start.
+    #[error("the data directory {} has no store; {DISK_REMEDY}", path.display())]
+    MissingStore {
+        /// The directory.
+        path: PathBuf,
+    },
+    /// The data directory's store is not the one that the server last used.
+    #[error(
+        "the data directory {} has another store than the one that this server last used; {DISK_REMEDY}",
+        path.display()
+    )]
+    DifferentStore {
+        /// The directory.
+        path: PathBuf,
     },
     /// The address cannot be bound.
     #[error("cannot listen on {address}: {cause}")]

@@ -10,6 +10,7 @@ mod cache_budget;
 mod disk_watchdog;
 mod empty_servers;
 mod error;
+mod expected_store;
 mod forks;
 mod health;
 mod hosted_share;
@@ -28,6 +29,7 @@ mod share_host;
 mod space_refusals;
 
 pub use error::ServerError;
+pub use expected_store::confirm_replaced_disk;
 pub use options::{ServerOptions, WallClock};
 pub use process::run_server;
 pub use server::Server;

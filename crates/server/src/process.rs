@@ -13,6 +13,7 @@ use truckee_store::FileSystemDisk;
 use truckee_transport::TlsListener;
 
 use crate::cache_budget::run_cache_sizing;
+use crate::expected_store::{StoreCheck, check_store, record_store};
 use crate::{Server, ServerError, ServerOptions};
 
 /// The longest wait for the checkpoint at a shutdown.
@@ -37,6 +38,7 @@ pub async fn run_server(
 ) -> Result<(), ServerError> {
     let pool = config.connect_pool()?;
     let address = config.get_listen_address(&pool.get_roster())?;
+    let store_check = check_store(&config)?;
     let path = &config.data_directory;
     let mut disk = FileSystemDisk::open(path)
         .map_err(|cause| ServerError::DataDirectory { path: path.clone(), cause })?;
@@ -60,6 +62,12 @@ pub async fn run_server(
             return Ok(());
         }
     };
+    // A server with a full disk must still start, so that files can be deleted.
+    if store_check == StoreCheck::Admitted
+        && let Err(error) = record_store(&config)
+    {
+        tracing::warn!(%error, "cannot record the store's identifier; the next start retries");
+    }
     let mut metrics_task = None;
     if let Some(address) = config.metrics_address {
         let convert_error = |cause| ServerError::Listen { address, cause };

@@ -40,6 +40,7 @@ pub use disk::{
 pub use disk::{DiskCounters, DiskSnapshot, MemoryDisk, PowerLoss};
 pub use error::{Result, StoreError, is_data_loss, is_disk_failure};
 pub use log::{LOG_PATH, LogPosition, is_log_end_current};
+pub use migration::OLD_LOG_PATH;
 pub use options::{
     MAX_CONTROL_BYTES, MAX_HISTORIC_ROOT_COUNT, MAX_INLINE_BYTES, MAX_NODE_COUNT, MAX_PIN_COUNT,
     MAX_READ_BYTES, MAX_READ_SEGMENTS, MAX_SHARE_STAGING_COUNT, StoreOptions,

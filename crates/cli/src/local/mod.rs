@@ -111,6 +111,12 @@ impl LocalGrid {
         stop_daemons(&changed_daemons)
     }
 
+    /// Lets the server called `name` start even if its data directory was emptied or replaced.
+    fn confirm_disk(&self, name: &str) -> Result<()> {
+        let config = ServerConfig::load(&self.layout.get_server_path(name))?;
+        Ok(truckee_server::confirm_replaced_disk(&config).map(drop)?)
+    }
+
     /// Starts the servers that are stopped, and waits until every server answers.
     pub async fn start_servers(&self) -> Result<()> {
         let pool = ClientConfig::load(&self.layout.get_client_path())?.connect_pool()?;
@@ -123,8 +129,10 @@ impl LocalGrid {
                 let daemon = self.get_server_daemon(&entry.name);
                 if let Some(child) = children.get_mut(&entry.id) {
                     daemon.check_child(child).context(format!("cannot start {}", entry.name))?;
-                } else if let Some(child) = daemon.start_if_stopped()? {
-                    children.insert(entry.id, child);
+                } else if daemon.find_pid()?.is_none() {
+                    self.confirm_disk(&entry.name)
+                        .context(format!("cannot start {}", entry.name))?;
+                    children.extend(daemon.start_if_stopped()?.map(|child| (entry.id, child)));
                 }
             }
             let probes = pending.iter().map(|entry| timeout(PROBE_TIMEOUT, pool.probe(entry.id)));

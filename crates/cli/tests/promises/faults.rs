@@ -103,7 +103,7 @@ impl Scenario {
     pub fn destroy_servers(&mut self, servers: &[Node]) {
         self.grid.kill_servers(servers);
         for server in servers {
-            fs::remove_dir_all(self.grid.get_data_directory(*server)).unwrap();
+            self.grid.replace_disk(*server);
         }
     }
 

@@ -140,6 +140,14 @@ impl ProxiedGrid {
         self.get_server_config_path(server).with_file_name("data")
     }
 
+    /// Gives the stopped `server` an empty disk, and confirms that as an operator does.
+    pub fn replace_disk(&self, server: Node) {
+        fs::remove_dir_all(self.get_data_directory(server)).unwrap();
+        let mut command = build_command(&["server", "--confirm-replaced-disk", "--config"]);
+        let output = command.arg(self.get_server_config_path(server)).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+
     pub fn get_server(&self, server: Node) -> &Process {
         &self.servers[&server]
     }

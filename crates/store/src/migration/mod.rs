@@ -28,7 +28,8 @@ use old_share::OldShare;
 use crate::{Disk, Result, Store, StoreError, StoreOptions};
 
 const LOG_PATH: &str = "log";
-const OLD_LOG_PATH: &str = "log.format-1";
+/// The log of format 1 during a migration, in which the directory may have no other log.
+pub const OLD_LOG_PATH: &str = "log.format-1";
 
 /// Opens the store on `disk`, after starting or resuming its migration if it needs one. Blocks.
 pub(crate) fn open_store(disk: Arc<dyn Disk>, options: StoreOptions) -> Result<Store> {
