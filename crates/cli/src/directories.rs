@@ -15,24 +15,25 @@ use crate::units::parse_duration;
 /// How long a command spends on expired trash. The next command resumes the purge.
 const PURGE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The option of commands that can remove or replace an entry.
+/// The option of commands that can remove or replace an entry or a version.
 #[derive(clap::Args)]
 pub struct TrashOptions {
-    /// How long a removed or replaced file stays in the trash before its space is freed
+    /// How long a removed file stays in the trash, and an overwritten version restorable
     #[arg(long, value_name = "DURATION", env = "TRUCKEE_TRASH_RETENTION")]
     #[arg(default_value = "7d", value_parser = parse_duration)]
     trash_retention: Duration,
 }
 
 impl TrashOptions {
-    /// Returns the default settings with this retention.
-    pub fn to_directory_options(&self) -> DirectoryOptions {
+    /// Applies this retention to the versions of `client`, and returns the default settings with it.
+    pub fn apply_retention(&self, client: &Client) -> DirectoryOptions {
+        client.set_version_retention(self.trash_retention);
         DirectoryOptions { trash_retention: self.trash_retention, ..Default::default() }
     }
 
     /// Returns the directory layer with this retention.
     pub fn build_directories(&self, client: &Client) -> Directories {
-        Directories::new(client.clone(), self.to_directory_options())
+        Directories::new(client.clone(), self.apply_retention(client))
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use truckee_client::{Client, ClientOptions, Edit, Encoding, File};
+use truckee_client::{Client, ClientOptions, Edit, Encoding, File, PinnedReader, Retention};
 use truckee_directory::mark_modified;
 
 use crate::exit::UsageError;
@@ -77,6 +77,22 @@ impl EncodingOptions {
     }
 }
 
+/// The version that a command reads.
+#[derive(Args)]
+pub struct VersionOptions {
+    /// Reads this retained version instead of the latest. `version list` prints the numbers
+    #[arg(long, value_name = "VERSION")]
+    at_version: Option<VersionTag>,
+}
+
+impl VersionOptions {
+    /// Opens the selected version of `file`, or returns `None` for the latest.
+    pub async fn open_version(&self, file: &File) -> Result<Option<PinnedReader>> {
+        let Some(tag) = &self.at_version else { return Ok(None) };
+        Ok(Some(file.open_version(tag.get_version_of(file)?).await?))
+    }
+}
+
 /// How a write treats other writers.
 #[derive(Args)]
 #[group(id = "conflict", multiple = false, requires = "target")]
@@ -109,13 +125,14 @@ impl ConflictOptions {
         self.check_file(&file).map(|()| file)
     }
 
-    /// Returns an edit with these settings and no steps. It sets the modification time, and
-    /// refuses a directory.
+    /// Returns an edit with these settings and no steps. It sets the modification time, retains what
+    /// it overwrites, and refuses a directory.
     pub fn to_edit(&self) -> Edit {
-        mark_modified(match &self.if_version {
+        let edit = match &self.if_version {
             Some(tag) => Edit::new().if_version(tag.version),
             None if self.retry => Edit::new().retry_on_conflict(),
             None => Edit::new(),
-        })
+        };
+        mark_modified(edit).retain_parent(Retention::Always)
     }
 }

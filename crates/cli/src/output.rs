@@ -5,12 +5,12 @@ use std::fmt::Display;
 use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow};
 use serde::Serialize;
 use truckee_client::{Capability, Version};
 use truckee_directory::escape_name;
+pub use truckee_directory::format_time;
 
 use crate::redact::redact_capabilities;
 use crate::standard_streams::duplicate_standard_output;
@@ -57,12 +57,6 @@ pub fn print_new_capability(capability: &Capability) -> Result<()> {
 pub fn sync_standard_output() -> io::Result<()> {
     let file = duplicate_standard_output()?;
     if file.metadata()?.is_file() { file.sync_all() } else { Ok(()) }
-}
-
-/// Formats `time` as RFC 3339, cut to the years 1970 to 9999.
-pub fn format_time(time: SystemTime) -> String {
-    let latest = UNIX_EPOCH + Duration::from_secs(253_402_300_799);
-    humantime::format_rfc3339_seconds(time.clamp(UNIX_EPOCH, latest)).to_string()
 }
 
 /// Prints `rows` in aligned columns below `header`.

@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use anyhow::{Result, ensure};
-use truckee_client::{FileId, Version};
+use truckee_client::{File, FileId, Version};
 
 use crate::exit::{OtherFile, UsageError};
 use crate::target::Target;
@@ -33,6 +33,13 @@ impl VersionTag {
             UsageError(message.into())
         );
         Ok(())
+    }
+
+    /// Returns the version, unless the tag names another file than `file`.
+    pub fn get_version_of(&self, file: &File) -> Result<Version> {
+        let is_match = self.check_file(file.get_capability().get_file_id()).is_ok();
+        ensure!(is_match, "the tag {self} names another file than the target");
+        Ok(self.version)
     }
 
     /// Fails if the tag names another file than `file_id`.

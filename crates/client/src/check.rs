@@ -6,15 +6,16 @@ use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
-use truckee_format::{SegmentRange, ShareIndex, Version};
+use truckee_format::{SegmentRange, ShareIndex, Version, View};
 use truckee_protocol::{
-    FileRequest, MembershipState, Omissions, Refusal, Reply, Request, ShareSet,
+    FileRequest, MembershipState, Omissions, Refusal, Reply, Request, RetentionReport, ShareSet,
     get_max_range_segments,
 };
 use truckee_quorum::{Event, Failure, RangeCollector, Round, TreeSource, TreeWalk, group_leaves};
 use truckee_transport::{CallError, Direction, Lane, repeat_if_paused};
 
-use crate::{File, PinnedReader, Result, ShareLocation};
+use crate::versions::Listing;
+use crate::{Error, File, PinnedReader, Result, ShareLocation};
 
 /// How long a share that is absent, or cannot catch up, is asked again.
 const GRACE_PERIOD: Duration = Duration::from_secs(2);
@@ -34,6 +35,8 @@ pub enum ShareState {
     Current,
     /// Its data is at an older version.
     Stale(Version),
+    /// It is current, but has yet to fetch this retained version.
+    LacksRetained(Version),
     /// It has been moved here and does not vote yet.
     Joining,
     /// Its server answers, but has no intact share of the file.
@@ -60,6 +63,10 @@ pub struct CheckReport {
     pub version: Version,
     /// Its size in bytes.
     pub size: u64,
+    /// The retained versions that were checked with it, oldest first.
+    pub retained_versions: Vec<Version>,
+    /// Whether [`File::verify`] skipped their blocks, because this client may not read history.
+    pub skips_retained_blocks: bool,
     /// All N shares, by index.
     pub shares: Vec<ShareHealth>,
 }
@@ -79,10 +86,33 @@ fn classify_failure(failure: &Failure) -> ShareState {
     }
 }
 
+fn is_lagging(state: &ShareState) -> bool {
+    matches!(state, ShareState::Stale(_) | ShareState::LacksRetained(_) | ShareState::Joining)
+}
+
+/// Returns the state of a voting share whose `applied_version` is at least that of `listing`.
+fn classify_retention(
+    listing: &Listing,
+    applied_version: Version,
+    report: &RetentionReport,
+) -> ShareState {
+    let is_lacking = |version: &Version| match applied_version == listing.latest_root.version {
+        true => {
+            !report.stored_versions.contains(version) && !report.expired_versions.contains(version)
+        }
+        // A later list may have dropped it.
+        false => report.missing_versions.contains(version),
+    };
+    let mut versions = listing.entries.iter().map(|entry| entry.version);
+    versions.find(is_lacking).map_or(ShareState::Current, ShareState::LacksRetained)
+}
+
 /// A corrupt share is read to the end, so that it is told of all its damage.
-fn select_answering_shares(states: &[ShareState]) -> ShareSet {
-    let is_answering =
-        |state: &ShareState| matches!(state, ShareState::Current | ShareState::Corrupt);
+fn select_answering_shares(states: &[ShareState], is_retained: bool) -> ShareSet {
+    let is_answering = |state: &ShareState| {
+        matches!(state, ShareState::Current | ShareState::Corrupt)
+            || matches!(state, ShareState::LacksRetained(_) if !is_retained)
+    };
     (0..)
         .zip(states)
         .filter(|(_, state)| is_answering(state))
@@ -97,29 +127,72 @@ impl File {
     /// client's timeout, and for a share that is slow or catching up for at least 30 s, and up to 10
     /// minutes while its server keeps copying.
     pub async fn check(&self) -> Result<CheckReport> {
-        let root = self.fetch_latest_root().await?;
-        let states = repeat_if_paused(|| self.inspect_shares(root.version)).await?;
-        Ok(self.build_report(root.version, root.size, states))
+        let listing = self.fetch_listing().await?;
+        let states = repeat_if_paused(|| self.inspect_shares(&listing)).await?;
+        Ok(self.build_report(&listing, states))
     }
 
-    /// Like [`File::check`], and also reads every block of every share and verifies it.
+    /// Like [`File::check`], and also reads every block of every share and verifies it. That includes
+    /// the retained versions, if this client may read them.
     ///
     /// `report_progress` receives the offset reached and the file's size. A share that is found
     /// corrupt is asked to repair itself.
     pub async fn verify(&self, mut report_progress: impl FnMut(u64, u64)) -> Result<CheckReport> {
         let reader = self.pin_latest().await?;
+        let latest_root = reader.get_root().clone();
+        let mut listing = Listing { latest_root, entries: Vec::new() };
+        if !listing.latest_root.retained_digest.is_hole() {
+            listing.entries = self.fetch_listing().await?.entries;
+            listing.entries.retain(|entry| entry.version < listing.latest_root.version);
+        }
+        let mut states = repeat_if_paused(|| self.inspect_shares(&listing)).await?;
+        self.verify_tree(&reader, &mut states, &mut report_progress).await?;
+        drop(reader);
+        for entry in listing.entries.iter().rev() {
+            let mut new_states = states.clone();
+            let verify_version = async {
+                let reader = self.open_version(entry.version).await?;
+                let result = self.verify_tree(&reader, &mut new_states, &mut report_progress).await;
+                if result.is_err() || new_states != states {
+                    // The version may have ended during its verification.
+                    self.open_version(entry.version).await?;
+                }
+                result
+            };
+            match Box::pin(verify_version).await {
+                Ok(()) => states = new_states,
+                Err(Error::VersionNotRetained { .. }) => {}
+                Err(Error::HistoryForbidden) => {
+                    let report = self.build_report(&listing, states);
+                    return Ok(CheckReport { skips_retained_blocks: true, ..report });
+                }
+                // The states already report why the version is unreadable.
+                Err(_) if select_answering_shares(&states, true).is_empty() => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(self.build_report(&listing, states))
+    }
+
+    /// Verifies all blocks of the version of `reader`, and records each share's problem in `states`.
+    async fn verify_tree(
+        &self,
+        reader: &PinnedReader,
+        states: &mut [ShareState],
+        report_progress: &mut impl FnMut(u64, u64),
+    ) -> Result<()> {
         let (root, encoding) = (reader.get_root(), self.get_encoding());
-        let mut states = repeat_if_paused(|| self.inspect_shares(root.version)).await?;
-        let source = self.build_source(root, Lane::Bulk);
+        let source = reader.view.build_source(Lane::Bulk);
+        let is_retained = matches!(source.view, View::Retained(_));
         let mut walk = TreeWalk::from_root(&self.shared.remote, &source);
         loop {
             let batch = walk
                 .fetch_next_batch(|subtrees| subtrees.retain(|subtree| !subtree.hash.is_hole()))
                 .await?;
             if batch.is_empty() {
-                return Ok(self.build_report(root.version, root.size, states));
+                return Ok(());
             }
-            let shares = Mutex::new(select_answering_shares(&states));
+            let shares = Mutex::new(select_answering_shares(states, is_retained));
             let runs = group_leaves(&batch, get_max_range_segments(&encoding))
                 .into_iter()
                 .filter(|group| group.1.is_none());
@@ -132,9 +205,9 @@ impl File {
                 .buffered(VERIFY_WINDOW);
             while let Some((range, problems)) = results.next().await {
                 problems.into_iter().for_each(|(index, state)| states[index.as_usize()] = state);
-                let answering_shares = select_answering_shares(&states);
+                let answering_shares = select_answering_shares(states, is_retained);
                 if answering_shares.is_empty() {
-                    return Ok(self.build_report(root.version, root.size, states));
+                    return Ok(());
                 }
                 *shares.lock() = answering_shares;
                 report_progress(
@@ -145,13 +218,19 @@ impl File {
         }
     }
 
-    fn build_report(&self, version: Version, size: u64, states: Vec<ShareState>) -> CheckReport {
+    fn build_report(&self, listing: &Listing, states: Vec<ShareState>) -> CheckReport {
         let shares = self
             .list_shares()
             .into_iter()
             .zip(states)
             .map(|(location, state)| ShareHealth { location, state });
-        CheckReport { version, size, shares: shares.collect() }
+        CheckReport {
+            version: listing.latest_root.version,
+            size: listing.latest_root.size,
+            retained_versions: listing.entries.iter().map(|entry| entry.version).collect(),
+            skips_retained_blocks: false,
+            shares: shares.collect(),
+        }
     }
 
     /// Returns the bytes that each share's server has copied from its peers, if it answers.
@@ -169,7 +248,7 @@ impl File {
     }
 
     /// Repeats [`Self::run_inspection`] while a share that lags at its end makes progress.
-    async fn inspect_shares(&self, version: Version) -> Result<Vec<ShareState>> {
+    async fn inspect_shares(&self, listing: &Listing) -> Result<Vec<ShareState>> {
         let max_deadline = Instant::now() + MAX_CATCH_UP_WAIT;
         loop {
             let mut earlier_counts = Vec::new();
@@ -180,11 +259,9 @@ impl File {
             };
             let states = tokio::select! {
                 biased;
-                states = self.run_inspection(version) => states?,
+                states = self.run_inspection(listing) => states?,
                 states = sample_counts => states,
             };
-            let is_lagging =
-                |state: &ShareState| matches!(state, ShareState::Stale(_) | ShareState::Joining);
             if earlier_counts.is_empty()
                 || !states.iter().any(is_lagging)
                 || Instant::now() >= max_deadline
@@ -199,7 +276,7 @@ impl File {
         }
     }
 
-    async fn run_inspection(&self, version: Version) -> Result<Vec<ShareState>> {
+    async fn run_inspection(&self, listing: &Listing) -> Result<Vec<ShareState>> {
         let remote = &self.shared.remote;
         remote.publish_root();
         'placement: loop {
@@ -242,12 +319,12 @@ impl File {
                             || report.placement.epoch != placement.epoch
                         {
                             ShareState::Joining
-                        } else if applied_version < version {
+                        } else if applied_version < listing.latest_root.version {
                             ShareState::Stale(applied_version)
                         } else {
-                            ShareState::Current
+                            classify_retention(listing, applied_version, &report.retention)
                         };
-                        if matches!(state, ShareState::Joining | ShareState::Stale(_)) {
+                        if is_lagging(&state) {
                             if let Some(root) = remote.get_highest_root() {
                                 let request = FileRequest::Commit { epoch: placement.epoch, root };
                                 remote.notify_shares(
@@ -301,6 +378,13 @@ impl File {
         let live_deadline = retry_deadline.max(Instant::now() + LIVE_SHARE_TIMEOUT);
         let mut round =
             Round::new(remote, Lane::Bulk, live_deadline).with_single_attempt(&placement);
+        if let Some(key) = &source.writer_key {
+            round = round.with_writer_key(key);
+        }
+        let scrub_request = match source.view {
+            View::Retained(version) => FileRequest::ScrubRetained(version, range),
+            _ => FileRequest::Scrub(range),
+        };
         let request = FileRequest::ReadRange {
             view: source.view,
             root: source.root.clone(),
@@ -324,7 +408,7 @@ impl File {
                         remote.notify_shares(
                             &placement,
                             ShareSet::from_iter([index]),
-                            &FileRequest::Scrub(range),
+                            &scrub_request,
                         );
                         problems.push((index, ShareState::Corrupt));
                     }

@@ -18,6 +18,7 @@ use truckee_transport::Pool;
 use crate::cache::ReadCache;
 use crate::lease::{ClientIdentity, LeaseSlot};
 use crate::observer::ObserverCell;
+use crate::versions::{HistoryCache, VersionSettings, get_user_name};
 use crate::write::Writer;
 use crate::{Error, File, Operation, Result};
 
@@ -53,6 +54,7 @@ pub(crate) struct ClientState {
     pub(crate) entropy: Entropy,
     pub(crate) options: ClientOptions,
     pub(crate) host_name: Arc<str>,
+    pub(crate) version_settings: Arc<VersionSettings>,
     uses_read_leases: AtomicBool,
     pub(crate) start_time: Instant,
     pub(crate) observer: ObserverCell,
@@ -77,6 +79,8 @@ pub(crate) struct SharedFile {
     pub(crate) writer: OnceLock<Arc<Writer>>,
     pub(crate) forces_classic_proposals: Arc<AtomicBool>,
     pub(crate) identity: Arc<ClientIdentity>,
+    pub(crate) history: Arc<HistoryCache>,
+    pub(crate) version_settings: Arc<VersionSettings>,
     pub(crate) lease_slot: LeaseSlot,
     pub(crate) uses_read_leases: bool,
     pub(crate) cache: Arc<ReadCache>,
@@ -97,14 +101,31 @@ impl Client {
     /// Builds a client on `pool`. Outside tests, `entropy` must be [`Entropy::from_system`].
     pub fn new(pool: Pool, entropy: Entropy, options: ClientOptions) -> Self {
         let system = rustix::system::uname();
-        Self::with_host_name(pool, entropy, options, &system.nodename().to_string_lossy())
+        let host_name = system.nodename().to_string_lossy();
+        Self::with_names(
+            pool,
+            entropy,
+            options,
+            &format!("{}@{host_name}", get_user_name()),
+            &host_name,
+        )
     }
 
-    /// Like [`Client::new`], but its lease claims carry `host_name` instead of the machine's name.
+    /// Like [`Client::new`], but its lease claims and versions carry only `host_name`.
     pub fn with_host_name(
         pool: Pool,
         entropy: Entropy,
         options: ClientOptions,
+        host_name: &str,
+    ) -> Self {
+        Self::with_names(pool, entropy, options, host_name, host_name)
+    }
+
+    fn with_names(
+        pool: Pool,
+        entropy: Entropy,
+        options: ClientOptions,
+        writer_name: &str,
         host_name: &str,
     ) -> Self {
         let options = ClientOptions { timeout: options.timeout.min(MAX_TIMEOUT) };
@@ -115,6 +136,7 @@ impl Client {
             entropy,
             options,
             host_name: host_name.into(),
+            version_settings: Arc::new(VersionSettings::new(writer_name)),
             uses_read_leases: AtomicBool::new(false),
             start_time: Instant::now(),
             observer,
@@ -209,6 +231,8 @@ impl Client {
         }
         let (timeout, observer) = (self.0.options.timeout, self.0.observer.clone());
         let shared = SharedFile {
+            history: HistoryCache::new(remote.clone(), timeout),
+            version_settings: self.0.version_settings.clone(),
             remote,
             timeout,
             observer,

@@ -77,17 +77,17 @@ impl PinnedReader {
         length: u64,
         query: impl Fn(&DataMap) -> Option<T>,
     ) -> Result<(DataMap, T)> {
-        let (status, encoding) = (self.get_status().clone(), self.file.get_encoding());
+        let (status, encoding) = (self.get_status().clone(), self.view.file.get_encoding());
         let bytes = clip_range(offset, length, status.size);
         let (segments, segment_bytes) =
             (encoding.locate_bytes(bytes.start, bytes.end), encoding.segment_bytes() as u64);
         let mut map = DataMap { status, known: bytes.start..bytes.start, ranges: Vec::new() };
-        if self.file.get_data_bytes(map.status.version) >= Some(map.status.size) {
+        if self.view.file.get_data_bytes(map.status.version) >= Some(map.status.size) {
             map.known = bytes.clone();
             map.ranges.push(bytes.clone());
         }
-        let source = self.file.build_source(self.get_root(), Lane::Interactive);
-        let mut walk = TreeWalk::from_root(&self.file.shared.remote, &source);
+        let source = self.view.build_source(Lane::Interactive);
+        let mut walk = TreeWalk::from_root(&self.view.file.shared.remote, &source);
         let is_relevant = |subtree: &Change| {
             !subtree.hash.is_hole() && subtree.node.get_segments().intersect(segments).is_some()
         };
@@ -96,7 +96,8 @@ impl PinnedReader {
                 return Ok((map, answer));
             }
             assert!(map.known.end < bytes.end, "the query needs more than the bytes {bytes:?}");
-            let batch = walk.fetch_next_batch(|subtrees| subtrees.retain(is_relevant)).await?;
+            let batch = walk.fetch_next_batch(|subtrees| subtrees.retain(is_relevant)).await;
+            let batch = self.view.file.explain_fetch_result(&source, batch).await?;
             if batch.is_empty() {
                 map.known.end = bytes.end;
             }

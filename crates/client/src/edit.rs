@@ -2,11 +2,13 @@
 
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use truckee_format::{Change, MAX_FILE_BYTES, MAX_METADATA_BYTES, Version};
+use truckee_format::{Change, MAX_FILE_BYTES, MAX_METADATA_BYTES, SignedRoot, Version};
 use truckee_protocol::Priority;
 
+use crate::versions::ListChange;
 use crate::write::StagedBlocks;
 use crate::{ContentId, Error, Result};
 
@@ -30,6 +32,8 @@ pub(crate) enum Step {
         changes: Vec<Change>,
         end: u64,
     },
+    /// Replaces the whole tree with that of this root, which the edit's staging has.
+    Restore(Arc<SignedRoot>),
 }
 
 /// Returns the bytes of a [`Step::Staged`].
@@ -41,7 +45,7 @@ type UpdateFunction = dyn Fn(&[u8]) -> Result<Vec<u8>> + Send + Sync;
 
 /// Computes a version's metadata from that of its parent.
 #[derive(Clone)]
-pub(crate) struct MetadataUpdate(std::sync::Arc<UpdateFunction>);
+pub(crate) struct MetadataUpdate(Arc<UpdateFunction>);
 
 impl std::fmt::Debug for MetadataUpdate {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -91,8 +95,9 @@ pub struct Edit {
     pub(crate) uses_reserve: bool,
     pub(crate) retention: Retention,
     pub(crate) frees_space_if_full: bool,
+    pub(crate) list_change: Option<ListChange>,
     pub(crate) priority: Priority,
-    pub(crate) staged: Option<std::sync::Arc<StagedBlocks>>,
+    pub(crate) staged: Option<Arc<StagedBlocks>>,
 }
 
 /// An acknowledged write.
@@ -152,7 +157,7 @@ impl Edit {
         mut self,
         update: impl Fn(&[u8]) -> Result<Vec<u8>> + Send + Sync + 'static,
     ) -> Self {
-        self.metadata = Some(MetadataUpdate(std::sync::Arc::new(update)));
+        self.metadata = Some(MetadataUpdate(Arc::new(update)));
         self
     }
 
@@ -195,9 +200,9 @@ impl Edit {
         self
     }
 
-    /// Makes this the final version, which deletes the file and frees its space.
+    /// Makes this the final version, which deletes the file and its retained versions.
     pub fn delete_file(mut self) -> Self {
-        self.deletes_file = true;
+        (self.deletes_file, self.list_change) = (true, Some(ListChange::DeleteAll));
         self.set_size(0)
     }
 
@@ -222,7 +227,7 @@ impl Edit {
     pub(crate) fn count_data_bytes(&self) -> usize {
         let get_length = |step: &Step| match step {
             Step::Write { data, .. } | Step::Append(data) => data.len(),
-            Step::Zero { .. } | Step::SetSize(_) | Step::Staged { .. } => 0,
+            Step::Zero { .. } | Step::SetSize(_) | Step::Staged { .. } | Step::Restore(_) => 0,
         };
         self.steps.iter().map(get_length).sum()
     }
@@ -238,7 +243,28 @@ impl Edit {
 
     /// Returns whether the edit must have a version to itself.
     pub(crate) fn requires_own_batch(&self) -> bool {
-        self.base_version.is_some() || self.deletes_file || self.staged.is_some()
+        self.base_version.is_some() || self.list_change.is_some() || self.staged.is_some()
+    }
+
+    /// Returns whether the edit may follow `earlier` in one version. A save may not replace contents
+    /// that no version would hold.
+    pub(crate) fn may_share_version_with(&self, earlier: &Self) -> bool {
+        match self.retention {
+            _ if self.steps.is_empty() || earlier.steps.is_empty() => true,
+            Retention::Never => true,
+            Retention::AfterOtherClient => {
+                !self.steps.iter().any(|step| matches!(step, Step::SetSize(_)))
+            }
+            // The retained parent undoes both of two disjoint saves.
+            Retention::Always => match (&self.steps[..], &earlier.steps[..]) {
+                ([Step::Write { offset, data }], [Step::Write { offset: start, data: other }]) => {
+                    earlier.retention == Retention::Always
+                        && (offset + data.len() as u64 <= *start
+                            || start + other.len() as u64 <= *offset)
+                }
+                (steps, _) => steps.iter().all(|step| matches!(step, Step::Append(_))),
+            },
+        }
     }
 
     pub(crate) fn check_limits(&self) -> Result<()> {
@@ -259,6 +285,10 @@ impl Edit {
                 Step::Zero { offset, length } => *offset..offset.saturating_add(*length),
                 Step::SetSize(size) => *size..u64::MAX,
                 Step::Append(_) => continue,
+                Step::Restore(_) if self.steps.len() == 1 => continue,
+                Step::Restore(_) => {
+                    return Err(Error::Rejected { reason: "a restore cannot have further steps" });
+                }
                 Step::Staged { changes, end } => {
                     staged.push(locate_staged_bytes(changes, *end, segment_bytes));
                     continue;
@@ -292,6 +322,7 @@ impl Step {
             Self::Zero { .. } => size,
             Self::SetSize(size) => *size,
             Self::Staged { end, .. } => size.max(*end),
+            Self::Restore(root) => root.size,
         }
     }
 }

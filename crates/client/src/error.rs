@@ -145,6 +145,20 @@ pub enum Error {
     /// The file's creator has not committed a first version.
     #[error("the file has no version: its creation has not finished")]
     NoVersion,
+    /// The file has no such retained version.
+    #[error(
+        "version {version} is not retained: it has expired, was deleted or evicted, or was never kept"
+    )]
+    VersionNotRetained {
+        /// The requested version.
+        version: Version,
+    },
+    /// The servers refuse to serve a retained version to this client.
+    #[error(
+        "permission denied: reading a retained version needs a write capability, or a credential \
+         issued with --read-history"
+    )]
+    HistoryForbidden,
     /// The capability names the file, but its read key is not the file's.
     #[error("wrong key: the capability's read key does not decrypt this file")]
     WrongKey,

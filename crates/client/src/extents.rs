@@ -73,7 +73,7 @@ impl PinnedReader {
                 Ok(Some((stream::iter(chunks).map(Ok::<_, Error>), subtrees)))
             }
         });
-        let (reader, segment_bytes) = (self.clone(), self.file.get_encoding().segment_bytes());
+        let (reader, segment_bytes) = (self.clone(), self.view.file.get_encoding().segment_bytes());
         let read_chunk = move |Range { start, end }| {
             // The read must start now, although the stream is not polled while it has results.
             let task = reader.to_view().spawn_bulk_read(start, end - start);
@@ -98,15 +98,17 @@ impl PinnedReader {
         bytes: Range<u64>,
     ) -> Result<Vec<Range<u64>>> {
         let (mut chunks, segment_bytes) =
-            (Vec::new(), self.file.get_encoding().segment_bytes() as u64);
+            (Vec::new(), self.view.file.get_encoding().segment_bytes() as u64);
         if bytes.end.saturating_sub(bytes.start) < MIN_WALKED_BYTES {
             subtrees.clear();
             add_chunks(&mut chunks, bytes);
             return Ok(chunks);
         }
-        let source = self.file.build_source(self.get_root(), Lane::Interactive);
-        let mut walk = TreeWalk::new(&self.file.shared.remote, &source, std::mem::take(subtrees));
-        for subtree in walk.fetch_subtrees().await? {
+        let source = self.view.build_source(Lane::Interactive);
+        let mut walk =
+            TreeWalk::new(&self.view.file.shared.remote, &source, std::mem::take(subtrees));
+        let fetched = walk.fetch_subtrees().await;
+        for subtree in self.view.file.explain_fetch_result(&source, fetched).await? {
             let segments = subtree.node.get_segments();
             let start = bytes.start.max(segments.start * segment_bytes);
             let end = bytes.end.min(segments.end * segment_bytes);

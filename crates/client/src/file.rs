@@ -53,7 +53,7 @@ impl FileStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ContentId {
     size: u64,
-    tree_root: Hash,
+    pub(crate) tree_root: Hash,
 }
 
 impl std::fmt::Display for ContentId {

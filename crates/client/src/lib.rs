@@ -52,6 +52,7 @@ mod salvage;
 mod server_status;
 mod server_time;
 mod stream;
+mod versions;
 mod write;
 
 pub use cache::{DEFAULT_CACHE_BYTES, MAX_CACHE_BYTES};
@@ -66,9 +67,11 @@ pub use observer::{Observer, Operation};
 pub use prefetch::{PrefetchBudget, Prefetcher, ReadSource};
 pub use read::{MAX_READ_BYTES, PinnedReader, ReadResult, VersionView};
 pub use salvage::{SalvagedChunk, SalvagedVersion};
+pub use server_time::{Clock, GridClock};
 pub use stream::{MAX_UNSTAGED_BYTES, StreamPosition};
 pub use truckee_format::{
     Capability, Encoding, FileId, MAX_FILE_BYTES, MAX_METADATA_BYTES, ShareIndex, Version,
 };
 pub use truckee_protocol::{CACHE_LEASE_TERM, LEASE_LIFETIME, LeaseMode, LockedRanges};
 pub use truckee_quorum::Unavailable;
+pub use versions::{DEFAULT_VERSION_RETENTION, MAX_WHOLE_REPLACEMENTS, RetainedVersion};

@@ -1,7 +1,9 @@
 //! Turns one range of one version into plaintext, from the cache or from k shares.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use truckee_format::{DecodeError, ReadKey, SegmentCodec, SegmentRange};
+use truckee_format::{DecodeError, ReadKey, SegmentCodec, SegmentRange, SignedRoot, View};
 use truckee_quorum::{RangeCollector, RemoteFile, TreeSource, VerifiedRange};
 
 use crate::cache::{CachedSegments, ReadCache};
@@ -27,6 +29,12 @@ pub(crate) fn decode_range(
     Ok(plaintext)
 }
 
+/// Returns the root under which the cache holds the tree of `source`. A retained version bypasses the
+/// cache, because its source has the root of a later version.
+fn get_cached_root(source: &TreeSource) -> Option<&Arc<SignedRoot>> {
+    source.root.as_ref().filter(|root| source.view == View::Version(root.version))
+}
+
 /// The ranges of one file. A cached range decrypts nothing, so the caller checks `key` otherwise.
 pub(crate) struct RangeReader<'a> {
     pub(crate) remote: &'a RemoteFile,
@@ -41,7 +49,7 @@ impl RangeReader<'_> {
         range: SegmentRange,
     ) -> (RangeCollector, CachedSegments) {
         let (query, cached) =
-            self.cache.build_query(source.root.as_ref().map(|root| &root.content), range);
+            self.cache.build_query(get_cached_root(source).map(|root| &root.content), range);
         (RangeCollector::new(self.remote.get_encoding(), query, source.tree_root), cached)
     }
 
@@ -78,7 +86,7 @@ impl RangeReader<'_> {
             let runs = collector.build_result().expect("no share is missing");
             decode_range(codec, self.key, range, &runs)?.into()
         };
-        if let Some((root, proof)) = source.root.as_ref().zip(collector.get_proof()) {
+        if let Some((root, proof)) = get_cached_root(source).zip(collector.get_proof()) {
             self.cache.record_read(root, range, proof, &plaintext);
         }
         Ok(plaintext)

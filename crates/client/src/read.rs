@@ -7,7 +7,9 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tokio::task::JoinHandle;
-use truckee_format::{Change, Hash, MAX_FILE_BYTES, SegmentRange, SignedRoot, Version};
+use truckee_format::{
+    Change, Hash, MAX_FILE_BYTES, NodeId, SegmentRange, SignedRoot, Version, View,
+};
 use truckee_protocol::get_max_range_segments;
 use truckee_protocol::machine::reader::ReadGoal;
 use truckee_quorum::{TreeSource, VersionPin};
@@ -177,7 +179,21 @@ impl File {
     }
 
     pub(crate) fn build_view(&self, root: Arc<SignedRoot>) -> Result<VersionView> {
-        Ok(VersionView { file: self.clone(), status: self.build_status(&root)?, root })
+        Ok(VersionView {
+            file: self.clone(),
+            status: self.build_status(&root)?,
+            root,
+            listing_root: None,
+        })
+    }
+
+    /// Returns a reader of the version with `root`, which the list of `listing_root` retains.
+    pub(crate) fn build_retained_view(
+        &self,
+        root: Arc<SignedRoot>,
+        listing_root: Arc<SignedRoot>,
+    ) -> Result<VersionView> {
+        Ok(VersionView { listing_root: Some(listing_root), ..self.build_view(root)? })
     }
 
     /// Returns a reader of the newest version that this client has seen, with no round trip.
@@ -190,10 +206,10 @@ impl File {
         let (remote, deadline) = (&self.shared.remote, self.get_deadline());
         loop {
             let root = self.fetch_root_until(deadline).await?;
-            let status = self.build_status(&root)?;
+            let view = self.build_view(root.clone())?;
             match VersionPin::acquire(remote, &root, deadline).await {
                 Ok(pin) => {
-                    return Ok(PinnedReader { file: self.clone(), pin: Arc::new(pin), status });
+                    return Ok(PinnedReader { view, pin: Some(Arc::new(pin)) });
                 }
                 Err(_)
                     if remote.get_highest_version() > root.version
@@ -241,7 +257,21 @@ impl File {
             // A deletion frees pinned versions too, so trying again would never help.
             Box::pin(self.fetch_latest_root()).await?;
         }
-        Ok(self.slice_chunk(chunk, &plaintext?, &bytes))
+        Ok(self.slice_chunk(chunk, &self.explain_fetch_result(&source, plaintext).await?, &bytes))
+    }
+
+    /// Names the cause if a fetch from `source` has failed because its retained version has ended.
+    pub(crate) async fn explain_fetch_result<T>(
+        &self,
+        source: &TreeSource,
+        result: Result<T, impl Into<Error>>,
+    ) -> Result<T> {
+        match (result.map_err(Into::into), source.view) {
+            (Err(error), View::Retained(version)) => {
+                Err(Box::pin(self.explain_version_error(version, error)).await)
+            }
+            (result, _) => result,
+        }
     }
 
     fn stream_chunks(
@@ -278,12 +308,36 @@ impl File {
 /// Deleting the file ends every pin, and reads then fail with [`Error::Deleted`].
 #[derive(Clone)]
 pub struct VersionView {
-    file: File,
+    pub(crate) file: File,
     root: Arc<SignedRoot>,
     status: FileStatus,
+    /// For a retained version, a root whose list has it.
+    listing_root: Option<Arc<SignedRoot>>,
 }
 
 impl VersionView {
+    pub(crate) fn build_source(&self, lane: Lane) -> TreeSource {
+        let Some(listing_root) = &self.listing_root else {
+            return self.file.build_source(&self.root, lane);
+        };
+        let write_key = self.file.get_capability().get_write_key();
+        TreeSource {
+            writer_key: write_key.map(|key| key.get_signing_key().clone()),
+            ..TreeSource::from_retained(&self.root, listing_root, lane, self.file.shared.timeout)
+        }
+    }
+
+    /// Fails if the servers refuse this retained version to a client without the write key.
+    pub(crate) async fn check_access(&self) -> Result<()> {
+        if self.file.get_write_key().is_ok() {
+            return Ok(());
+        }
+        let source = self.build_source(Lane::Interactive);
+        let changes = [Change { node: NodeId::ROOT, hash: Hash::HOLE }];
+        let result = self.file.shared.remote.fetch_proof(&source, &changes).await;
+        self.file.explain_fetch_result(&source, result).await.map(drop)
+    }
+
     /// Returns the version's attributes.
     pub fn get_status(&self) -> &FileStatus {
         &self.status
@@ -308,8 +362,8 @@ impl VersionView {
     /// Asks the servers to pin this version, and waits for none of them. Call it while the version
     /// is the latest or just replaced; otherwise the reads of the result fail as unavailable.
     pub fn request_pin(&self) -> PinnedReader {
-        let pin = Arc::new(VersionPin::request(&self.file.shared.remote, &self.root));
-        PinnedReader { file: self.file.clone(), pin, status: self.status.clone() }
+        let request_pin = || Arc::new(VersionPin::request(&self.file.shared.remote, &self.root));
+        PinnedReader { view: self.clone(), pin: self.listing_root.is_none().then(request_pin) }
     }
 
     /// Returns whether `other`, a version of the same file, has the same data in `bytes`.
@@ -337,7 +391,7 @@ impl VersionView {
             SegmentRange::new(start / segment_bytes, end / segment_bytes).list_covering_nodes();
         let changes: Vec<_> =
             nodes.into_iter().map(|node| Change { node, hash: Hash::HOLE }).collect();
-        let source = self.file.build_source(&self.root, Lane::Interactive);
+        let source = self.build_source(Lane::Interactive);
         tokio::try_join!(
             self.read(bytes.start, start - bytes.start),
             async { Ok(self.file.shared.remote.fetch_proof(&source, &changes).await?.replaced) },
@@ -348,7 +402,7 @@ impl VersionView {
     async fn read_on_lane(&self, offset: u64, length: u64, lane: Lane) -> Result<Bytes> {
         let bytes = clip_range(offset, length, self.status.size);
         Error::check_limit("the read's byte count", bytes.end - bytes.start, MAX_UNPINNED_BYTES)?;
-        let source = self.file.build_source(&self.root, lane);
+        let source = self.build_source(lane);
         concatenate_chunks(Bytes::new(), self.file.stream_chunks(source, bytes)).await
     }
 }
@@ -359,47 +413,46 @@ impl VersionView {
 /// that they hold; if fewer than k servers still have the version, reads fail as unavailable.
 #[derive(Clone)]
 pub struct PinnedReader {
-    pub(crate) file: File,
-    pin: Arc<VersionPin>,
-    status: FileStatus,
+    pub(crate) view: VersionView,
+    /// A retained version has none.
+    pin: Option<Arc<VersionPin>>,
 }
 
 impl PinnedReader {
     /// Returns the pinned version's attributes.
     pub fn get_status(&self) -> &FileStatus {
-        &self.status
+        &self.view.status
     }
 
     /// Returns a reader of the pinned version that does not itself keep the pin.
     pub fn to_view(&self) -> VersionView {
-        let (file, root) = (self.file.clone(), self.get_root().clone());
-        VersionView { file, root, status: self.status.clone() }
+        self.view.clone()
     }
 
     pub(crate) fn get_root(&self) -> &Arc<SignedRoot> {
-        self.pin.get_root()
+        &self.view.root
     }
 
     /// Reads up to `length` bytes at `offset`.
     pub async fn read(&self, offset: u64, length: u64) -> Result<Bytes> {
-        let bytes = clip_range(offset, length, self.status.size);
+        let bytes = clip_range(offset, length, self.view.status.size);
         Error::check_limit("the read's byte count", bytes.end - bytes.start, MAX_READ_BYTES)?;
         concatenate_chunks(Bytes::new(), self.stream_range(offset, length)).await
     }
 
     /// Streams up to `length` bytes from `offset`, in order and in bounded memory.
     pub fn stream_range(&self, offset: u64, length: u64) -> BoxStream<'static, Result<Bytes>> {
-        if let Err(error) = self.file.get_read_key() {
+        if let Err(error) = self.view.file.get_read_key() {
             return stream::iter([Err(error)]).boxed();
         }
-        let bytes = clip_range(offset, length, self.status.size);
+        let bytes = clip_range(offset, length, self.view.status.size);
         let lane = if bytes.end - bytes.start > MAX_UNPINNED_BYTES {
             Lane::Bulk
         } else {
             Lane::Interactive
         };
         let pin = self.pin.clone();
-        let chunks = self.file.stream_chunks(self.file.build_source(self.get_root(), lane), bytes);
+        let chunks = self.view.file.stream_chunks(self.view.build_source(lane), bytes);
         chunks.inspect(move |_| _ = &pin).boxed()
     }
 }

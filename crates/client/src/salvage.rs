@@ -14,7 +14,7 @@ use futures::stream::{self, BoxStream, FuturesOrdered, StreamExt, TryStreamExt};
 use tokio::time::Instant;
 use truckee_format::{
     Capability, Encoding, FileId, Hash, ProposalBody, RangeData, ReadKey, Root, SegmentCodec,
-    SegmentRange, ShareIndex, SignedProposal, SignedRoot, Version, View, list_siblings,
+    SegmentRange, ShareIndex, SignedProposal, SignedRoot, SigningKey, Version, View, list_siblings,
 };
 use truckee_protocol::{
     FileRequest, Fork, MAX_NODE_COUNT, MembershipState, Refusal, Reply, Request, ServerId,
@@ -40,8 +40,19 @@ struct Holder {
     accepted: Option<Arc<SignedProposal>>,
     /// The authentic roots of its latest and applied versions.
     roots: Vec<Arc<SignedRoot>>,
+    /// The versions that it claims to retain.
+    retained_versions: Vec<Version>,
     /// Whether a request to it has had no response, so that it is asked last.
     is_unresponsive: AtomicBool,
+}
+
+/// Which version to salvage.
+#[derive(Clone, Copy)]
+enum Selection {
+    Newest,
+    /// The one that this server holds.
+    Branch(ServerId),
+    Version(Version),
 }
 
 /// The holders of one file.
@@ -50,6 +61,8 @@ struct Survivors {
     file_id: FileId,
     timeout: Duration,
     holders: Vec<Holder>,
+    /// The file's key, which gives access to retained versions.
+    writer_key: Option<Arc<SigningKey>>,
 }
 
 /// The verified records of `range`. The segments from `range.end` to `hole_end` are holes.
@@ -80,7 +93,7 @@ pub struct SalvagedVersion {
 
 /// Returns whether some server has a share of `file_id`, and none that answers has a root of it.
 pub(crate) async fn has_only_empty_shares(pool: Pool, file_id: FileId, timeout: Duration) -> bool {
-    let mut survivors = Survivors { pool, file_id, timeout, holders: Vec::new() };
+    let mut survivors = Survivors { pool, file_id, timeout, holders: Vec::new(), writer_key: None };
     survivors.find_holders().await.is_ok()
         && survivors.holders.iter().all(|holder| holder.roots.is_empty())
 }
@@ -92,7 +105,7 @@ impl Client {
     /// It reads a candidate in full before it chooses that one. A busy writer makes it fail. If the
     /// servers hold two histories, it fails with [`Error::Forked`].
     pub async fn salvage_file(&self, capability: &Capability) -> Result<SalvagedVersion> {
-        self.salvage_version(capability, None).await
+        self.salvage_selection(capability, Selection::Newest).await
     }
 
     /// Like [`Client::salvage_file`], for the version that `server` holds. This selects one branch
@@ -102,13 +115,22 @@ impl Client {
         capability: &Capability,
         server: ServerId,
     ) -> Result<SalvagedVersion> {
-        self.salvage_version(capability, Some(server)).await
+        self.salvage_selection(capability, Selection::Branch(server)).await
     }
 
-    async fn salvage_version(
+    /// Like [`Client::salvage_file`], for exactly `version`, which may be a retained one.
+    pub async fn salvage_version(
         &self,
         capability: &Capability,
-        branch_server: Option<ServerId>,
+        version: Version,
+    ) -> Result<SalvagedVersion> {
+        self.salvage_selection(capability, Selection::Version(version)).await
+    }
+
+    async fn salvage_selection(
+        &self,
+        capability: &Capability,
+        selection: Selection,
     ) -> Result<SalvagedVersion> {
         let read_key =
             capability.get_read_key().ok_or(Error::PermissionDenied { required: "read" })?.clone();
@@ -117,11 +139,12 @@ impl Client {
             file_id: capability.get_file_id(),
             timeout: self.0.options.timeout,
             holders: Vec::new(),
+            writer_key: capability.get_write_key().map(|key| key.get_signing_key().clone()),
         };
         survivors.find_holders().await?;
-        let candidates = match branch_server {
-            Some(server) => survivors.list_branch_candidates(server).await?,
-            None => survivors.list_candidates(survivors.list_consistent_roots().await?).await,
+        let mut candidates = match selection {
+            Selection::Branch(server) => survivors.list_branch_candidates(server).await?,
+            _ => survivors.list_candidates(survivors.list_consistent_roots().await?).await,
         };
         let highest = candidates.first().ok_or(Error::NoVersion)?;
         if highest.deleted {
@@ -129,6 +152,12 @@ impl Client {
         }
         read_key.decrypt_metadata(&highest.metadata)?;
         let (highest_known_version, mut first_error) = (highest.version, None);
+        if let Selection::Version(version) = selection {
+            candidates.retain(|root| root.version == version);
+            if candidates.is_empty() {
+                candidates.push(survivors.find_retained_root(version).await?);
+            }
+        }
         for root in candidates {
             match survivors.stream_ranges(&root).try_for_each(async |_| Ok(())).await {
                 Ok(()) => {
@@ -199,7 +228,13 @@ impl Survivors {
     ) -> Result<Reply, Failure> {
         let (request, mut deadline) =
             (Request::File(self.file_id, request), Instant::now() + self.timeout);
-        let response = self.pool.send_with_retries(server, Lane::Bulk, request, Some(transfer));
+        let response = self.pool.send_with_retries(
+            server,
+            Lane::Bulk,
+            request,
+            self.writer_key.as_ref(),
+            Some(transfer),
+        );
         let response = transfer.wait_until(&mut deadline, response).await.ok_or(Failure::Silent)?;
         response.map_err(Failure::Call)?.map_err(|refusal| {
             Failure::from_refusal(refusal, &self.pool.get_roster(), &self.file_id)
@@ -349,6 +384,24 @@ impl Survivors {
         }
     }
 
+    /// Returns the writer-signed root of `version`, from the holders that retain it.
+    async fn find_retained_root(&self, version: Version) -> Result<Root> {
+        let holders =
+            self.holders.iter().filter(|holder| holder.retained_versions.contains(&version));
+        let request = FileRequest::GetRetainedRoot(version);
+        let replies =
+            join_all(holders.map(|holder| self.call_server(holder.server, request.clone())));
+        let roster = self.pool.get_roster();
+        let mut roots = replies.await.into_iter().filter_map(|reply| {
+            let Ok(Reply::Roots(mut roots)) = reply else { return None };
+            let root =
+                roots.pop().filter(|root| root.version == version && !root.is_certified())?;
+            roster.is_valid_root(&self.file_id, &root).then(|| root.content.clone())
+        });
+        let root = roots.next().ok_or(Error::VersionNotRetained { version })?;
+        if roots.any(|other| other != root) { Err(Error::Forked { version }) } else { Ok(root) }
+    }
+
     /// Fills `holders`.
     async fn find_holders(&mut self) -> Result<()> {
         let (mut results, mut serial) = (BTreeMap::new(), None);
@@ -380,6 +433,9 @@ impl Survivors {
         let Reply::Share(report) = self.call_server(server, FileRequest::Inspect).await? else {
             return Err(Failure::InvalidReply);
         };
+        if !report.retention.is_well_formed() {
+            return Err(Failure::InvalidReply);
+        }
         if report.membership_state == MembershipState::Released {
             return Err(Failure::Refused(Refusal::Moved(report.placement)));
         }
@@ -404,6 +460,11 @@ impl Survivors {
                 .acceptor
                 .accepted
                 .filter(|proposal| is_valid_proposal(&self.file_id, proposal)),
+            retained_versions: [
+                report.retention.stored_versions,
+                report.retention.missing_versions,
+            ]
+            .concat(),
             is_unresponsive: AtomicBool::new(false),
         })
     }
@@ -493,6 +554,8 @@ impl Survivors {
             .map(|proposal| proposal.body.compute_digest())
             .filter(|digest| *digest == root.proposal_digest);
         let mut views = vec![View::Version(root.version)];
+        let is_retained = holder.retained_versions.contains(&root.version);
+        views.extend(is_retained.then_some(View::Retained(root.version)));
         views.extend(accepted_digest.map(View::Accepted));
         views.push(View::Version(holder.applied_version));
         views.dedup();

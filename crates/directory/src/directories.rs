@@ -7,11 +7,12 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use truckee_cache::HandleCache;
-use truckee_client::{Capability, Client, Edit, Encoding, File, FileId, FileStatus};
+use truckee_client::{
+    Capability, Client, Clock, Edit, Encoding, File, FileId, FileStatus, GridClock,
+};
 
 use crate::allocator::Allocator;
 use crate::directory::SharedDirectory;
-use crate::grid_time::{Clock, GridClock};
 use crate::page::{PAGE_BYTES, Page};
 use crate::tree::Pages;
 use crate::{Attributes, Directory, Error, FileKind, Result};
@@ -94,7 +95,7 @@ impl Directories {
     pub fn with_clock(client: Client, options: DirectoryOptions, clock: Clock) -> Self {
         let (allocator, holds) = Default::default();
         Self(Arc::new(State {
-            clock: GridClock::new(clock),
+            clock: GridClock::new(client.get_pool().clone(), clock),
             client,
             options,
             allocator,

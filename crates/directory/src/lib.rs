@@ -53,6 +53,7 @@ mod transaction;
 mod trash;
 mod tree;
 mod tree_purge;
+mod version_summary;
 
 pub use attributes::{
     Attributes, FileKind, READ_ONLY_REASON, check_modifiable, is_read_only_mode, mark_modified,
@@ -66,8 +67,9 @@ pub use entry::{Entry, EntrySummary, NewEntry};
 pub use error::{Error, Result};
 pub use extensions::ExtensionDigest;
 pub use file_intent::{RenameId, find_rename_id};
-pub use grid_time::Clock;
 pub use name::{MAX_NAME_BYTES, encode_name, escape_name, split_path, validate_name};
 pub use ownership::{OwnedFile, Owner};
 pub use purge::PurgeReport;
 pub use trash::{TrashId, TrashedEntry};
+pub use truckee_client::Clock;
+pub use version_summary::{VersionSummary, format_time};

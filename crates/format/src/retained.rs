@@ -16,15 +16,17 @@ pub const MAX_SNAPSHOT_VERSIONS: usize = 128;
 pub const MAX_RETAINED_VERSIONS: usize =
     MAX_AUTOMATIC_VERSIONS + MAX_NAMED_VERSIONS + MAX_SNAPSHOT_VERSIONS;
 
-/// The retention of a version that a save replaced. Only writers read its flags, to thin the list.
+/// The retention of a version that a save replaced. Only writers read its other fields, to thin the list.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct AutomaticRetention {
     /// When it ends, in milliseconds since 1970 by the median of the servers' clocks.
     pub expiry_unix_ms: u64,
     /// Whether the save replaced all contents, so that the version shares no records with its child.
     pub is_whole_replacement: bool,
-    /// Whether the save came from another client than the version.
-    pub is_replaced_by_other_client: bool,
+    /// Whether the version has the contents that a failed save left.
+    pub is_incomplete: bool,
+    /// The tree root that a later failed save left. Only the newest automatic entry has one.
+    pub failed_save_tree_root: Option<Hash>,
 }
 
 /// The snapshots that show a version: those with a serial in `(after, through]`.

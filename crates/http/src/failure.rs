@@ -108,9 +108,12 @@ impl From<ClientError> for Failure {
             ClientError::DiskFull { .. } => (StatusCode::INSUFFICIENT_STORAGE, "no_space"),
             ClientError::Deleted => (StatusCode::GONE, "deleted"),
             ClientError::NoVersion => (StatusCode::NOT_FOUND, "not_found"),
-            ClientError::WrongKey | ClientError::PermissionDenied { .. } => {
-                (StatusCode::FORBIDDEN, "forbidden")
+            ClientError::VersionNotRetained { .. } => {
+                (StatusCode::NOT_FOUND, "version_not_retained")
             }
+            ClientError::WrongKey
+            | ClientError::HistoryForbidden
+            | ClientError::PermissionDenied { .. } => (StatusCode::FORBIDDEN, "forbidden"),
             ClientError::TooLarge { .. } => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
             ClientError::Source(cause) if cause.kind() == std::io::ErrorKind::TimedOut => {
                 (StatusCode::REQUEST_TIMEOUT, "request_timeout")

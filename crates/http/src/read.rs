@@ -8,8 +8,11 @@ use hyper::body::Frame;
 use hyper::header::{self, HeaderName};
 use hyper::{Method, StatusCode};
 use serde_json::json;
-use truckee_client::{Error, FileStatus};
-use truckee_directory::{Attributes, Entry, FileKind, MAX_LIST_ENTRIES, encode_name};
+use tokio::sync::OwnedSemaphorePermit;
+use truckee_client::{Error, FileStatus, PinnedReader, Version};
+use truckee_directory::{
+    Attributes, Entry, FileKind, MAX_LIST_ENTRIES, VersionSummary, encode_name,
+};
 
 use crate::body::MAX_SMALL_BODY_BYTES;
 use crate::conditions::{Conditions, Resource, allows_range};
@@ -63,6 +66,28 @@ fn plan_response(
     Ok((response, if request.method == Method::HEAD { 0..0 } else { bytes }))
 }
 
+/// Makes `bytes` of `reader` the body of `response`, which holds `permit` until it ends.
+fn stream_body(
+    response: Response,
+    reader: &PinnedReader,
+    bytes: Range<u64>,
+    permit: OwnedSemaphorePermit,
+) -> Response {
+    // An error closes the connection short of Content-Length, which the client detects.
+    let frames = reader.stream_range(bytes.start, bytes.end - bytes.start).map(move |chunk| {
+        let _permit = &permit;
+        chunk
+            .map(Frame::data)
+            .inspect_err(|error: &Error| tracing::warn!("a download failed: {error}"))
+    });
+    response.map(|_| StreamBody::new(frames).boxed_unsync())
+}
+
+async fn list_versions(resource: &Resource) -> Result<Response> {
+    let versions = resource.file.list_versions().await?.into_iter().map(VersionSummary::from);
+    Ok(build_json_response(StatusCode::OK, &json!({ "versions": versions.collect::<Vec<_>>() })))
+}
+
 impl Gateway {
     /// Serves `names` below `root`. A cached path adds no round trip to the read.
     pub(crate) async fn read_path(
@@ -89,6 +114,7 @@ impl Gateway {
         let range = range.and_then(|value| RangeRequest::parse(value.to_str().ok()?));
         // A small read takes one round trip: the likely bytes come with the status.
         let (offset, length) = match range {
+            _ if request.uri.query().is_some_and(|query| !query.is_empty()) => (0, 0),
             Some(RangeRequest::Bounded { start, end }) if end - start <= MAX_SMALL_BODY_BYTES => {
                 (start, end - start)
             }
@@ -100,7 +126,27 @@ impl Gateway {
         if Attributes::from_metadata(&status.metadata).kind == FileKind::Directory {
             return self.list_directory(request, &resource, status).await;
         }
-        parse_query(request, [])?;
+        match parse_query(request, ["versions", "version"])? {
+            [None, None] => {}
+            [Some(value), None] if value.is_empty() => return list_versions(&resource).await,
+            [None, Some(value)] => {
+                let reader =
+                    resource.file.open_version(Version(parse_value("version", &value)?)).await?;
+                let (response, bytes) =
+                    plan_response(request, range, &resource, reader.get_status())?;
+                if bytes.end - bytes.start > MAX_SMALL_BODY_BYTES {
+                    return Ok(stream_body(
+                        response,
+                        &reader,
+                        bytes,
+                        self.acquire_transfer_permit()?,
+                    ));
+                }
+                let data = reader.read(bytes.start, bytes.end - bytes.start).await?;
+                return Ok(response.map(|_| build_response(StatusCode::OK, data).into_body()));
+            }
+            _ => return Err(Failure::from_bad_request("expected either ?versions or ?version=N")),
+        }
         let (response, bytes) = plan_response(request, range, &resource, status)?;
         let length = bytes.end - bytes.start;
         if length == 0 {
@@ -114,14 +160,7 @@ impl Gateway {
         let permit = self.acquire_transfer_permit()?;
         let reader = resource.file.pin_latest().await?;
         let (response, bytes) = plan_response(request, range, &resource, reader.get_status())?;
-        // An error closes the connection short of Content-Length, which the client detects.
-        let frames = reader.stream_range(bytes.start, bytes.end - bytes.start).map(move |chunk| {
-            let _permit = &permit;
-            chunk
-                .map(Frame::data)
-                .inspect_err(|error: &Error| tracing::warn!("a download failed: {error}"))
-        });
-        Ok(response.map(|_| StreamBody::new(frames).boxed_unsync()))
+        Ok(stream_body(response, &reader, bytes, permit))
     }
 
     async fn list_directory(

@@ -8,7 +8,7 @@ use hyper::header::{CONTENT_RANGE, EXPECT, LOCATION};
 use serde_json::json;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_blocking;
-use truckee_client::{Edit, Error, File, StreamPosition};
+use truckee_client::{Edit, Error, File, Retention, StreamPosition};
 use truckee_directory::{
     Entry, FileKind, Precondition, check_modifiable, mark_modified, mark_rewritten,
 };
@@ -61,7 +61,7 @@ async fn prepare_edit(
 ) -> Result<Edit> {
     let should_retry = retry.map_or(Ok(false), |value| parse_value("retry", &value))?;
     resource.check_write_capability()?;
-    let edit = mark_modified(Edit::new());
+    let edit = mark_modified(Edit::new()).retain_parent(Retention::Always);
     if checks_early || conditions.needs_status() {
         let status = resource.file.get_status().await?;
         check_modifiable(&status.metadata)?;
@@ -238,7 +238,7 @@ impl Gateway {
             (None, Some(size)) if header.is_none() && body.is_end_stream() => {
                 let size = parse_value("size", &size)?;
                 let edit = prepare_edit(&write, retry, false).await?;
-                self.commit_write(write, edit.set_size(size)).await
+                self.commit_write(write, edit.set_size(size).free_space_if_full()).await
             }
             _ => {
                 let message =

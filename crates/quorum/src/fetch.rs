@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use truckee_format::{
-    Change, Hash, NodeId, ProposalBody, SegmentRange, ShareIndex, SignedRoot, Version, View,
-    list_siblings,
+    Change, Hash, NodeId, ProposalBody, SegmentRange, ShareIndex, SignedRoot, SigningKey, Version,
+    View, list_siblings,
 };
 use truckee_protocol::{
     FileRequest, Refusal, Reply, ShareSet, SignedPlacement, TreeProof, get_root_version,
@@ -33,6 +33,8 @@ pub struct TreeSource {
     pub tree_root: Hash,
     /// The shares not to ask.
     pub excluded: ShareSet,
+    /// The file's key, which gives access to a retained version.
+    pub writer_key: Option<Arc<SigningKey>>,
     /// The lane for ranges.
     pub lane: Lane,
     /// How long one fetch may take, besides its waits for the link.
@@ -47,6 +49,7 @@ impl TreeSource {
             root: root.cloned(),
             tree_root: root.map_or(Hash::HOLE, |root| root.tree_root),
             excluded: ShareSet::default(),
+            writer_key: None,
             lane,
             timeout,
         }
@@ -155,6 +158,9 @@ impl RemoteFile {
             let mut round = Round::new(self, lane, deadline);
             if let Some(placement) = &former_placement {
                 round = round.with_fixed_placement(placement);
+            }
+            if let Some(key) = &source.writer_key {
+                round = round.with_writer_key(key);
             }
             // A false holder of a proposal must not delay the takeover that follows a failed fetch.
             if matches!(source.view, View::Version(_) | View::Retained(_)) {

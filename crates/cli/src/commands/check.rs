@@ -5,7 +5,7 @@ use serde_json::json;
 use truckee_client::{CheckReport, ShareHealth, ShareLocation, ShareState};
 
 use crate::options::GlobalOptions;
-use crate::output::{print_json, print_line, print_table};
+use crate::output::{print_json, print_line, print_message, print_table};
 use crate::progress::Progress;
 use crate::session::{Workload, open_target, run_client};
 use crate::target::Target;
@@ -28,6 +28,9 @@ fn describe_state(state: &ShareState) -> (&'static str, String) {
     match state {
         ShareState::Current => ("current", String::new()),
         ShareState::Stale(version) => ("stale", format!("has version {version}")),
+        ShareState::LacksRetained(version) => {
+            ("stale", format!("lacks retained version {version}"))
+        }
         ShareState::Joining => ("joining", String::new()),
         ShareState::Missing => ("missing", String::new()),
         ShareState::Corrupt => ("corrupt", String::new()),
@@ -44,6 +47,8 @@ fn print_json_report(report: &CheckReport) -> Result<()> {
     print_json(&json!({
         "version": report.version.0,
         "size": report.size,
+        "retained_versions": report.retained_versions.iter().map(|it| it.0).collect::<Vec<_>>(),
+        "skips_retained_blocks": report.skips_retained_blocks,
         "healthy": report.is_healthy(),
         "shares": report.shares.iter().map(describe_share).collect::<Vec<_>>(),
     }))
@@ -71,6 +76,12 @@ impl Arguments {
             Ok(file.verify(|offset, size| progress.set_position(offset, size)).await?)
         })?;
         if self.json { print_json_report(&report) } else { print_text_report(&report) }?;
+        if report.skips_retained_blocks {
+            print_message(
+                "warning: the blocks of retained versions are not verified; that needs a write \
+                 capability, or a credential issued with --read-history",
+            );
+        }
         let unhealthy = report.shares.iter().filter(|share| share.state != ShareState::Current);
         ensure!(
             report.is_healthy(),

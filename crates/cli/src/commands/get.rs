@@ -5,10 +5,10 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use truckee_directory::{Attributes, FileKind};
 
-use crate::options::GlobalOptions;
+use crate::options::{GlobalOptions, VersionOptions};
 use crate::session::{Workload, open_target, run_client};
 use crate::target::Target;
-use crate::transfer::{AttributePolicy, LatestVersion, LocalTarget};
+use crate::transfer::{AttributePolicy, LocalTarget, OpenVersion};
 
 /// Downloads one version of a file
 #[derive(clap::Args)]
@@ -17,15 +17,25 @@ pub struct Arguments {
     target: Target,
     /// The local file, or - for standard output. A failure leaves a regular file unchanged
     file: PathBuf,
+    #[command(flatten)]
+    version: VersionOptions,
 }
 
 impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         run_client(options, Workload::Transfer, async |client| {
             let local_target = LocalTarget::open(&self.file).await?;
-            let version = LatestVersion::open(&open_target(client, &self.target).await?).await?;
+            let file = open_target(client, &self.target).await?;
+            // The current mode applies to earlier versions too.
+            let (status, version) = match self.version.open_version(&file).await? {
+                Some(reader) => (file.get_status().await?, OpenVersion::Pinned(reader)),
+                None => {
+                    let version = OpenVersion::open_latest(&file).await?;
+                    (version.get_status().clone(), version)
+                }
+            };
             let Attributes { kind, mode: source_mode, .. } =
-                Attributes::from_metadata(&version.get_status().metadata);
+                Attributes::from_metadata(&status.metadata);
             ensure!(
                 kind != FileKind::Directory,
                 "the target is a directory; copy it with `truckee cp -r`"

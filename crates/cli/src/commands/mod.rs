@@ -34,6 +34,7 @@ mod stat;
 mod status;
 mod trash;
 mod truncate;
+mod version;
 mod write;
 
 use crate::options::GlobalOptions;
@@ -66,6 +67,7 @@ register_commands! {
     Read => read,
     Write => write,
     Truncate => truncate,
+    Version => version,
     Delete => delete,
     Resolve => resolve,
     Lock => lock,

@@ -60,7 +60,7 @@ impl Arguments {
         run_future(Threading::Multiple, async {
             let (client, shutdown) = (connect_client(options)?, listen_for_shutdown()?);
             self.metrics.start_listener(&client).await?;
-            let mut settings = self.trash.to_directory_options();
+            let mut settings = self.trash.apply_retention(&client);
             settings.busy_timeout = self.busy_timeout.unwrap_or(settings.busy_timeout);
             let directories = Directories::new(client.clone(), settings);
             let root = self.target.open_directory(&directories).await?;

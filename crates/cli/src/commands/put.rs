@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use truckee_client::{Encoding, File, StreamPosition};
 use truckee_directory::{Directories, DirectoryOptions, Error, FileKind, Precondition};
 
-use crate::directories::purge_expired_trash;
+use crate::directories::{TrashOptions, purge_expired_trash};
 use crate::exit::{LostRace, UsageError};
 use crate::options::{ConflictOptions, EncodingOptions, GlobalOptions};
 use crate::output::print_version;
@@ -26,6 +26,8 @@ pub struct Arguments {
     encoding: EncodingOptions,
     #[command(flatten)]
     conflict: ConflictOptions,
+    #[command(flatten)]
+    trash: TrashOptions,
 }
 
 impl Arguments {
@@ -48,7 +50,7 @@ impl Arguments {
         run_client(options, Workload::Transfer, async |client| {
             let directories = Directories::new(
                 client.clone(),
-                DirectoryOptions { encoding, ..Default::default() },
+                DirectoryOptions { encoding, ..self.trash.apply_retention(client) },
             );
             let Some((parent, name)) = target.open_parent(&directories).await? else {
                 check_encoding()?;

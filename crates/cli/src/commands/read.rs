@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use crate::options::GlobalOptions;
+use crate::options::{GlobalOptions, VersionOptions};
 use crate::session::{Workload, open_target, run_client};
 use crate::target::Target;
 use crate::transfer::Destination;
@@ -22,6 +22,8 @@ pub struct Arguments {
     /// The byte count, cut at the end of the file [default: to the end]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     length: Option<u64>,
+    #[command(flatten)]
+    version: VersionOptions,
 }
 
 impl Arguments {
@@ -32,7 +34,9 @@ impl Arguments {
         run_client(options, workload, async |client| {
             let file = open_target(client, &self.target).await?;
             let destination = Destination::open_standard_output()?;
-            if is_small {
+            if let Some(reader) = self.version.open_version(&file).await? {
+                destination.write_range(&reader, self.offset, length).await
+            } else if is_small {
                 destination.write_bytes(file.read(self.offset, length).await?.data).await
             } else {
                 destination.write_range(&file.pin_latest().await?, self.offset, length).await

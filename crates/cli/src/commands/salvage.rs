@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
+use truckee_client::Version;
 
 use crate::options::GlobalOptions;
 use crate::output::print_message;
@@ -23,6 +24,9 @@ pub struct Arguments {
     /// Copies out the version that this server holds, which selects one branch of a forked file
     #[arg(long, value_name = "SERVER")]
     branch_of: Option<String>,
+    /// Copies out this version, which may be a retained one
+    #[arg(long, value_name = "VERSION", conflicts_with = "branch_of")]
+    at_version: Option<u64>,
 }
 
 impl Arguments {
@@ -32,9 +36,10 @@ impl Arguments {
             let policy = AttributePolicy::Restrict { source_mode: OWNER_READ_WRITE };
             let destination = LocalTarget::open(&self.file).await?.into_destination(policy)?;
             let capability = self.target.resolve_capability(client).await?;
-            let salvaged = match &self.branch_of {
-                None => client.salvage_file(&capability).await?,
-                Some(name) => {
+            let salvaged = match (&self.branch_of, self.at_version.map(Version)) {
+                (None, Some(version)) => client.salvage_version(&capability, version).await?,
+                (None, None) => client.salvage_file(&capability).await?,
+                (Some(name), _) => {
                     let roster = client.get_pool().get_roster();
                     let entry = roster.servers.iter().find(|entry| entry.name == *name);
                     let entry =
@@ -58,7 +63,7 @@ impl Arguments {
                  not be the latest version, because no quorum confirmed it.",
                 salvaged.holder_count
             ));
-            if salvaged.highest_known_version > version {
+            if salvaged.highest_known_version > version && self.at_version.is_none() {
                 print_message(format_args!(
                     "warning: version {} exists, but too few of its blocks are reachable",
                     salvaged.highest_known_version

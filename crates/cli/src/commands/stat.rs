@@ -23,11 +23,12 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
-        let (file_id, status, encoding, shares) =
+        let (file_id, status, versions, encoding, shares) =
             run_client(options, Workload::Query, async |client| {
                 let file = open_target(client, &self.target).await?;
                 let file_id = file.get_capability().get_file_id();
-                Ok((file_id, file.get_status().await?, file.get_encoding(), file.list_shares()))
+                let (status, versions) = tokio::try_join!(file.get_status(), file.list_versions())?;
+                Ok((file_id, status, versions, file.get_encoding(), file.list_shares()))
             })?;
         let FileStatus { version, size, .. } = status;
         let tag = VersionTag::new(version, file_id);
@@ -38,6 +39,7 @@ impl Arguments {
                 "version": version.0,
                 "tag": tag.to_string(),
                 "size": size,
+                "retained_version_count": versions.len(),
                 "needed_shares": encoding.needed_shares(),
                 "total_shares": encoding.total_shares(),
                 "tolerated_liars": encoding.tolerated_liars(),
@@ -49,6 +51,7 @@ impl Arguments {
         print_line(format_args!("version:  {version}"))?;
         print_line(format_args!("tag:      {tag}"))?;
         print_line(format_args!("size:     {size} ({})", format_size(size)))?;
+        print_line(format_args!("retained: {} earlier versions", versions.len()))?;
         print_line(format_args!(
             "encoding: {}-of-{}, f = {}, segments of {}\n",
             encoding.needed_shares(),

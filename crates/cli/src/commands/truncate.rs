@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use crate::directories::build_directories;
+use crate::directories::TrashOptions;
 use crate::options::{ConflictOptions, GlobalOptions};
 use crate::output::print_version;
 use crate::session::{Workload, run_client};
@@ -19,14 +19,18 @@ pub struct Arguments {
     size: u64,
     #[command(flatten)]
     conflict: ConflictOptions,
+    #[command(flatten)]
+    trash: TrashOptions,
 }
 
 impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         run_client(options, Workload::Edit, async |client| {
             let file = self.conflict.open_target(client, &self.target).await?;
-            let edit = self.conflict.to_edit().set_size(self.size);
-            print_version(build_directories(client).commit_edit(&file, edit).await?.version);
+            let edit = self.conflict.to_edit().set_size(self.size).free_space_if_full();
+            print_version(
+                self.trash.build_directories(client).commit_edit(&file, edit).await?.version,
+            );
             Ok(())
         })
     }

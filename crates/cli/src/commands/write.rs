@@ -3,7 +3,7 @@
 use anyhow::Result;
 use truckee_client::StreamPosition;
 
-use crate::directories::build_directories;
+use crate::directories::TrashOptions;
 use crate::options::{ConflictOptions, GlobalOptions};
 use crate::output::print_version;
 use crate::session::{Workload, run_client};
@@ -21,6 +21,8 @@ pub struct Arguments {
     offset: u64,
     #[command(flatten)]
     conflict: ConflictOptions,
+    #[command(flatten)]
+    trash: TrashOptions,
 }
 
 impl Arguments {
@@ -30,7 +32,9 @@ impl Arguments {
             let file = self.conflict.open_target(client, &self.target).await?;
             let position = StreamPosition::Offset(self.offset);
             let edit = source.stage_edit(&file, position, self.conflict.to_edit()).await?;
-            print_version(build_directories(client).commit_edit(&file, edit).await?.version);
+            print_version(
+                self.trash.build_directories(client).commit_edit(&file, edit).await?.version,
+            );
             Ok(())
         })
     }

@@ -19,7 +19,7 @@ use truckee_directory::{
 
 use super::{Copier, MAX_SMALL_FILE_BYTES, Node, Slot};
 use crate::transfer::sparse::{MAX_DENSE_BYTES, is_sparse, stream_extents};
-use crate::transfer::{AttributePolicy, LatestVersion, LocalTarget, sync_parent};
+use crate::transfer::{AttributePolicy, LocalTarget, OpenVersion, sync_parent};
 
 const MAX_SYMLINK_BYTES: u64 = 4096;
 
@@ -79,7 +79,7 @@ impl Copier {
             );
         }
         let file = self.directories.get_client().open_file(capability).await?;
-        let version = LatestVersion::open(&file).await?;
+        let version = OpenVersion::open_latest(&file).await?;
         let (attributes, size) =
             (Attributes::from_metadata(&version.get_status().metadata), version.get_status().size);
         ensure!(
@@ -90,7 +90,7 @@ impl Copier {
         let is_link = matches!(slot, Slot::LocalLink(_));
         let (Slot::Local(path) | Slot::LocalLink(path)) = slot else {
             let contents = match &version {
-                LatestVersion::Pinned(reader) if size > MAX_DENSE_BYTES => {
+                OpenVersion::Pinned(reader) if size > MAX_DENSE_BYTES => {
                     let extents = reader.stream_extents(0, size).map_err(io::Error::other).boxed();
                     Contents::Sparse { size, extents }
                 }

@@ -14,7 +14,7 @@ use tokio::task::spawn_blocking;
 use truckee_client::PinnedReader;
 
 use super::replacement::Replacement;
-use super::{AttributePolicy, LatestVersion, STANDARD_STREAM_PATH};
+use super::{AttributePolicy, OpenVersion, STANDARD_STREAM_PATH};
 use crate::output::escape_path;
 use crate::progress::Progress;
 use crate::standard_streams::duplicate_standard_output;
@@ -148,10 +148,10 @@ impl Destination {
     }
 
     /// Appends all of `version`.
-    pub async fn write_version(&self, version: &LatestVersion) -> Result<()> {
+    pub async fn write_version(&self, version: &OpenVersion) -> Result<()> {
         match version {
-            LatestVersion::Buffered(_, data) => self.write_bytes(data.clone()).await,
-            LatestVersion::Pinned(reader) => self.write_range(reader, 0, u64::MAX).await,
+            OpenVersion::Buffered(_, data) => self.write_bytes(data.clone()).await,
+            OpenVersion::Pinned(reader) => self.write_range(reader, 0, u64::MAX).await,
         }
     }
 

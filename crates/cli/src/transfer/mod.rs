@@ -1,14 +1,14 @@
 //! Moves bytes between the grid and local files, in bounded memory and with a progress bar.
 
 mod download;
-mod latest;
 pub mod mode;
+mod open_version;
 mod replacement;
 pub mod sparse;
 mod upload;
 
 pub use download::{Destination, LocalTarget};
-pub use latest::LatestVersion;
+pub use open_version::OpenVersion;
 pub use replacement::{AttributePolicy, apply_attributes, sync_parent};
 pub use upload::Source;
 

@@ -5,6 +5,7 @@ mod common;
 mod conditions;
 mod framing;
 mod harness;
+mod versions;
 
 use std::fs;
 use std::io::{Read, Write};

@@ -17,7 +17,8 @@ use super::host::WriteContext;
 use super::plan::Plan;
 use super::upload::Records;
 use super::{VersionPrecondition, find_root};
-use crate::{ContentId, Edit, Error, PendingWrite, Result, WriteReceipt};
+use crate::edit::Step;
+use crate::{ContentId, Edit, Error, PendingWrite, Result, Retention, WriteReceipt};
 
 pub(super) struct QueuedEdit {
     pub(super) edit: Edit,
@@ -36,6 +37,7 @@ impl QueuedEdit {
 /// Edits that have won the version of `root`.
 pub(super) struct DecidedBatch {
     pub(super) root: Arc<SignedRoot>,
+    retained_version: Option<Version>,
     /// Each edit's caller, and the file's size after that edit.
     callers: Vec<(oneshot::Sender<Result<WriteReceipt>>, u64)>,
 }
@@ -47,7 +49,12 @@ impl DecidedBatch {
         let pending = PendingWrite::new(self.root.file_id, version, self.root.write_id);
         for (sender, size) in self.callers {
             let _ = sender.send(match result {
-                Ok(()) => Ok(WriteReceipt { version, size, content_id, retained_version: None }),
+                Ok(()) => Ok(WriteReceipt {
+                    version,
+                    size,
+                    content_id,
+                    retained_version: self.retained_version,
+                }),
                 Err(cause) => Err(Error::Indeterminate { pending, cause: cause.clone() }),
             });
         }
@@ -171,9 +178,15 @@ impl<'a> Batch<'a> {
     /// Tries to make the edits the next version. The edits that remain afterwards try again.
     async fn attempt_version(&mut self) -> Result<()> {
         let head = self.prepare_head().await?;
+        if self.edits.iter().any(|queued| queued.edit.retention != Retention::Never) {
+            self.context.history.prefetch_time();
+        }
         let (head, current) = (head.as_ref(), get_root_version(head.as_ref()));
         let refusal = if head.is_some_and(|root| root.deleted) {
             Error::Deleted
+        } else if head.is_none() && self.edits[0].edit.list_change.is_some() && !self.has_steps() {
+            self.suspect_head();
+            Error::NoVersion
         } else if let Some(base) = self.find_unmet_base(head).await? {
             if base > current {
                 self.suspect_head();
@@ -181,7 +194,7 @@ impl<'a> Batch<'a> {
             Error::Conflict { base, current }
         } else {
             return match self.build_candidate(head).await {
-                Ok(Some(candidate)) => self.propose_candidate(candidate).await,
+                Ok(Some(candidate)) => self.propose_candidate(head, candidate).await,
                 // The head was replaced while its old bytes were being read.
                 Err(Error::Unavailable(_))
                     if self.context.remote.get_highest_version() > current =>
@@ -217,7 +230,15 @@ impl<'a> Batch<'a> {
         })
     }
 
-    async fn propose_candidate(&mut self, candidate: Candidate) -> Result<()> {
+    fn has_steps(&self) -> bool {
+        self.edits.iter().any(|queued| !queued.edit.steps.is_empty())
+    }
+
+    async fn propose_candidate(
+        &mut self,
+        head: Option<&Arc<SignedRoot>>,
+        candidate: Candidate,
+    ) -> Result<()> {
         let Candidate { write, records, sizes } = candidate;
         if let Err(error) = self.check_admission(&write) {
             return if self.suspect_head() { Ok(()) } else { Err(error) };
@@ -248,8 +269,14 @@ impl<'a> Batch<'a> {
             }
             return Box::pin(self.handle_loss(root.version, &write)).await;
         }
+        if self.has_steps() {
+            self.driver.host.authorship.record_commit(head, body, &root);
+        }
+        body.get_new_retained_list()
+            .inspect(|list| self.context.history.remember_list(&root, list));
+        let retained_version = head.filter(|_| body.retains_parent()).map(|head| head.version);
         let callers = self.edits.drain(..).map(|queued| queued.sender).zip(sizes).collect();
-        self.driver.acknowledge_batch(DecidedBatch { root, callers });
+        self.driver.acknowledge_batch(DecidedBatch { root, retained_version, callers });
         Ok(())
     }
 
@@ -356,6 +383,27 @@ impl<'a> Batch<'a> {
         (body.size, body.changes, body.deleted) = (plan.get_size(), changes, first.deletes_file);
         if let Some(metadata) = &metadata {
             body.metadata = self.context.encrypt_metadata(metadata);
+        }
+        if self.has_steps() {
+            body.writer_name = Some(self.context.writer_name.clone());
+        }
+        if let [Step::Restore(root)] = &first.steps[..] {
+            body.extended_attribute_bytes = root.extended_attribute_bytes;
+        }
+        if let Some(head) = head
+            && (first.list_change.is_some()
+                || self.edits.iter().any(|it| self.driver.should_retain(head, &plan, &it.edit)))
+        {
+            let update = self.driver.build_retained_update(head, &plan, first.list_change.as_ref());
+            body.retained = match Box::pin(update).await {
+                Err(Error::VersionNotRetained { .. } | Error::TooLarge { .. })
+                    if self.head_state != HeadState::Fresh =>
+                {
+                    self.head_state = HeadState::Suspect;
+                    return Ok(None);
+                }
+                result => result?,
+            };
         }
         let (needs_space, ignores_leases) =
             (records.needs_space() && !self.driver.host.uses_reserve, first.is_lease_exempt());

@@ -1,5 +1,6 @@
 //! Sends the requests of one round of the writer machine, and authenticates the replies.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use truckee_transport::Lane;
 
 use super::host::{Host, WriteContext};
 use super::upload::Records;
+use crate::server_time::compute_median_time;
 
 /// The shares that are asked to send the changed nodes' proof with their acceptance.
 const PROVER_COUNT: usize = 2;
@@ -47,6 +49,8 @@ pub(super) struct Exchange {
     cached_tree_root: Option<Hash>,
     /// The shares that have been sent [`FileRequest::CatchUpInReserve`].
     reserve_shares: ShareSet,
+    /// The clock of each share that has promised.
+    times_ms: BTreeMap<ShareIndex, u64>,
 }
 
 impl Exchange {
@@ -74,6 +78,7 @@ impl Exchange {
             cached_proof: PartialTreeProof::default(),
             cached_tree_root: None,
             reserve_shares: ShareSet::default(),
+            times_ms: BTreeMap::new(),
         }
     }
 
@@ -187,9 +192,18 @@ impl Exchange {
         host: &mut Host,
     ) -> Event {
         match (reply, &self.ballot) {
-            (Reply::Promised { mut report, has_space, .. }, Some(ballot))
+            (Reply::Promised { mut report, has_space, retained_list, unix_ms }, Some(ballot))
                 if self.remote.authenticate_report(&report, Some(ballot)) =>
             {
+                let history = &host.context.history;
+                if let Some((root, list)) = report.latest_root.as_ref().zip(retained_list) {
+                    history.remember_list(root, &list);
+                }
+                self.times_ms.insert(index, unix_ms);
+                let times_ms = self.times_ms.values().copied().collect();
+                if let Some(time) = compute_median_time(&self.round.get_placement(), times_ms) {
+                    history.clock.record_time(time);
+                }
                 if report.is_catch_up_blocked && host.uses_reserve {
                     report.is_catch_up_blocked =
                         !self.request_catch_up_in_reserve(index, &host.context);

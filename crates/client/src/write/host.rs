@@ -4,22 +4,29 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use tokio::time::Instant;
 use truckee_format::{
-    BallotRecord, Change, EncryptedMetadata, Hash, ProposalBody, ProposalKind, Root, Signable,
-    Signed, SignedRoot, WriteId, WriteKey, list_siblings,
+    BallotRecord, Change, EncryptedMetadata, Hash, ProposalBody, ProposalKind, Root, SealedName,
+    Signable, Signed, SignedRoot, WriteId, WriteKey, list_siblings,
 };
 use truckee_protocol::machine::writer::WriterHost;
 use truckee_protocol::{ClientId, Placement, Priority, ShareSet, SignedPlacement, TreeProof};
-use truckee_quorum::RemoteFile;
+use truckee_quorum::{RemoteFile, Unavailable};
 
 use super::VersionPrecondition;
 use super::contention::Contention;
+use super::retention::Authorship;
 use crate::cache::ReadCache;
 use crate::client::SharedFile;
 use crate::lease::ClientIdentity;
+use crate::versions::{HistoryCache, VersionSettings};
 
 /// A published root is accompanied by its changes' siblings below this tree level.
 const PUBLISHED_SIBLING_LEVELS: u8 = 4;
+
+/// How long a session's head counts as recent. Other writers cannot commit as many versions in that
+/// time as the servers' history holds.
+const MAX_HEAD_AGE: Duration = Duration::from_secs(1);
 
 /// What every step of one file's writer needs.
 pub(super) struct WriteContext {
@@ -28,6 +35,10 @@ pub(super) struct WriteContext {
     pub(super) timeout: Duration,
     pub(super) identity: Arc<ClientIdentity>,
     pub(super) cache: Arc<ReadCache>,
+    pub(super) history: Arc<HistoryCache>,
+    pub(super) settings: Arc<VersionSettings>,
+    /// It is sealed once, so that consecutive proposals need not repeat it on the wire.
+    pub(super) writer_name: SealedName,
     forces_classic_proposals: Arc<AtomicBool>,
 }
 
@@ -36,7 +47,33 @@ impl WriteContext {
         let (remote, identity) = (shared.remote.clone(), shared.identity.clone());
         let (timeout, cache) = (shared.timeout, shared.cache.clone());
         let forces_classic_proposals = shared.forces_classic_proposals.clone();
-        Arc::new(Self { remote, key, timeout, identity, cache, forces_classic_proposals })
+        let (history, settings) = (shared.history.clone(), shared.version_settings.clone());
+        let writer_name = key.get_read_key().seal_name(&settings.writer_name, remote.get_entropy());
+        let writer_name = writer_name.expect("the writer's name is cut to the limit");
+        Arc::new(Self {
+            remote,
+            key,
+            timeout,
+            identity,
+            cache,
+            history,
+            settings,
+            writer_name,
+            forces_classic_proposals,
+        })
+    }
+
+    pub(super) fn has_old_head(&self) -> bool {
+        self.remote.get_head_age() > MAX_HEAD_AGE
+    }
+
+    /// Learns the highest root if the session's head is not recent. Only the root of a proposal's
+    /// version decides its outcome, so no proposal may leave for a version that is older than the history.
+    pub(super) async fn refresh_old_head(&self) -> Result<(), Unavailable> {
+        if self.has_old_head() {
+            Box::pin(self.remote.refresh_highest_root(Instant::now() + self.timeout)).await?;
+        }
+        Ok(())
     }
 
     /// Returns a proposal that follows `head` and changes nothing.
@@ -68,6 +105,7 @@ pub(super) struct Host {
     /// The exclusive handle whose write is being decided. It must recognize an empty version as its own.
     pub(super) precondition: Option<VersionPrecondition>,
     pub(super) contention: Contention,
+    pub(super) authorship: Authorship,
     /// Whether all edits of the latest batch may use a full server's reserve.
     pub(super) uses_reserve: bool,
     /// The empty bodies that this writer has generated for the latest such version.
@@ -82,6 +120,7 @@ impl Host {
             context,
             precondition: None,
             contention: Contention::default(),
+            authorship: Authorship::default(),
             uses_reserve: false,
             empty_bodies: Vec::new(),
             proved_tree: None,

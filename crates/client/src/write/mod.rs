@@ -2,6 +2,7 @@
 //!
 //! `queue` groups edits with `batch_delay`, and `batch` gives each group its outcome. `plan` turns
 //! edits into segments, `encoder` codes them, and `upload` and `stager` deliver their records.
+//! `retention` decides which versions the commit keeps.
 //!
 //! `driver` runs the machine: `host` signs for it, `exchange` sends its requests, `takeover` fetches
 //! what earlier writers left, and `contention` spaces the attempts of rival writers.
@@ -19,6 +20,7 @@ mod exchange;
 mod host;
 mod plan;
 mod queue;
+mod retention;
 mod root_delay;
 mod staged_blocks;
 mod stager;

@@ -21,6 +21,9 @@ pub(super) struct Plan {
     /// The bytes that the edits replace.
     extents: RangeMap<u64, Source>,
     staged_changes: Vec<Change>,
+    /// The old bytes that `staged_changes` replace.
+    replaced_staged_bytes: u64,
+    is_truncation: bool,
 }
 
 /// The segments of a [`Plan`], by what becomes of them.
@@ -58,11 +61,25 @@ impl Plan {
             size,
             extents: RangeMap::new(),
             staged_changes: Vec::new(),
+            replaced_staged_bytes: 0,
+            is_truncation: false,
         }
     }
 
     pub(super) fn get_size(&self) -> u64 {
         self.size
+    }
+
+    /// Returns whether a step has set a size below the old one.
+    pub(super) fn is_truncation(&self) -> bool {
+        self.is_truncation
+    }
+
+    /// Returns how many old bytes the edits overwrite or remove.
+    pub(super) fn count_replaced_bytes(&self) -> u64 {
+        let overlaps =
+            self.list_overlaps(0..self.old_size).map(|(bytes, _)| bytes.end - bytes.start);
+        self.replaced_staged_bytes + overlaps.sum::<u64>()
     }
 
     fn get_segment_bytes(&self) -> u64 {
@@ -84,13 +101,19 @@ impl Plan {
                     self.replace_bytes(*offset..self.size.min(offset.saturating_add(*length)), None)
                 }
                 // Bytes past the end are zeros in the tree, so that a later extension needs no write.
-                Step::SetSize(size) => self.replace_bytes(*size..self.size, None),
+                Step::SetSize(size) => {
+                    self.is_truncation |= *size < self.old_size;
+                    self.replace_bytes(*size..self.size, None)
+                }
+                Step::Restore(root) => {
+                    self.replaced_staged_bytes = self.old_size;
+                    self.staged_changes.push(Change { node: NodeId::ROOT, hash: root.tree_root });
+                }
                 Step::Staged { changes, end } => {
-                    self.remove_extents(&locate_staged_bytes(
-                        changes,
-                        *end,
-                        self.get_segment_bytes(),
-                    ));
+                    let bytes = locate_staged_bytes(changes, *end, self.get_segment_bytes());
+                    self.remove_extents(&bytes);
+                    self.replaced_staged_bytes +=
+                        bytes.end.min(self.old_size).saturating_sub(bytes.start);
                     self.staged_changes.extend(changes);
                 }
             }

@@ -88,6 +88,7 @@ impl Queue {
                     && first.edit.is_lease_exempt() == next.edit.is_lease_exempt()
                     && edits.len() < max_count
                     && byte_count <= MAX_BATCH_BYTES
+                    && edits.iter().all(|earlier| next.edit.may_share_version_with(&earlier.edit))
             })
         }) {
             edits.push(queued);

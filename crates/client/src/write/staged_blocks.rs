@@ -6,18 +6,21 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::{Instant, timeout_at};
-use truckee_format::{Hash, NodeId, RecordRun, ShareIndex, SigningKey, StagingId, View};
+use truckee_format::{
+    Hash, NodeId, RecordRun, ShareIndex, SigningKey, StagingId, Version, View, WriteKey,
+};
 use truckee_protocol::{
     FileRequest, Refusal, Reply, Request, ShareSet, SignedPlacement, StagingStep,
     get_max_range_segments,
 };
-use truckee_quorum::{Failure, RemoteFile, TreeSource, TreeWalk, group_leaves};
+use truckee_quorum::{Event, Failure, RemoteFile, Round, TreeSource, TreeWalk, group_leaves};
 use truckee_transport::{Lane, PendingResponse};
 
 /// The ranges of up to 1 MiB that a refill fetches and sends at once.
 const REFILL_WINDOW: usize = 8;
 /// How long the sources may take to supply one range.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+const RETAINED_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// Dropping it frees whatever no proposal uses.
 pub(crate) struct StagedBlocks {
@@ -65,6 +68,55 @@ pub(super) struct Refill {
 }
 
 impl StagedBlocks {
+    /// Names a new staging on the present members.
+    pub(super) fn new(remote: &RemoteFile, key: &WriteKey) -> Self {
+        Self {
+            remote: remote.clone(),
+            placement: remote.get_placement(),
+            key: key.get_signing_key().clone(),
+            staging_id: StagingId(remote.get_entropy().generate_u128()),
+            sealed_shares: ShareSet::default(),
+        }
+    }
+
+    /// Has a write quorum stage the tree of the retained `version`.
+    pub(crate) async fn from_retained(
+        remote: &RemoteFile,
+        key: &WriteKey,
+        version: Version,
+        deadline: Instant,
+    ) -> crate::Result<Self> {
+        'placement: loop {
+            let mut staged = Self::new(remote, key);
+            let placement = staged.placement.clone();
+            let request = staged.build_request(StagingStep::BeginFromRetained(version));
+            // The lane of proposals, so that a slow share has the staging before the proposal.
+            let round = Round::new(remote, Lane::Interactive, deadline);
+            let mut round = round.with_writer_key(&staged.key).with_placement(placement.clone());
+            round.send_to_shares(placement.get_all_shares(), &request);
+            while !placement.quorums.is_write_quorum(staged.sealed_shares) {
+                match round.receive_event(None).await {
+                    Event::Reply(index, Reply::Done) => staged.sealed_shares.insert(index),
+                    Event::Reply(index, _) => round.record_failure(index, Failure::InvalidReply),
+                    // The share is still fetching the version.
+                    Event::Failed(index, Failure::Refused(Refusal::ViewUnavailable(_))) => {
+                        round.schedule_request(index, request.clone(), RETAINED_RETRY_DELAY)
+                    }
+                    Event::Failed(..) => {}
+                    Event::Moved => continue 'placement,
+                    Event::Timer | Event::Ended => {
+                        let (step, needed_count) =
+                            ("staging the retained version", placement.quorums.write.into());
+                        return Err(round
+                            .build_error(step, needed_count, staged.sealed_shares)
+                            .into());
+                    }
+                }
+            }
+            return Ok(staged);
+        }
+    }
+
     pub(super) fn build_request(&self, step: StagingStep) -> FileRequest {
         FileRequest::Stage { staging_id: self.staging_id, step }
     }

@@ -286,10 +286,11 @@ impl Pool {
         server: ServerId,
         lane: Lane,
         request: Request,
+        writer_key: Option<&Arc<SigningKey>>,
         transfer: Option<&Transfer>,
     ) -> Result<Response, CallError> {
         loop {
-            match self.send_in_transfer(server, lane, request.clone(), None, transfer).await {
+            match self.send_in_transfer(server, lane, request.clone(), writer_key, transfer).await {
                 Err(CallError::TimedOut) => tokio::time::sleep(RETRY_DELAY).await,
                 result => return result,
             }

@@ -19,7 +19,7 @@ use crate::support::{
 
 const FILE_BYTES: u64 = 32 * KIB;
 
-fn install_liars(grid: &SimulatedGrid, servers: &[usize], strategy: &Strategy) -> Coalition {
+pub fn install_liars(grid: &SimulatedGrid, servers: &[usize], strategy: &Strategy) -> Coalition {
     let coalition = Coalition::default();
     for server in servers {
         let liar = Liar::new(strategy.clone(), &coalition, grid.fork_generator());

@@ -64,4 +64,5 @@ mod streaming_reader;
 mod support;
 mod tolerable_races;
 mod uploads;
+mod version_library;
 mod voting_rules;

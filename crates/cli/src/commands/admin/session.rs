@@ -143,7 +143,8 @@ impl AdminSession {
     async fn probe_roster(&self, roster: Arc<VerifiedRoster>) -> ProbeReport {
         let probe_server = async |entry: &ServerEntry| {
             let request = Request::GetPaddedStatus(ProbePadding);
-            let probe = self.pool.send_with_retries(entry.id, Lane::Interactive, request, None);
+            let probe =
+                self.pool.send_with_retries(entry.id, Lane::Interactive, request, None, None);
             let result = match timeout(self.timeout, probe).await {
                 Ok(Ok(Ok(Reply::PaddedStatus(status, _)))) => Ok(status),
                 Ok(Ok(Ok(_))) => Err(Failure::InvalidReply),
@@ -196,6 +197,7 @@ impl AdminSession {
                     server,
                     Lane::Interactive,
                     Request::GetHealth,
+                    None,
                     None,
                 );
                 match request.await.map_err(Failure::Call)?.map_err(Failure::Refused)? {

@@ -28,10 +28,6 @@ use super::takeover::JobError;
 use super::upload::Records;
 use crate::{Error, Result};
 
-/// How long a session's head counts as recent. Other writers cannot commit as many versions in that
-/// time as the servers' history holds.
-const MAX_HEAD_AGE: Duration = Duration::from_secs(1);
-
 /// A running write-back, which yields its root and its result.
 type WriteBack = BoxFuture<'static, (Arc<SignedRoot>, Result<(), Unavailable>)>;
 
@@ -121,12 +117,11 @@ impl Driver {
         Instant::now() + self.host.context.timeout
     }
 
-    /// Learns the highest root if the session's head is not recent. Only the root of a proposal's
-    /// version decides its outcome, so no proposal may leave for a version that is older than the history.
+    /// Runs [`super::host::WriteContext::refresh_old_head`], and delivers the last root meanwhile.
     pub(super) async fn refresh_old_head(&mut self) -> Result<(), Unavailable> {
-        if self.host.context.remote.get_head_age() > MAX_HEAD_AGE {
-            let (remote, deadline) = (self.host.context.remote.clone(), self.compute_deadline());
-            self.run_alongside(Box::pin(remote.refresh_highest_root(deadline))).await?;
+        if self.host.context.has_old_head() {
+            let context = self.host.context.clone();
+            self.run_alongside(context.refresh_old_head()).await?;
         }
         Ok(())
     }

@@ -75,6 +75,12 @@ impl Session {
         self.head.as_ref().is_some_and(|head| head.deleted)
     }
 
+    /// Returns whether over f shares have no room, or too few had room for the head.
+    pub fn has_full_servers(&self, placement: &Placement) -> bool {
+        self.is_deletion_only
+            || self.full_shares.count_shares() > placement.encoding.tolerated_liars()
+    }
+
     pub(super) fn record_space(&mut self, index: ShareIndex, has_space: bool) {
         if has_space {
             self.full_shares.remove(index);

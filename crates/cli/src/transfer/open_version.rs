@@ -7,14 +7,14 @@ use truckee_client::{File, FileStatus, PinnedReader, Result};
 /// A file up to this size arrives in one round trip, with no pin.
 const MAX_UNPINNED_BYTES: u64 = 256 << 10;
 
-/// One version of a file, which was the latest when it was opened.
-pub enum LatestVersion {
+/// One version of a file.
+pub enum OpenVersion {
     Buffered(FileStatus, Bytes),
     Pinned(PinnedReader),
 }
 
-impl LatestVersion {
-    pub async fn open(file: &File) -> Result<Self> {
+impl OpenVersion {
+    pub async fn open_latest(file: &File) -> Result<Self> {
         let result = file.read(0, MAX_UNPINNED_BYTES).await?;
         match file.get_newest_view().map(|view| view.get_status().clone()) {
             Some(status)
