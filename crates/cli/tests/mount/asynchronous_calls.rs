@@ -1,11 +1,14 @@
 //! Asynchronous calls, which Linux splits into requests like any other.
 
 use std::fs::{self, File};
+use std::io::Write;
 
 use memmap2::MmapMut;
+use rustix::io::Errno;
 
 use crate::aio::AioContext;
-use crate::harness::{Mount, open_read_write, read_range, start_grid};
+use crate::common::wait_until;
+use crate::harness::{Mount, assert_errno, open_read_write, read_range, start_grid};
 
 const MIB: usize = 1 << 20;
 const CALL_BYTES: usize = 4 * MIB;
@@ -52,4 +55,31 @@ fn large_read_beside_large_writes_has_one_version() {
             assert_eq!(values.len(), 1, "one read has the values {values:?}");
         }
     });
+}
+
+/// Linux follows a failed asynchronous write past its cached size with a truncation to that size.
+#[test]
+fn failed_write_removes_no_data_of_another_mount() {
+    let (grid, root) = start_grid();
+    let local = Mount::start(&grid, &root, &["--busy-timeout", "2s"]);
+    let remote = Mount::start(&grid, &root, &[]);
+    for (name, old_contents, is_append) in [("a", "", true), ("b", "old", true), ("c", "", false)] {
+        fs::write(remote.get_path(name), old_contents).unwrap();
+        let mut options = File::options();
+        let file =
+            options.read(true).write(true).append(is_append).open(local.get_path(name)).unwrap();
+        let mut holder = File::options().append(true).open(remote.get_path(name)).unwrap();
+        holder.write_all(b"record").and_then(|()| holder.lock()).unwrap();
+        std::thread::scope(|scope| {
+            let write = scope.spawn(|| AioContext::new().write_at(&file, b"new", 100));
+            wait_until("the write is refused", || local.read_log().contains(&format!("/{name}:")));
+            holder.unlock().unwrap();
+            assert_errno(write.join().unwrap(), Errno::BUSY);
+        });
+        file.sync_all().unwrap();
+        assert_eq!(
+            fs::read_to_string(remote.get_path(name)).unwrap(),
+            format!("{old_contents}record")
+        );
+    }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::{Errno, FileHandle, LockOwner, OpenAccMode, OpenFlags};
+use fuser::{Errno, FileHandle, LockOwner, LockType, OpenAccMode, OpenFlags};
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use tokio::time::{Instant, sleep};
@@ -167,8 +167,7 @@ impl Volume {
         result
     }
 
-    /// Sets or removes a lock. With `waits`, it waits for other holders, and fails with `EINTR` once
-    /// `interrupt` is cancelled.
+    /// Like [`Self::set_thread_lock`], for the main thread of the process `request.pid`.
     pub async fn set_lock(
         &self,
         handle: FileHandle,
@@ -176,17 +175,25 @@ impl Volume {
         waits: bool,
         interrupt: CancellationToken,
     ) -> Result<()> {
+        self.set_thread_lock((handle, ThreadId(request.pid)), request, waits, interrupt).await
+    }
+
+    /// Sets or removes a lock for `caller`. With `waits`, it waits for other holders, and fails with
+    /// `EINTR` once `interrupt` is cancelled.
+    pub async fn set_thread_lock(
+        &self,
+        (handle, caller): (FileHandle, ThreadId),
+        request: LockRequest,
+        waits: bool,
+        interrupt: CancellationToken,
+    ) -> Result<()> {
         let open_file = self.open_files.get_handle(handle)?;
         open_file.session.set_lock(handle, request, waits, &interrupt).await?;
-        // The holder must see what the previous one has written.
-        open_file.runs.end_runs();
-        // The lock may protect any file that its process is reading.
-        for other in self.open_files.list_handles() {
-            if other.base.process == open_file.base.process || other.base.process.pid == request.pid
-            {
-                other.passes.end_pass();
-            }
-        }
+        // An unlock names no PID. `flock(1)` locks on behalf of the shell that has opened its descriptor.
+        let locker_pid = (request.lock_type != LockType::Unlock).then_some(request.pid);
+        open_file
+            .session
+            .add_lock_barrier(caller, locker_pid.into_iter().chain([open_file.base.process.pid]));
         open_file.base.record_script();
         open_file.base.forget_rewrite_read();
         Ok(())

@@ -22,15 +22,31 @@ impl Volume {
         caller: ThreadId,
     ) -> Result<()> {
         let open_file = self.open_files.get_handle(handle)?;
-        let OpenFile { node, session, base, .. } = &*open_file;
+        let session = &open_file.session;
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
             let result = open_file.apply_change(caller, Change::Pages { offset, data }).await;
             if result.is_err() {
                 session.wait_for_unsaved_data().await;
             }
+            // Any thread's call can start a write-back, also a read that has further requests.
+            session.add_write_barrier(ThreadId::UNMAPPED);
             return result;
         }
-        open_file.end_reads();
+        let result =
+            Self::write_directly(&open_file, offset, data, (flags, write_flags), caller).await;
+        session.set_write_failure(handle, result.is_err());
+        result
+    }
+
+    /// Serves one request of a `write` call.
+    async fn write_directly(
+        open_file: &OpenFile,
+        offset: u64,
+        data: Bytes,
+        (flags, write_flags): (OpenFlags, WriteFlags),
+        caller: ThreadId,
+    ) -> Result<()> {
+        let OpenFile { handle, ref node, ref session, ref base, .. } = *open_file;
         let (is_append, is_synchronous) =
             (has_flag(flags, OFlags::APPEND), has_flag(flags, OFlags::SYNC));
         match is_append {
@@ -62,9 +78,11 @@ impl Volume {
             open_file.check_unmapped_caller(None).await?;
         }
         let result = session.write_data((handle, caller), request).await;
+        session.add_write_barrier(caller);
         session.invalidate_overwrites().await;
         if result.is_ok() {
             session.refresh_pages(node.number).await;
+            session.refresh_writer_pages(handle, caller).await;
         }
         result
     }

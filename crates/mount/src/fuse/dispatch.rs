@@ -125,8 +125,10 @@ impl Dispatcher {
         waits: bool,
         reply: ReplyEmpty,
     ) {
+        let caller = get_caller(request);
         self.run_interruptible(request, async move |volume, interrupt| {
-            send_status(reply, volume.set_lock(handle, lock, waits, interrupt).await);
+            let result = volume.set_thread_lock((handle, caller), lock, waits, interrupt).await;
+            send_status(reply, result);
         });
     }
 

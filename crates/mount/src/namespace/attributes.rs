@@ -1,7 +1,6 @@
 //! `stat`, `chmod`, `chown`, `utimens` and `truncate`.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::SystemTime;
 
 use fuser::{
@@ -117,6 +116,7 @@ impl Volume {
     ) -> Result<FileAttr> {
         let node = self.get_node(number)?;
         let follows_lookup = self.recent_paths.lock().take_lookup(caller, number);
+        let epoch = self.write_back.barriers.get_epoch();
         // The program may write at the end that `SEEK_END` has found.
         if let Some(open_file) = handle.and_then(|handle| self.open_files.get_handle(handle).ok())
             && let Some(drop_flag) = open_file.find_rewrite_drop_flag()
@@ -144,19 +144,22 @@ impl Volume {
             }
             let (size, is_seek) = (file_attr.size, handle.is_some());
             let is_sparse_status = !follows_lookup && file_attr.blocks < size / 512;
-            let handles = session.inspect_state(|it| it.list_thread_handles(number, caller));
+            let own_handles = session.inspect_state(|it| it.list_thread_handles(number, caller));
+            let handles = session.inspect_state(|it| it.list_outdated_handles());
             for open_file in handles.iter().flat_map(|it| self.open_files.get_handle(*it)) {
-                open_file.passes.observe_version(snapshot.version);
+                open_file.observe_status(caller, snapshot.version);
+            }
+            for open_file in own_handles.iter().flat_map(|it| self.open_files.get_handle(*it)) {
                 if is_sparse_status
                     && let Some(view) = node.file.get_newest_view()
                     && Some(view.get_status().version) == snapshot.version
                 {
-                    let write_count = session.write_count.load(Ordering::Relaxed);
-                    open_file.passes.record_sparse_status(view, write_count);
+                    open_file.passes.record_sparse_status(view, epoch);
                 }
             }
             let request = SizeRequest { inode: number, size, caller, is_seek, follows_lookup };
             Box::pin(session.prepare_size_reply(request)).await?;
+            session.record_known_size(request, handle);
         }
         Ok(file_attr)
     }
@@ -263,7 +266,9 @@ impl OpenFile {
         let (old_size, has_locks) =
             (self.session.get_size(), self.session.inspect_state(|state| state.has_locks()));
         self.begin_save(caller, 0..0, self.base.classify_resize(old_size, size, has_locks)).await?;
-        self.apply_change(caller, Change::Truncate(size)).await?;
+        let result = self.apply_change(caller, Change::Truncate(size)).await;
+        self.session.set_write_failure(self.handle, false);
+        result?;
         self.apply_change(caller, Change::Attributes(change)).await.map(|()| self.session.clone())
     }
 }

@@ -8,7 +8,7 @@ pub(crate) mod trash_copy;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 
 use fuser::{Errno, FileHandle, LockOwner, OpenFlags};
 use parking_lot::Mutex;
@@ -49,14 +49,17 @@ pub(crate) struct OpenFile {
 
 impl OpenFile {
     pub(crate) async fn apply_change(&self, caller: ThreadId, change: Change) -> Result<()> {
-        if matches!(change, Change::Truncate(_) | Change::Rewrite | Change::Allocate { .. }) {
-            self.end_reads();
-        }
+        let is_barrier =
+            matches!(change, Change::Truncate(_) | Change::Rewrite | Change::Allocate { .. });
         let is_emptied = matches!(change, Change::Truncate(0));
         if is_emptied {
             self.session.record_truncation(self.handle, false);
         }
         self.session.apply_change((self.handle, caller), change).await?;
+        if is_barrier {
+            self.session.add_write_barrier(caller);
+            self.session.refresh_writer_pages(self.handle, caller).await;
+        }
         // SQLite commits by emptying its journal. Held back as a rewrite, the old journal would make the
         // next holder of the database's lock undo that commit.
         if is_emptied && self.base.is_database_journal() {
@@ -128,12 +131,6 @@ impl OpenFile {
             self.session.abandon_rewrite(self.handle, failure).await;
         }
         result
-    }
-
-    /// Precedes a change of the contents, which the next read through any descriptor must get.
-    pub(crate) fn end_reads(&self) {
-        self.runs.end_runs();
-        self.session.write_count.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Serves `O_TRUNC`.

@@ -7,7 +7,6 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -18,8 +17,9 @@ use truckee_client::{ExtentFinder, Prefetcher, ReadSource, Version, VersionView}
 use truckee_directory::Attributes;
 
 use crate::errno::Result;
-use crate::kernel::ThreadId;
+use crate::kernel::{ThreadId, is_maximal_request};
 use crate::open_file::OpenFile;
+use crate::session::barriers::{BarrierSource, Epoch};
 use crate::session::pass_pins::SharedPin;
 
 /// A pass of up to this many bytes also continues in a rewrite that has kept them.
@@ -68,32 +68,36 @@ struct Pass {
     seek_time: Option<Instant>,
     /// The reads at `end` that have returned nothing.
     empty_read_count: usize,
-    /// The session's count at its start. Any write on this mount ends it.
-    write_count: u64,
+    /// Whether a read has returned data.
+    has_data: bool,
+    /// The epoch at which its last request arrived.
+    epoch: Epoch,
+    /// The thread of that request, if its call may have a further one.
+    split_caller: Option<ThreadId>,
 }
 
 /// The unfinished pass of one descriptor.
 #[derive(Default)]
 pub(crate) struct PassTracker {
     current: Mutex<Option<Pass>>,
-    /// The version with holes that the last `fstat` has described, its time and the session's write count.
-    last_status: Mutex<Option<(VersionView, Instant, u64)>>,
+    /// The version with holes that the last `fstat` has described, its time and its epoch.
+    last_status: Mutex<Option<(VersionView, Instant, Epoch)>>,
 }
 
 impl PassTracker {
-    pub(crate) fn end_pass(&self) {
+    fn end_pass(&self) {
         self.current.lock().take();
         self.last_status.lock().take();
     }
 
     /// Follows an `fstat` that has described `view`, which has holes.
-    pub(crate) fn record_sparse_status(&self, view: VersionView, write_count: u64) {
-        *self.last_status.lock() = Some((view, Instant::now(), write_count));
+    pub(crate) fn record_sparse_status(&self, view: VersionView, epoch: Epoch) {
+        *self.last_status.lock() = Some((view, Instant::now(), epoch));
     }
 
     /// Follows a reply from `version`, after which no pass may start in another one.
-    pub(crate) fn observe_version(&self, version: Option<Version>) {
-        self.last_status.lock().take_if(|(view, ..)| Some(view.get_status().version) != version);
+    fn observe_version(&self, version: Version) {
+        self.last_status.lock().take_if(|(view, ..)| view.get_status().version != version);
     }
 }
 
@@ -125,6 +129,7 @@ impl Pass {
     fn add_bytes(&mut self, data: &[u8]) {
         self.state_before_skip = None;
         self.end += data.len() as u64;
+        self.has_data |= !data.is_empty();
         self.min_seek_offset = self.min_seek_offset.max(self.end);
         self.empty_read_count = if data.is_empty() { self.empty_read_count + 1 } else { 0 };
         if self.end <= MAX_HASHED_BYTES {
@@ -190,15 +195,59 @@ impl Pass {
 }
 
 impl OpenFile {
-    /// Returns the pass that `is_continued` accepts, and ends any other.
-    fn find_pass(&self, is_continued: impl FnOnce(&mut Pass) -> bool) -> Option<Pass> {
-        let slot = &mut *self.passes.current.lock();
-        let write_count = self.session.write_count.load(Ordering::Relaxed);
-        slot.take_if(|pass| pass.write_count != write_count || !is_continued(pass));
-        slot.clone()
+    /// Returns the pass that `is_continued` accepts, and ends any other. A seek has no `reader`.
+    fn find_pass(
+        &self,
+        reader: Option<ThreadId>,
+        is_continued: impl FnOnce(&mut Pass) -> bool,
+    ) -> Result<Option<Pass>> {
+        let mut slot = self.passes.current.lock();
+        // Its version lacks a buffered write.
+        let is_overwritten =
+            |it: &Pass| !it.is_superseded && self.session.has_write_after(it.epoch);
+        slot.take_if(|pass| is_overwritten(pass) || !is_continued(pass));
+        let Some(pass) = slot.clone() else { return Ok(None) };
+        drop(slot);
+        Ok((!self.end_pass_at_barrier(&pass, reader)?).then_some(pass))
     }
 
-    fn begin_pass(&self, view: &VersionView) -> Pass {
+    /// Ends `pass` if it would answer from a version that precedes a barrier, and returns whether it did.
+    /// Fails if the latest version cannot answer either.
+    fn end_pass_at_barrier(&self, pass: &Pass, reader: Option<ThreadId>) -> Result<bool> {
+        let find_barrier = || {
+            self.session.find_barrier(pass.epoch, (self.base.process.pid, reader), pass.has_data)
+        };
+        let Some(source) = pass.is_superseded.then(find_barrier).flatten() else {
+            return Ok(false);
+        };
+        self.passes.end_pass();
+        let split_caller = pass.split_caller.filter(|it| Some(*it) == reader);
+        let is_in_call =
+            split_caller.is_some_and(|it| !self.session.has_call_ended(it, pass.epoch));
+        match source {
+            BarrierSource::Bystander if pass.has_data => Err(Errno::ESTALE.into()),
+            _ if is_in_call => Err(Errno::EINTR.into()),
+            _ => Ok(true),
+        }
+    }
+
+    /// Follows a reply to `caller` with the attributes of `version`.
+    pub(crate) fn observe_status(&self, caller: ThreadId, version: Option<Version>) {
+        let is_older = |view: &VersionView| version.is_none_or(|it| view.get_status().version < it);
+        let has_older_start =
+            self.passes.last_status.lock().as_ref().is_some_and(|it| is_older(&it.0));
+        let has_older_pass = self
+            .passes
+            .current
+            .lock()
+            .as_ref()
+            .is_some_and(|it| !it.has_data && is_older(&it.view));
+        if has_older_start || has_older_pass {
+            self.session.add_status_barrier(caller, self.base.process.pid);
+        }
+    }
+
+    fn begin_pass(view: &VersionView, epoch: Epoch) -> Pass {
         Pass {
             view: view.clone(),
             pin: None,
@@ -214,7 +263,9 @@ impl OpenFile {
             is_superseded: false,
             seek_time: None,
             empty_read_count: 0,
-            write_count: self.session.write_count.load(Ordering::Relaxed),
+            has_data: false,
+            epoch,
+            split_caller: None,
         }
     }
 
@@ -232,6 +283,23 @@ impl OpenFile {
             pass.pin
                 .take_if(|_| pass.view.get_status().content_id != latest.get_status().content_id);
             pass.view = latest.clone();
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::follow_version`], and empties `slot` if a barrier ends its pass.
+    async fn advance_pass(
+        &self,
+        slot: &mut Option<Pass>,
+        latest: &VersionView,
+        reader: Option<ThreadId>,
+    ) -> Result<()> {
+        let Some(pass) = slot else { return Ok(()) };
+        self.follow_version(pass, latest).await?;
+        // A run has already kept the call at one version.
+        pass.split_caller = None;
+        if self.end_pass_at_barrier(pass, reader)? {
+            *slot = None;
         }
         Ok(())
     }
@@ -259,20 +327,24 @@ impl OpenFile {
         bytes: Range<u64>,
     ) -> Result<(VersionView, Bytes)> {
         let Self { session, reader, runs, .. } = self;
-        let (mut pass, mut data) = match self.find_pass(|pass| pass.advance_to_read(bytes.start)) {
-            Some(pass) if pass.is_superseded => (pass, Bytes::new()),
-            pass => {
-                let (view, data) = runs.read_range(session, reader, thread, bytes.clone()).await?;
-                self.passes.observe_version(Some(view.get_status().version));
-                match pass {
-                    Some(mut pass) => {
-                        self.follow_version(&mut pass, &view).await.map(|()| (pass, data))?
+        let (epoch, length) = (self.write_back.barriers.get_epoch(), bytes.end - bytes.start);
+        let (mut pass, mut data) =
+            match self.find_pass(Some(thread), |it| it.advance_to_read(bytes.start))? {
+                Some(pass) if pass.is_superseded => (pass, Bytes::new()),
+                mut pass => {
+                    let (user, request) = ((self.base.process.pid, thread), (bytes.clone(), epoch));
+                    let (view, data) = runs.read_range(session, reader, user, request).await?;
+                    self.passes.observe_version(view.get_status().version);
+                    self.advance_pass(&mut pass, &view, Some(thread)).await?;
+                    match pass {
+                        Some(pass) => (pass, data),
+                        None if bytes.start == 0 && !data.is_empty() => {
+                            (Self::begin_pass(&view, epoch), data)
+                        }
+                        None => return Ok((view, data)),
                     }
-                    None if bytes.start == 0 && !data.is_empty() => (self.begin_pass(&view), data),
-                    None => return Ok((view, data)),
                 }
-            }
-        };
+            };
         if pass.is_superseded {
             data = match pass.get_own_version()? {
                 Some(own_version) => Box::pin(own_version.reader.read_range(bytes)).await?.1,
@@ -280,6 +352,8 @@ impl OpenFile {
             };
         }
         pass.add_bytes(&data);
+        let is_split = is_maximal_request(length) && data.len() as u64 == length;
+        (pass.epoch, pass.split_caller) = (epoch, is_split.then_some(thread));
         let view = pass.view.clone();
         self.store_pass(pass);
         Ok((view, data))
@@ -287,31 +361,33 @@ impl OpenFile {
 
     /// Returns the first offset from `offset` on that is data if `is_data`, and otherwise in a hole.
     pub(crate) async fn seek_in_pass(&self, offset: u64, is_data: bool) -> Result<Option<u64>> {
-        let begin_pass =
-            |view: &VersionView| Pass { seek_time: Some(Instant::now()), ..self.begin_pass(view) };
+        let epoch = self.write_back.barriers.get_epoch();
+        let begin_pass = |view: &VersionView, epoch| Pass {
+            seek_time: Some(Instant::now()),
+            ..Self::begin_pass(view, epoch)
+        };
         let last_status = self.passes.last_status.lock().take();
-        if let Some((view, time, write_count)) = last_status
-            && write_count == self.session.write_count.load(Ordering::Relaxed)
+        if let Some((view, time, status_epoch)) = last_status
             && offset == 0
             && time.elapsed() < MAX_START_DELAY
         {
-            self.store_pass(begin_pass(&view));
+            self.store_pass(begin_pass(&view, status_epoch));
         }
-        let (mut pass, mut result) = match self.find_pass(|pass| pass.is_continued_by_seek(offset))
-        {
-            Some(pass) if pass.is_superseded => (pass, None),
-            pass => {
-                let (view, result) = self.extents.find_offset_and_view(offset, is_data).await?;
-                self.session.observe_status(view.get_status()).await?;
-                match pass {
-                    Some(mut pass) => {
-                        self.follow_version(&mut pass, &view).await.map(|()| (pass, result))?
+        let (mut pass, mut result) =
+            match self.find_pass(None, |it| it.is_continued_by_seek(offset))? {
+                Some(pass) if pass.is_superseded => (pass, None),
+                mut pass => {
+                    let (view, result) = self.extents.find_offset_and_view(offset, is_data).await?;
+                    self.session.observe_status(view.get_status()).await?;
+                    self.advance_pass(&mut pass, &view, None).await?;
+                    match pass {
+                        Some(pass) => (pass, result),
+                        None if offset == 0 => (begin_pass(&view, epoch), result),
+                        None => return Ok(result),
                     }
-                    None if offset == 0 => (begin_pass(&view), result),
-                    None => return Ok(result),
                 }
-            }
-        };
+            };
+        pass.epoch = epoch;
         if pass.is_superseded {
             result = match pass.get_own_version()? {
                 Some(own_version) => own_version.extents.find_offset(offset, is_data).await?,

@@ -17,6 +17,7 @@ use truckee_client::{PinnedReader, Prefetcher, ReadSource, VersionView};
 use crate::errno::Result;
 use crate::kernel::{ThreadId, is_maximal_request};
 use crate::session::Session;
+use crate::session::barriers::Epoch;
 
 /// After this gap between two requests, a run no longer returns a replaced version.
 const MAX_REQUEST_GAP: Duration = Duration::from_secs(1);
@@ -40,6 +41,8 @@ struct Run {
     evidence: Evidence,
     returned: Range<u64>,
     thread: ThreadId,
+    /// The epoch at which its last request arrived.
+    epoch: Epoch,
     /// Until then, the run may continue in its own version.
     deadline: Option<Instant>,
     /// Whether a short reply has ended the call. `cat` confirms the end with one more request.
@@ -71,10 +74,6 @@ impl Run {
 }
 
 impl RunTracker {
-    pub(crate) fn end_runs(&self) {
-        self.0.lock().clear();
-    }
-
     /// Returns a run's pin of `view`.
     pub(crate) fn find_pin(&self, view: &VersionView) -> Option<Arc<PinnedReader>> {
         self.0.lock().iter().rev().find_map(|run| {
@@ -107,17 +106,23 @@ impl RunTracker {
         matches
     }
 
-    /// Serves the request of `thread` for `bytes`.
+    /// Serves the request of `thread` for `bytes`, which has arrived at `epoch`, through a descriptor that
+    /// process `opener_pid` has opened.
     pub(crate) async fn read_range(
         &self,
         session: &Arc<Session>,
         reader: &Prefetcher,
-        thread: ThreadId,
-        bytes: Range<u64>,
+        (opener_pid, thread): (u32, ThreadId),
+        (bytes, epoch): (Range<u64>, Epoch),
     ) -> Result<(VersionView, Bytes)> {
         // A series of maximal reads at random offsets shares one pin.
         let last_run = self.0.lock().iter().rfind(|run| run.thread == thread).cloned();
-        let (arrival_time, runs) = (Instant::now(), self.take_runs(thread, bytes.start));
+        let (arrival_time, mut runs) = (Instant::now(), self.take_runs(thread, bytes.start));
+        runs.retain(|run| !session.has_call_ended(thread, run.epoch));
+        let may_keep_version = |run: &Run| {
+            Some(arrival_time) < run.deadline
+                && session.find_barrier(run.epoch, (opener_pid, Some(thread)), true).is_none()
+        };
         let read_latest = Box::pin(session.read_range(reader, bytes.clone()));
         let mut latest = match runs.iter().any(|run| run.is_superseded) {
             true => None,
@@ -133,7 +138,7 @@ impl RunTracker {
         let (run, is_superseded) = (runs.first(), latest.is_none());
         let (view, data, is_buffered) = match (latest, run) {
             (Some(latest), _) => latest,
-            (None, Some(run)) if Some(arrival_time) < run.deadline => {
+            (None, Some(run)) if may_keep_version(run) => {
                 (run.view.clone(), run.read_own_version(bytes.clone()).await?, false)
             }
             // The kernel ends a split call with the bytes that it has, and a new call is repeated.
@@ -162,6 +167,7 @@ impl RunTracker {
             evidence,
             returned: run.map_or(bytes.start, |run| run.returned.start)..end,
             thread,
+            epoch,
             deadline: Some(Instant::now() + MAX_REQUEST_GAP),
             is_at_end: end < bytes.end,
             is_superseded,

@@ -57,7 +57,7 @@ enum Admission {
 
 impl Change {
     /// Returns the bytes that it replaces, or `None` if it does not depend on the contents.
-    fn get_target(&self) -> Option<Range<u64>> {
+    pub(super) fn get_target(&self) -> Option<Range<u64>> {
         match self {
             Self::Claim(target) => target.clone(),
             Self::Write(WriteRequest { offset, data, is_append: false, .. }) => {
@@ -165,9 +165,12 @@ impl State {
             }
         }
         let descriptor = self.get_descriptor(handle)?;
-        if let Some(target) = change.get_target().filter(|_| !self.is_current(descriptor.base)) {
-            let job =
-                Job::Compare(handle, descriptor.build_comparison(target), (&self.base).into());
+        self.check_rollback(handle, change)?;
+        if let Some(target) = change.get_target()
+            && let Some(comparison) =
+                descriptor.build_comparison(target, self.is_current(descriptor.base))
+        {
+            let job = Job::Compare(handle, comparison.into(), (&self.base).into());
             return Ok(self.start_preparation(job));
         }
         if matches!(change, Change::Claim(_) | Change::Attributes(_)) {
@@ -260,6 +263,7 @@ impl State {
         let (has_lease, inode) =
             (self.exclusive_lease.is_some(), self.get_descriptor(handle)?.inode);
         self.record_overwrite(inode, change, size);
+        self.remove_unseen_growth(change);
         // Linux holds back the write-back of pages during a truncation, so the reply cannot wait for this.
         if matches!(change, Change::Truncate(_) | Change::Rewrite | Change::Allocate { .. })
             && self.has_stale_pages(inode)
@@ -382,13 +386,14 @@ impl State {
     pub(super) fn finish_comparison(
         &mut self,
         handle: FileHandle,
-        current: Revision,
+        (current, target): (Revision, Range<u64>),
         is_unchanged: bool,
     ) {
         self.is_preparing = false;
+        let is_current = self.get_descriptor(handle).is_ok_and(|it| self.is_current(it.base));
         let Some(descriptor) = self.descriptors.get_mut(&handle) else { return };
         if is_unchanged {
-            return descriptor.advance_base(current, None);
+            return descriptor.accept_comparison(current, target, is_current);
         }
         descriptor.is_refused = true;
         let conflict = Error::Conflict { base: descriptor.base.version, current: current.version };

@@ -61,6 +61,11 @@ pub(crate) struct Descriptor {
     pub(super) base: Revision,
     /// What it has read or written. Another client's change of these ranges makes it stale.
     used_ranges: RangeSet<u64>,
+    /// The ranges by which other clients have grown the file, and which no call has shown to it.
+    pub(super) unseen_growth: RangeSet<u64>,
+    pub(super) opened_version: Version,
+    /// Whether its last write has failed, and no truncation has followed.
+    pub(super) has_failed_write: bool,
     /// It reads `base`, for a comparison of those ranges. The pin keeps that possible.
     base_view: Option<VersionView>,
     base_pin: Option<PinnedReader>,
@@ -110,6 +115,9 @@ impl Descriptor {
             can_write: access != OpenAccMode::O_RDONLY,
             base: view.get_status().into(),
             used_ranges: RangeSet::new(),
+            unseen_growth: RangeSet::new(),
+            opened_version: view.get_status().version,
+            has_failed_write: false,
             base_view: Some(view),
             base_pin: None,
             is_refused: false,
@@ -154,10 +162,28 @@ impl Descriptor {
         (self.base, self.base_view, self.base_pin) = (base, view, None);
     }
 
+    /// Follows a successful comparison with `current`, for a change of `target`.
+    pub(super) fn accept_comparison(
+        &mut self,
+        current: Revision,
+        target: Range<u64>,
+        is_current: bool,
+    ) {
+        let growth = self.base.size..current.size;
+        if !is_current && !growth.is_empty() {
+            self.unseen_growth.extend(self.used_ranges.gaps(&growth));
+        }
+        if !target.is_empty() {
+            self.unseen_growth.remove(target);
+        }
+        self.advance_base(current, None);
+    }
+
     /// Starts again from `base`, as if it had just been opened.
     pub(super) fn reset_base(&mut self, base: Revision) {
         self.advance_base(base, None);
         (self.used_ranges, self.is_refused) = (RangeSet::new(), false);
+        self.unseen_growth.clear();
     }
 
     pub(super) fn record_range(&mut self, mut bytes: Range<u64>) {
@@ -182,8 +208,14 @@ impl Descriptor {
         let revision = Revision::from(view.get_status());
         // Unless the read shows the new end, the program may rely on the size at its open.
         let knows_size = revision.size <= self.base.size || bytes.end >= revision.size;
-        if self.is_refused || (self.used_ranges.is_empty() && knows_size) {
+        if self.is_refused {
             self.reset_base(revision);
+        } else if self.used_ranges.is_empty() && knows_size {
+            self.advance_base(revision, None);
+        }
+        let shown = if bytes.end >= revision.size { 0..revision.size } else { bytes.clone() };
+        if !shown.is_empty() {
+            self.unseen_growth.remove(shown);
         }
         if revision.content_id == self.base.content_id {
             self.base_view.get_or_insert(view);
@@ -206,11 +238,26 @@ impl Descriptor {
     }
 
     /// Returns what must be unchanged before it changes `target`. That includes the part of `target`
-    /// past the end of the base, because a program may have taken that offset from `fstat`.
-    pub(super) fn build_comparison(&self, target: Range<u64>) -> Comparison {
-        let past_end = target.start.max(self.base.size)..target.end;
-        let ranges = self.used_ranges.iter().cloned().chain([past_end]).collect();
-        Comparison { old_view: self.base_view.clone(), old_size: self.base.size, ranges }
+    /// past the end that it knows, because a program may have taken that offset from `fstat`.
+    /// `is_current` is whether only this mount has changed the file since the base.
+    pub(super) fn build_comparison(
+        &self,
+        target: Range<u64>,
+        is_current: bool,
+    ) -> Option<Comparison> {
+        let past_end = (!is_current).then_some(self.base.size..u64::MAX);
+        let unseen = self.unseen_growth.overlapping(&target).cloned().chain(past_end);
+        let unseen = unseen.map(|it| it.start.max(target.start)..it.end.min(target.end));
+        let unseen_ranges = Vec::from_iter(unseen.filter(|it| !it.is_empty()));
+        if is_current && unseen_ranges.is_empty() {
+            return None;
+        }
+        // A truncation also undoes a growth by zeros.
+        let max_size =
+            unseen_ranges.iter().map(|it| it.start).min().filter(|_| target.end == u64::MAX);
+        let used_ranges = self.used_ranges.iter().filter(|_| !is_current).cloned().collect();
+        let (old_view, old_size) = (self.base_view.clone(), self.base.size);
+        Some(Comparison { old_view, old_size, used_ranges, unseen_ranges, max_size, target })
     }
 }
 
@@ -315,22 +362,38 @@ impl Session {
 pub(super) struct Comparison {
     old_view: Option<VersionView>,
     old_size: u64,
-    ranges: Vec<Range<u64>>,
+    used_ranges: Vec<Range<u64>>,
+    /// They must have only zeros.
+    unseen_ranges: Vec<Range<u64>>,
+    max_size: Option<u64>,
+    /// The range of the change that waits for it.
+    pub(super) target: Range<u64>,
 }
 
 impl Comparison {
     /// Returns whether `new_view` is known to have the old bytes in all ranges.
     pub(super) async fn is_unchanged(&self, new_view: &VersionView) -> bool {
-        let results = stream::iter(self.ranges.clone())
-            .map(|bytes| self.compare_range(new_view, bytes))
+        if self.max_size.is_some_and(|size| new_view.get_status().size > size) {
+            return false;
+        }
+        let used = self.used_ranges.iter().map(|bytes| (bytes.clone(), self.old_size));
+        let ranges =
+            Vec::from_iter(used.chain(self.unseen_ranges.iter().map(|it| (it.clone(), 0))));
+        let results = stream::iter(ranges)
+            .map(|(bytes, old_size)| self.compare_range(new_view, bytes, old_size))
             .buffer_unordered(MAX_CONCURRENT_COMPARISONS);
         results.all(async |result| result == Some(true)).await
     }
 
     /// Bytes past the end of a version count as zeros. Returns `None` if a read fails.
-    async fn compare_range(&self, new_view: &VersionView, bytes: Range<u64>) -> Option<bool> {
+    async fn compare_range(
+        &self,
+        new_view: &VersionView,
+        bytes: Range<u64>,
+        old_size: u64,
+    ) -> Option<bool> {
         let (old_view, new_size) = (self.old_view.as_ref(), new_view.get_status().size);
-        let (min_size, max_size) = (new_size.min(self.old_size), new_size.max(self.old_size));
+        let (min_size, max_size) = (new_size.min(old_size), new_size.max(old_size));
         let common = bytes.start..bytes.end.min(min_size);
         if !common.is_empty() && !old_view?.has_same_range(new_view, common).await.ok()? {
             return Some(false);

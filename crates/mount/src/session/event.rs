@@ -146,6 +146,7 @@ pub(super) enum Event {
     Compared {
         handle: FileHandle,
         current: Revision,
+        target: Range<u64>,
         is_unchanged: bool,
     },
     Committed(Box<Attempt>, Result<Commit, AttemptError>),

@@ -30,7 +30,7 @@ pub(super) enum Job {
     /// Acquires the exclusive lease for a change that has arrived at this time.
     AcquireLease(Instant),
     /// Compares what a descriptor has used with the current contents.
-    Compare(FileHandle, Comparison, Revision),
+    Compare(FileHandle, Box<Comparison>, Revision),
     Commit(Box<Attempt>),
     Spill(Arc<ChangeSet>),
     WriteUnsavedData(UnsavedData),
@@ -130,7 +130,7 @@ impl Job {
                             }
                             _ => false,
                         };
-                    Event::Compared { handle, current, is_unchanged }
+                    Event::Compared { handle, current, target: comparison.target, is_unchanged }
                 }
                 Self::Commit(mut attempt) => {
                     let result = Box::pin(attempt.commit_batch(&write_back)).await;

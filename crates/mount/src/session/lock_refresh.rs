@@ -1,13 +1,14 @@
-//! Gives the new holder of a lock the current size and pages.
+//! Applies a [barrier](super::barriers) to the sizes and pages that the kernel caches.
 //!
 //! The kernel sends no request for the size that limits `sendfile` and mappings, or from which it takes
 //! the offset of an append.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo};
+use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -16,10 +17,20 @@ use super::descriptor::Descriptor;
 use super::state::State;
 use super::write_back::STALL_TIMEOUT;
 use crate::errno::Result;
+use crate::kernel::{Kernel, ThreadId, list_ancestor_pids};
 
 /// The pauses while other requests make the kernel ignore the size.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+impl Descriptor {
+    /// Returns whether one of the processes `pids` has opened it, or was the first to read its pages.
+    pub(super) fn is_held_by(&self, kernel: &dyn Kernel, pids: &[u32]) -> bool {
+        let other_reader = self.page_reader.filter(|reader| *reader != self.thread);
+        pids.contains(&self.process.pid)
+            || other_reader.is_some_and(|it| pids.contains(&kernel.get_process_id(it).pid))
+    }
+}
 
 impl State {
     /// Follows the open of `descriptor`. A kernel that has been told only the current size has it.
@@ -31,19 +42,19 @@ impl State {
         }
     }
 
-    /// Returns the inodes of `handle`, of process `pid` and of earlier locks whose size may be out of
-    /// date. One that stays at an older version keeps its size.
-    fn list_stale_sizes(&self, handle: FileHandle, pid: u32) -> BTreeSet<INodeNo> {
+    /// Returns the inodes of the descriptors that `is_selected` accepts whose size may be out of date. One
+    /// that stays at an older version keeps its size.
+    fn list_stale_sizes(&self, is_selected: impl Fn(&Descriptor) -> bool) -> BTreeSet<INodeNo> {
         let is_stale = |descriptor: &Descriptor| {
             self.size_versions.get(&descriptor.inode) != Some(&self.last_foreign_change.version)
                 && descriptor.node.get_pin().is_none()
                 && !self.keeps_other_version(descriptor.inode, self.get_size())
         };
-        let descriptors = self.descriptors.iter().filter(|(other_handle, descriptor)| {
-            (**other_handle == handle || descriptor.process.pid == pid || descriptor.has_locked)
-                && is_stale(descriptor)
-        });
-        descriptors.map(|(_, descriptor)| descriptor.inode).collect()
+        self.descriptors
+            .values()
+            .filter(|it| is_stale(it) && is_selected(it))
+            .map(|it| it.inode)
+            .collect()
     }
 }
 
@@ -90,15 +101,87 @@ impl Session {
         Err(std::io::Error::other("the kernel has ignored every reply"))
     }
 
-    /// Follows the grant of a first lock to process `pid` through `handle`.
-    pub(super) async fn refresh_sizes(
+    /// Follows the grant of a first lock to process `pid` through `handle`. The lock may protect any file
+    /// of that process.
+    pub(super) async fn refresh_holder(
         self: &Arc<Self>,
         handle: FileHandle,
         pid: u32,
         interrupt: Option<&CancellationToken>,
     ) -> Result<()> {
+        let kernel = &*self.write_back.kernel;
+        let (inode, opener_pid) = self.inspect_state(|state| {
+            state.get_descriptor(handle).map(|it| (it.inode, it.process.pid))
+        })?;
+        let pids =
+            LazyLock::new(|| Vec::from_iter(list_ancestor_pids(kernel, pid).chain([opener_pid])));
+        let is_held = |it: &Descriptor| it.is_held_by(kernel, &pids);
+        self.refresh_sizes(|it| it.has_locked || is_held(it), Some(inode), interrupt).await?;
+        let is_reader = |it: &Descriptor| it.can_read && it.node.get_pin().is_none() && is_held(it);
+        let mut others = self.write_back.list_sessions();
+        others.retain(|other| {
+            !Arc::ptr_eq(other, self)
+                && other.inspect_state(|it| it.descriptors.values().any(is_reader))
+        });
+        join_all(others.iter().map(|other| other.refresh_readers(is_reader, interrupt)))
+            .await
+            .into_iter()
+            .collect()
+    }
+
+    /// Gives the descriptors that `is_selected` accepts the latest pages and size, after a lock on another file.
+    async fn refresh_readers(
+        self: &Arc<Self>,
+        is_selected: impl Fn(&Descriptor) -> bool,
+        interrupt: Option<&CancellationToken>,
+    ) -> Result<()> {
+        if !self.inspect_state(State::has_lease) {
+            match self.fetch_attributes(&self.get_file().to_cached()).await {
+                Err(truckee_client::Error::Deleted) => return Ok(()),
+                result => result?,
+            };
+        }
+        let version = self.inspect_state(|state| state.last_foreign_change.version);
+        let inodes = self.update_pages(|state| state.take_selected_pages(&is_selected));
+        self.invalidate_inodes(inodes.clone()).await;
+        self.update_pages(|state| state.refresh_mappings(&inodes));
+        self.refresh_sizes(|it| it.opened_version < version && is_selected(it), None, interrupt)
+            .await
+    }
+
+    /// Follows a change by `caller` through `handle`. Drops the stale pages of that process's other inodes.
+    pub(crate) async fn refresh_writer_pages(
+        self: &Arc<Self>,
+        handle: FileHandle,
+        caller: ThreadId,
+    ) {
+        let kernel = &*self.write_back.kernel;
+        let pids = LazyLock::new(|| {
+            Vec::from_iter(list_ancestor_pids(kernel, kernel.get_process_id(caller).pid))
+        });
+        let inodes = self.update_pages(|state| {
+            let written =
+                state.get_descriptor(handle).ok().filter(|_| !state.pages.is_empty())?.inode;
+            Some(
+                state.take_selected_pages(|it| it.inode != written && it.is_held_by(kernel, &pids)),
+            )
+        });
+        for inode in inodes.into_iter().flatten() {
+            // After a failure, the next page read corrects the size.
+            _ = kernel.refresh_size(inode).await;
+            Box::pin(self.invalidate_inodes([inode])).await;
+        }
+    }
+
+    /// Updates the sizes of the descriptors that `is_selected` accepts. That of `locked_inode` must succeed.
+    async fn refresh_sizes(
+        self: &Arc<Self>,
+        is_selected: impl Fn(&Descriptor) -> bool,
+        locked_inode: Option<INodeNo>,
+        interrupt: Option<&CancellationToken>,
+    ) -> Result<()> {
         let (inodes, version) = self.inspect_state(|state| {
-            (state.list_stale_sizes(handle, pid), state.last_foreign_change.version)
+            (state.list_stale_sizes(is_selected), state.last_foreign_change.version)
         });
         for inode in inodes {
             let result = self.refresh_size(inode, interrupt).await;
@@ -110,7 +193,7 @@ impl Session {
                 Ok(Err(failure)) => return Err(failure),
                 Ok(Ok(())) => _ = state.size_versions.insert(inode, version),
                 // The kernel may have forgotten the inode of a descriptor that is being released.
-                Err(_) if state.get_descriptor(handle)?.inode != inode => {}
+                Err(_) if locked_inode != Some(inode) => {}
                 Err(error) => {
                     let path = &state.path;
                     tracing::error!(

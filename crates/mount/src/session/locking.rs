@@ -66,7 +66,9 @@ impl State {
         self.publish_locks();
         // The descriptors of the holder start again from the newest version.
         for (handle, descriptor) in &mut self.descriptors {
-            if (descriptor.is_refused || descriptor.base.version < self.last_foreign_change.version)
+            let is_outdated = descriptor.base.version < self.last_foreign_change.version
+                || !descriptor.unseen_growth.is_empty();
+            if (descriptor.is_refused || is_outdated)
                 && (*handle == new.handle || descriptor.process.pid == new.lock.pid)
             {
                 descriptor.reset_base((&self.base).into());
@@ -134,7 +136,7 @@ impl Session {
         self.refresh_mappings().await;
         if (held.is_none() || request.kind == LockKind::Flock && downgraded.is_none())
             && let Err(failure) =
-                self.refresh_sizes(handle, request.pid, waits.then_some(interrupt)).await
+                self.refresh_holder(handle, request.pid, waits.then_some(interrupt)).await
         {
             _ = self.remove_locks(LockRemoval::Range(request)).await;
             return Err(failure);

@@ -9,6 +9,7 @@
 
 mod admission;
 mod attempt;
+pub(crate) mod barriers;
 mod batch;
 mod commits;
 mod descriptor;
@@ -29,19 +30,20 @@ mod reading;
 mod save_checks;
 mod split_calls;
 mod state;
+mod unseen_growth;
 mod upload;
 pub(crate) mod write_back;
 mod writer_inode;
 mod writing;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 
 use fuser::FileHandle;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use truckee_client::{File, FileId, FileStatus, PrefetchBudget};
 
+use self::barriers::FileBarriers;
 pub(crate) use self::descriptor::Descriptor;
 pub(crate) use self::event::{Change, FlushScope, WriteRequest};
 use self::event::{Event, Reply};
@@ -63,8 +65,7 @@ pub(crate) struct Session {
     unlock_mutex: tokio::sync::Mutex<()>,
     /// Each page read that may reach the end of the file holds a clone.
     short_reads: Arc<()>,
-    /// Counts the writes and truncations through all descriptors.
-    pub(crate) write_count: AtomicU64,
+    barriers: Mutex<FileBarriers>,
     pub(crate) pass_pins: PassPins,
 }
 
@@ -85,7 +86,7 @@ impl Session {
             lock_reservations: LockReservations::default(),
             unlock_mutex: Default::default(),
             short_reads: Arc::default(),
-            write_count: AtomicU64::new(0),
+            barriers: Mutex::default(),
             pass_pins: PassPins::default(),
         });
         session.send_event(Event::Open(handle, descriptor.into(), status));

@@ -394,7 +394,7 @@ impl State {
             self.needs_refresh(descriptor)
                 && !self.follows_lock(descriptor.inode)
                 && ((descriptor.can_write && self.exclusive_lease.is_some())
-                    || pids.contains(&opener.pid)
+                    || descriptor.is_held_by(&**kernel, &pids)
                     || kernel.get_process_id(ThreadId(opener.pid)) != opener)
         };
         let handles = Vec::from_iter(self.descriptors.iter().filter(is_follower).map(|it| *it.0));
@@ -404,6 +404,14 @@ impl State {
     fn needs_refresh(&self, descriptor: &Descriptor) -> bool {
         let has_stale_base = descriptor.mapped_base.is_some_and(|base| !self.is_current(base));
         self.has_stale_pages(descriptor.inode) || (descriptor.can_write && has_stale_base)
+    }
+
+    /// Forgets the stale pages of the descriptors that `predicate` selects, and returns their inodes.
+    pub(super) fn take_selected_pages(
+        &mut self,
+        predicate: impl Fn(&Descriptor) -> bool,
+    ) -> BTreeSet<INodeNo> {
+        self.remove_pages(|state, it| state.has_stale_pages(it.inode) && predicate(it))
     }
 
     /// Forgets the stale pages that follow a lock, and returns their inodes.

@@ -283,8 +283,8 @@ impl State {
             }
             Event::InodeLocked(inode) => self.end_split_calls(inode),
             Event::LeaseAcquired(result) => self.finish_acquisition(result),
-            Event::Compared { handle, current, is_unchanged } => {
-                self.finish_comparison(handle, current, is_unchanged);
+            Event::Compared { handle, current, target, is_unchanged } => {
+                self.finish_comparison(handle, (current, target), is_unchanged);
             }
             Event::Committed(attempt, result) => self.finish_commit(&attempt, result),
             Event::Spilled { original, result } => self.finish_spill(&original, result),
@@ -404,6 +404,15 @@ impl State {
     pub(crate) fn list_access_modes(&self, inode: INodeNo) -> Vec<(FileHandle, bool, bool)> {
         let descriptors = self.descriptors.iter().filter(|(_, other)| other.inode == inode);
         descriptors.map(|(handle, other)| (*handle, other.can_read, other.can_write)).collect()
+    }
+
+    /// Returns the descriptors that were opened before another client's last change.
+    pub(crate) fn list_outdated_handles(&self) -> Vec<FileHandle> {
+        let descriptors = self.descriptors.iter();
+        descriptors
+            .filter(|(_, it)| it.opened_version < self.last_foreign_change.version)
+            .map(|it| *it.0)
+            .collect()
     }
 
     /// Returns the descriptors of `inode` that `thread` has opened.

@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use truckee_client::{FileId, PrefetchBudget};
 use truckee_directory::Directories;
 
+use super::barriers::MountBarriers;
 use super::inode_queue::InodeQueues;
 use super::name_check::EntryChanges;
 use super::{FlushScope, Session};
@@ -41,6 +42,7 @@ pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) struct WriteBack {
     /// A session removes itself when it is dropped.
     sessions: Mutex<BTreeMap<FileId, Weak<Session>>>,
+    pub(crate) barriers: MountBarriers,
     pub(crate) bases: Arc<Mutex<BaseTable>>,
     pub(crate) directories: Directories,
     pub(crate) kernel: Arc<dyn Kernel>,
@@ -69,6 +71,7 @@ impl WriteBack {
     ) -> Self {
         Self {
             sessions: Mutex::default(),
+            barriers: MountBarriers::default(),
             bases: Arc::new(BaseTable::new().into()),
             directories,
             kernel,
@@ -111,7 +114,7 @@ impl WriteBack {
         }
     }
 
-    fn list_sessions(&self) -> Vec<Arc<Session>> {
+    pub(super) fn list_sessions(&self) -> Vec<Arc<Session>> {
         self.sessions.lock().values().filter_map(Weak::upgrade).collect()
     }
 

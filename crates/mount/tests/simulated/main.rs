@@ -1,6 +1,7 @@
 //! File data through a [`truckee_mount::Volume`] on a simulated grid.
 
 mod acknowledgement;
+mod barriers;
 mod buffered_state;
 mod deadlines;
 mod drops;
@@ -30,5 +31,6 @@ mod support;
 mod trash;
 mod unchecked_saves;
 mod unfinished_rewrites;
+mod unseen_growth;
 mod uploads;
 mod waiting;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, INodeNo, LockOwner, LockType, OpenFlags, Owner};
-use fuser::{RenameFlags, SetAttr, WriteFlags};
+use fuser::{RenameFlags, SetAttr, Whence, WriteFlags};
 use libc::{O_CREAT, O_RDONLY, O_TRUNC, O_WRONLY};
 use truckee_mount::{Creation, Failure, LockKind, LockRequest, ThreadId, Volume};
 use truckee_testkit::run_simulation;
@@ -123,6 +123,24 @@ impl File<'_> {
     pub async fn read_bytes(&self, offset: u64, length: u32) -> Result<Bytes> {
         let Process { volume, caller } = self.process;
         Box::pin(volume.read_file(self.handle, offset, length, caller)).await.map_err(to_errno)
+    }
+
+    /// Serves a read into the page cache.
+    pub async fn read_pages(&self, offset: u64, length: u32) -> Result<Bytes> {
+        let Process { volume, caller } = self.process;
+        Box::pin(volume.read_pages(self.handle, offset, length, caller)).await.map_err(to_errno)
+    }
+
+    pub async fn seek_extent(&self, offset: u64, whence: Whence) -> Result<u64> {
+        Box::pin(self.process.volume.seek_extent(self.handle, offset, whence))
+            .await
+            .map_err(to_errno)
+    }
+
+    /// Serves `fstat`.
+    pub async fn get_size(&self) -> Result<u64> {
+        let Process { volume, caller } = self.process;
+        Ok(Box::pin(volume.get_attributes(self.number, None, caller)).await.map_err(to_errno)?.size)
     }
 
     pub async fn write_bytes(&self, offset: u64, data: &str) -> Result {

@@ -17,6 +17,8 @@ use truckee_mount::{
 use truckee_testkit::{GridOptions, Latency, SimulatedGrid};
 
 pub const ROUND_TRIP: Duration = Duration::from_millis(20);
+/// In [`EmptyKernel`], a PID above this is a child of the PID that is lower by this.
+pub const CHILD_PID_OFFSET: u32 = 1_000_000;
 const CALLER: ThreadId = ThreadId(1);
 
 /// A kernel that has no caches, and whose processes have one thread each.
@@ -37,6 +39,10 @@ impl Kernel for EmptyKernel {
 
     fn invalidate_pages(&self, _: INodeNo) -> BoxFuture<'static, io::Result<()>> {
         ready(Ok(())).boxed()
+    }
+
+    fn get_parent_pid(&self, pid: u32) -> Option<u32> {
+        pid.checked_sub(CHILD_PID_OFFSET)
     }
 
     fn get_process_id(&self, ThreadId(pid): ThreadId) -> ProcessId {

@@ -1,0 +1,153 @@
+//! Rule 2: nothing that the mount has read or pinned before a *barrier* answers a read after it.
+//!
+//! | Barrier | It applies to |
+//! |---|---|
+//! | A lock | Each descriptor of its file, and each that its process may have |
+//! | A write | Each descriptor of its file |
+//! | An `fstat` of a newer version | Each pass without data that its process may have |
+//!
+//! A barrier only records its [`Epoch`]. Each read takes an epoch before it asks the servers, and whatever
+//! keeps its version asks [`Session::find_barrier`] before it answers from that. So a barrier visits no
+//! descriptor, and a read in flight cannot store a version behind it. The kernel's pages need a notification,
+//! which `lock_refresh` sends.
+
+use std::num::NonZeroUsize;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use lru::LruCache;
+use parking_lot::Mutex;
+
+use super::Session;
+use crate::kernel::{ThreadId, list_ancestor_pids};
+
+/// The processes or threads whose last barrier one table remembers.
+const MAX_TABLE_ENTRY_COUNT: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+
+/// The number of barriers that the mount has had.
+#[derive(Clone, Copy, Default, PartialEq, PartialOrd)]
+pub(crate) struct Epoch(u64);
+
+/// The last barrier of each recent process or thread.
+struct EpochTable(LruCache<u32, Epoch>);
+
+impl Default for EpochTable {
+    fn default() -> Self {
+        Self(LruCache::sparse(MAX_TABLE_ENTRY_COUNT))
+    }
+}
+
+impl EpochTable {
+    /// Returns the IDs with a barrier after `epoch`, or `None` if one may have been evicted.
+    fn list_later_ids(&self, epoch: Epoch) -> Option<Vec<u32>> {
+        let ids = Vec::from_iter(self.0.iter().take_while(|it| *it.1 > epoch).map(|it| *it.0));
+        (ids.len() < MAX_TABLE_ENTRY_COUNT.get()).then_some(ids)
+    }
+}
+
+/// The barriers that apply to all files of a mount.
+#[derive(Default)]
+pub(crate) struct MountBarriers {
+    count: AtomicU64,
+    locking_processes: Mutex<EpochTable>,
+    locking_threads: Mutex<EpochTable>,
+}
+
+impl MountBarriers {
+    pub(crate) fn get_epoch(&self) -> Epoch {
+        Epoch(self.count.load(Ordering::SeqCst))
+    }
+
+    fn advance_epoch(&self) -> Epoch {
+        Epoch(self.count.fetch_add(1, Ordering::SeqCst) + 1)
+    }
+}
+
+/// The barriers of one file.
+#[derive(Default)]
+pub(super) struct FileBarriers {
+    last_lock: Epoch,
+    last_write: Epoch,
+    writing_threads: EpochTable,
+    status_processes: EpochTable,
+}
+
+/// Who has set a barrier.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum BarrierSource {
+    /// A writer, or a process that may have the reading descriptor.
+    Participant,
+    /// Another process, which has locked the file.
+    Bystander,
+}
+
+impl Session {
+    /// Follows a lock or an unlock by `caller` on behalf of the processes `pids`.
+    pub(crate) fn add_lock_barrier(&self, caller: ThreadId, pids: impl IntoIterator<Item = u32>) {
+        let (file, mount) = (&mut *self.barriers.lock(), &self.write_back.barriers);
+        let processes = &mut mount.locking_processes.lock().0;
+        file.last_lock = mount.advance_epoch();
+        mount.locking_threads.lock().0.put(caller.0, file.last_lock);
+        pids.into_iter().for_each(|pid| _ = processes.put(pid, file.last_lock));
+    }
+
+    /// Follows a change of the contents by `caller`.
+    pub(crate) fn add_write_barrier(&self, caller: ThreadId) {
+        let file = &mut *self.barriers.lock();
+        file.last_write = self.write_back.barriers.advance_epoch();
+        file.writing_threads.0.put(caller.0, file.last_write);
+    }
+
+    /// Follows an `fstat` by `caller` that has outdated a pass without data, in a descriptor of `opener_pid`.
+    pub(crate) fn add_status_barrier(&self, caller: ThreadId, opener_pid: u32) {
+        // The caller may exit before the read, and then has no known ancestors.
+        let kernel = &*self.write_back.kernel;
+        let pid = kernel.get_process_id(caller).pid;
+        let pid = list_ancestor_pids(kernel, pid).find(|it| *it == opener_pid).unwrap_or(pid);
+        let file = &mut *self.barriers.lock();
+        file.status_processes.0.put(pid, self.write_back.barriers.advance_epoch());
+    }
+
+    pub(crate) fn has_write_after(&self, epoch: Epoch) -> bool {
+        self.barriers.lock().last_write > epoch
+    }
+
+    /// Returns whether a barrier by `thread` itself shows that its read call of `epoch` has returned.
+    pub(crate) fn has_call_ended(&self, thread: ThreadId, epoch: Epoch) -> bool {
+        let is_later = |table: &EpochTable| table.0.peek(&thread.0).is_some_and(|it| *it > epoch);
+        // All threads outside the mount's PID namespace share one ID.
+        thread != ThreadId::UNMAPPED
+            && (is_later(&self.barriers.lock().writing_threads)
+                || is_later(&self.write_back.barriers.locking_threads.lock()))
+    }
+
+    /// Returns the source of any barrier after `epoch` that applies to a descriptor which process
+    /// `opener_pid` has opened and `reader` uses. `has_data` is whether its reads have returned any.
+    pub(crate) fn find_barrier(
+        &self,
+        epoch: Epoch,
+        (opener_pid, reader): (u32, Option<ThreadId>),
+        has_data: bool,
+    ) -> Option<BarrierSource> {
+        let lockers = self.write_back.barriers.locking_processes.lock().list_later_ids(epoch);
+        let observers = match has_data {
+            true => Some(Vec::new()),
+            false => self.barriers.lock().status_processes.list_later_ids(epoch),
+        };
+        let Some(pids) = lockers.zip(observers).filter(|_| !self.has_write_after(epoch)) else {
+            return Some(BarrierSource::Participant);
+        };
+        let kernel = &*self.write_back.kernel;
+        // A descendant of the opener may have inherited it. So may the reader from any ancestor.
+        let may_have_descriptor = |pid: u32| {
+            list_ancestor_pids(kernel, pid).any(|it| it == opener_pid)
+                || reader.is_some_and(|reader| {
+                    let ancestors = list_ancestor_pids(kernel, kernel.get_process_id(reader).pid);
+                    ancestors.take_while(|it| *it != opener_pid).any(|it| it == pid)
+                })
+        };
+        if pids.0.into_iter().chain(pids.1).any(may_have_descriptor) {
+            return Some(BarrierSource::Participant);
+        }
+        (self.barriers.lock().last_lock > epoch).then_some(BarrierSource::Bystander)
+    }
+}
