@@ -74,6 +74,10 @@ pub(crate) struct Context {
     pub rewrite_bytes: Counter,
     /// What applying the accepted proposals would add to `rewrite_bytes`.
     pub accepted_rewrite_bytes: Counter,
+    /// The tiles that shares with retained versions have copied since the last snapshot.
+    pub copied_tile_count: Counter,
+    /// An upper bound of the pages in the table of reference counts.
+    pub reference_page_count: Counter,
     /// The memory that only a checkpoint releases.
     pub dirty_bytes: Counter,
     /// The runs of records in `dirty_bytes`.
@@ -132,6 +136,8 @@ impl Context {
             reserved_bytes: Counter::default(),
             rewrite_bytes: Counter::default(),
             accepted_rewrite_bytes: Counter::default(),
+            copied_tile_count: Counter::default(),
+            reference_page_count: Counter::default(),
             dirty_bytes: Counter::default(),
             dirty_run_count: Counter::default(),
             checkpoint_progress: Mutex::default(),

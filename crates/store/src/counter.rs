@@ -11,6 +11,10 @@ impl Counter {
         self.0.load(Ordering::Relaxed)
     }
 
+    pub fn set_total(&self, total: u64) {
+        self.0.store(total, Ordering::Relaxed);
+    }
+
     /// Adds `amount` and returns the previous total.
     pub fn add_amount(&self, amount: u64) -> u64 {
         self.0.fetch_add(amount, Ordering::Relaxed)

@@ -47,6 +47,9 @@ pub struct StoreOptions {
     /// goes to the log and later in place. A lower value writes fewer bytes and fragments files:
     /// see journal/store-format-2.md.
     pub direct_write_bytes: usize,
+    /// The most shared groups that a search for leaks keeps in memory, in 16 bytes each. It reads all
+    /// tiles twice for each such number of shared groups.
+    pub leak_search_group_count: usize,
     /// The most stagings of all shares.
     pub staging_count: usize,
     /// A quota on the store's disk usage, including the log.
@@ -80,6 +83,7 @@ impl Default for StoreOptions {
             free_extent_count: 4096,
             data_file_bytes: MAX_DATA_FILE_BYTES,
             direct_write_bytes: 128 << 10,
+            leak_search_group_count: 1 << 23,
             staging_count: 1024,
             capacity_bytes: None,
             headroom_bytes: 64 * MIB,

@@ -158,6 +158,23 @@ impl<K: Item + Ord + Copy, V: Item> BTree<K, V> {
         Cursor { stack, after, value_type: PhantomData }
     }
 
+    /// Returns an upper bound of the number of pages. It reads one path. Blocks.
+    pub fn estimate_page_count(&self, reader: &Reader) -> Result<u64> {
+        let (mut next_page, mut depth, mut row_count, mut page_count) = (self.root, 0, 1u64, 0u64);
+        while let Some(pointer) = next_page.take() {
+            page_count = page_count.saturating_add(row_count);
+            if let Page::Branch(children) = &*run_inline(Self::load_page(reader, pointer, depth))?
+                && let Some(child) = children.first()
+            {
+                let max_child_count = MAX_PAGE_BYTES.div_ceil(borsh::object_length(child)?);
+                let child_count = if depth == 0 { children.len() } else { max_child_count };
+                row_count = row_count.saturating_mul(child_count as u64);
+                (next_page, depth) = (Some(child.1), depth + 1);
+            }
+        }
+        Ok(page_count)
+    }
+
     /// Applies `changes`, whose keys ascend. `None` removes a key. Blocks.
     pub fn apply_changes(
         &mut self,

@@ -8,7 +8,7 @@ use crate::block::{BlockKind, BlockPointer};
 use crate::btree::BTree;
 use crate::reader::{Reader, run_inline};
 use crate::share::HistoryBlocks;
-use crate::space::SavedAllocator;
+use crate::space::{SavedAllocator, update_reference_page_count};
 use crate::tree::{Geometry, StoredTree};
 use crate::{LogPosition, Result, StoreError};
 
@@ -60,6 +60,7 @@ pub(crate) fn restore_checkpoint(reader: &Reader) -> Result<()> {
     context.metadata.restore_allocator(block.metadata)?;
     context.share_count.add_amount(block.catalog.share_count);
     *context.catalog.lock() = block.catalog.into();
+    update_reference_page_count(&reader.clone().skip_cache());
     Ok(())
 }
 

@@ -4,13 +4,12 @@
 //! everything that one checkpoint can reach with what it has allocated. A leak never ends by itself, so
 //! any later checkpoint can correct what the search has found.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 
-use super::catalog::{CheckpointBlock, IndexEntry};
-use super::references::build_key;
+use super::catalog::{Catalog, CheckpointBlock, IndexEntry};
+use super::references::{build_key, is_tile_key};
 use crate::block::{BlockKind, BlockPointer};
 use crate::btree::{BTree, Item};
-use crate::error::check_limit;
 use crate::reader::Reader;
 use crate::space::{Extent, ExtentSet};
 use crate::tree::{Geometry, StoredTree, TreeReader};
@@ -19,8 +18,6 @@ use crate::{Result, StoreError};
 /// The first pass counts the bytes in this many regions of each volume.
 const REGION_COUNT: u64 = 1 << 18;
 const MIN_REGION_BYTES: u64 = 1 << 20;
-/// A search keeps each node with several references in memory, in about 130 bytes.
-const MAX_SHARED_NODE_COUNT: usize = 1 << 20;
 /// A search releases at most this many references, and leaves the rest to the next.
 const MAX_RELEASED_REFERENCE_COUNT: usize = 16384;
 const RECORDS: usize = 0;
@@ -72,66 +69,128 @@ impl RegionTotals {
         }
     }
 
-    fn select_incomplete_regions(self) -> ExtentSet {
+    /// Returns the parts within `addresses` of the regions with unaccounted bytes.
+    fn select_incomplete_regions(self, addresses: &Range<u64>) -> ExtentSet {
+        let bounds = Extent { address: addresses.start, length: addresses.end - addresses.start };
         let mut regions = ExtentSet::default();
         for (index, &byte_count) in (0..).zip(&self.accounted_bytes) {
-            regions.extend(Some(self.get_region(index)).filter(|next| next.length != byte_count));
+            let region = self.get_region(index);
+            regions.extend(region.intersect(bounds).filter(|_| region.length != byte_count));
         }
         regions
     }
 }
 
 struct SharedNode {
-    /// The stored count, less the references that were found.
+    key: u64,
+    /// The stored count. The first pass subtracts the references that it finds.
     excess_count: u32,
-    /// `None` until a reference is found.
-    tree: Option<(Geometry, StoredTree)>,
+    /// Whether the current pass has found a reference.
+    is_reached: bool,
 }
 
-/// One pass over a checkpoint. It reports each used or free extent once, with its volume's index.
+/// The part of a checkpoint that two passes search: all blocks, and the groups in `addresses`.
+struct Window {
+    addresses: Range<u64>,
+    /// Its nodes with several references, in ascending order of key.
+    shared_nodes: Vec<SharedNode>,
+}
+
+impl Window {
+    /// Loads the longest window from `start_address` with at most `leak_search_group_count` shared
+    /// groups. Both of its bounds lie between groups.
+    async fn load_from(reader: &Reader, catalog: &Catalog, start_address: u64) -> Result<Self> {
+        let mut window = Self { addresses: start_address..u64::MAX, shared_nodes: Vec::new() };
+        let mut remaining_count = reader.context.options.leak_search_group_count.max(1);
+        let mut cursor = catalog.reference_counts.open_cursor(None);
+        while let Some((_, entries)) = cursor.read_next_page(reader).await? {
+            for (key, excess_count) in entries {
+                if !is_tile_key(key) && window.contains_key(key) {
+                    match remaining_count {
+                        0 => window.addresses.end = key,
+                        _ => remaining_count -= 1,
+                    }
+                }
+                if window.contains_key(key) {
+                    window.shared_nodes.push(SharedNode { key, excess_count, is_reached: false });
+                }
+            }
+        }
+        Ok(window)
+    }
+
+    fn contains_key(&self, key: u64) -> bool {
+        is_tile_key(key) || self.addresses.contains(&key)
+    }
+
+    /// Every window contains the tiles, and only the first corrects their counts.
+    fn corrects_key(&self, key: u64) -> bool {
+        !is_tile_key(key) || self.addresses.start == 0
+    }
+}
+
+/// One pass over a window. It reports each used or free extent once, with its volume's index.
 struct Traversal<'a, F> {
     reader: &'a Reader,
-    shared_nodes: BTreeMap<u64, SharedNode>,
+    window: &'a mut Window,
+    /// The second pass adds a reachable node to it for each excess reference.
+    garbage: Option<&'a mut Vec<(Geometry, StoredTree)>>,
     report_extent: F,
 }
 
-impl<'a, F: FnMut(usize, Extent)> Traversal<'a, F> {
+impl<F: FnMut(usize, Extent)> Traversal<'_, F> {
     async fn visit_checkpoint(
-        reader: &'a Reader,
+        mut self,
         pointer: BlockPointer,
         CheckpointBlock { catalog, records, metadata }: &CheckpointBlock,
-        report_extent: F,
-    ) -> Result<BTreeMap<u64, SharedNode>> {
-        let mut this = Self { reader, shared_nodes: BTreeMap::new(), report_extent };
-        this.report_block(BlockKind::Checkpoint, pointer);
+    ) -> Result<()> {
+        self.window.shared_nodes.iter_mut().for_each(|node| node.is_reached = false);
+        self.report_block(BlockKind::Checkpoint, pointer);
         let volumes = [
             (RECORDS, records, &catalog.free_records),
             (METADATA, metadata, &catalog.free_metadata),
         ];
         for (volume, allocator, table) in volumes {
-            for extent in allocator.list_unused_extents(reader.context.log.get_data_file_bytes()) {
-                (this.report_extent)(volume, extent);
+            for extent in
+                allocator.list_unused_extents(self.reader.context.log.get_data_file_bytes())
+            {
+                (self.report_extent)(volume, extent);
             }
             let report_free = |this: &mut Self, address, length| {
                 (this.report_extent)(volume, Extent { address, length });
                 Ok(Vec::new())
             };
-            this.visit_table(&table.lengths, report_free).await?;
+            self.visit_table(&table.lengths, report_free).await?;
         }
-        this.visit_table(&catalog.reference_counts, Self::add_shared_node).await?;
-        this.visit_table(&catalog.shares, |this, _, entry| Ok(this.report_share(entry))).await?;
-        this.visit_trees(catalog.garbage.clone()).await?;
-        Ok(this.shared_nodes)
+        self.visit_table(&catalog.reference_counts, |_, _, _| Ok(Vec::new())).await?;
+        self.visit_table(&catalog.shares, |this, _, entry| Ok(this.report_share(entry))).await?;
+        self.visit_trees(catalog.garbage.clone()).await
     }
 
     fn report_block(&mut self, kind: BlockKind, pointer: BlockPointer) {
         (self.report_extent)(METADATA, pointer.get_extent(kind));
     }
 
-    fn add_shared_node(&mut self, key: u64, count: u32) -> Result<Vec<(Geometry, StoredTree)>> {
-        self.shared_nodes.insert(key, SharedNode { excess_count: count, tree: None });
-        let node_count = self.shared_nodes.len() as u64;
-        check_limit("the shared node count", node_count, MAX_SHARED_NODE_COUNT).map(|()| Vec::new())
+    /// Counts a reference to `node`, which has `key`. Returns whether the node must be visited.
+    fn count_reference(&mut self, key: u64, node: (Geometry, StoredTree)) -> Result<bool> {
+        let Ok(index) = self.window.shared_nodes.binary_search_by_key(&key, |node| node.key) else {
+            return Ok(self.window.contains_key(key));
+        };
+        let (is_corrected, shared) =
+            (self.window.corrects_key(key), &mut self.window.shared_nodes[index]);
+        let is_first = !std::mem::replace(&mut shared.is_reached, true);
+        match &mut self.garbage {
+            None => {
+                shared.excess_count = (shared.excess_count.checked_sub(1))
+                    .ok_or(StoreError::Corrupt("a reference count is too low"))?;
+            }
+            Some(garbage) if is_first && is_corrected => {
+                let max_count = MAX_RELEASED_REFERENCE_COUNT - garbage.len();
+                garbage.extend((0..shared.excess_count).map(|_| node).take(max_count));
+            }
+            Some(_) => {}
+        }
+        Ok(is_first)
     }
 
     fn report_share(&mut self, entry: IndexEntry) -> Vec<(Geometry, StoredTree)> {
@@ -165,13 +224,10 @@ impl<'a, F: FnMut(usize, Extent)> Traversal<'a, F> {
         while let Some((geometry, tree)) = stack.pop() {
             let (level, location) = (geometry.find_stored_level(tree.level), tree.location);
             let is_tile = level > geometry.get_group_level();
-            let key = build_key(location.get_address(), is_tile);
-            if let Some(shared) = self.shared_nodes.get_mut(&key) {
-                shared.excess_count = (shared.excess_count.checked_sub(1))
-                    .ok_or(StoreError::Corrupt("a reference count is too low"))?;
-                if shared.tree.replace((geometry, tree)).is_some() {
-                    continue;
-                }
+            if !self
+                .count_reference(build_key(location.get_address(), is_tile), (geometry, tree))?
+            {
+                continue;
             }
             if !is_tile {
                 (self.report_extent)(RECORDS, location.get_group_extent(geometry));
@@ -193,27 +249,36 @@ impl<'a, F: FnMut(usize, Extent)> Traversal<'a, F> {
 /// Searches the checkpoint at `pointer`, which has `tile_count` lost tiles. The caller keeps its blocks
 /// from being reused.
 ///
-/// The first pass finds the regions with a leak, so that the second needs little memory.
+/// In each window, the first pass finds the regions with a leak, so that the second needs little memory.
 pub(crate) async fn find_leaks(
     reader: &Reader,
     pointer: BlockPointer,
     tile_count: u64,
 ) -> Result<Leaks> {
     let block = CheckpointBlock::read_from(reader, pointer).await?;
-    let mut totals = [block.records.end, block.metadata.end].map(RegionTotals::new);
-    let add_extent = |volume: usize, extent| totals[volume].add_extent(extent);
-    Traversal::visit_checkpoint(reader, pointer, &block, add_extent).await?;
-    let mut leaked = totals.map(RegionTotals::select_incomplete_regions);
-    let remove_extent = |volume: usize, extent| drop(leaked[volume].remove_extent(extent));
-    let shared_nodes = Traversal::visit_checkpoint(reader, pointer, &block, remove_extent).await?;
-    let [records, metadata] = leaked;
-    let mut leaks = Leaks { tile_count, records, metadata, ..Leaks::default() };
-    for (key, SharedNode { excess_count, tree }) in shared_nodes {
-        let max_count = MAX_RELEASED_REFERENCE_COUNT - leaks.garbage.len();
-        match tree {
-            Some(tree) => leaks.garbage.extend((0..excess_count).map(|_| tree).take(max_count)),
-            None => leaks.unreachable_keys.push(key),
-        }
+    let (mut leaks, mut start_address) = (Leaks { tile_count, ..Leaks::default() }, 0);
+    while start_address < u64::MAX {
+        let window = &mut Window::load_from(reader, &block.catalog, start_address).await?;
+        let mut totals = [block.records.end, block.metadata.end].map(RegionTotals::new);
+        let report_extent = |volume: usize, extent| totals[volume].add_extent(extent);
+        let first_pass = Traversal { reader, window, garbage: None, report_extent };
+        first_pass.visit_checkpoint(pointer, &block).await?;
+        let [records, metadata] = totals;
+        let mut leaked = [
+            records.select_incomplete_regions(&window.addresses),
+            metadata.select_incomplete_regions(&(0..u64::MAX)),
+        ];
+        let report_extent = |volume: usize, extent| drop(leaked[volume].remove_extent(extent));
+        let garbage = Some(&mut leaks.garbage);
+        let second_pass = Traversal { reader, window, garbage, report_extent };
+        second_pass.visit_checkpoint(pointer, &block).await?;
+        let [records, metadata] = leaked;
+        leaks.records.extend(records.list_extents());
+        leaks.metadata = metadata;
+        let unreachable = window.shared_nodes.iter().filter(|node| !node.is_reached);
+        let keys = unreachable.map(|node| node.key).filter(|key| window.corrects_key(*key));
+        leaks.unreachable_keys.extend(keys);
+        start_address = window.addresses.end;
     }
     if leaks.garbage.len() == MAX_RELEASED_REFERENCE_COUNT {
         leaks.tile_count = 0;

@@ -26,10 +26,10 @@ use trees::{DirtyNodes, TreePlanner};
 use crate::block::{BlockKind, BlockPointer};
 use crate::context::Context;
 use crate::fill::CheckpointProgress;
-use crate::reader::{IoMode, drain_readers, run_inline};
+use crate::reader::{IoMode, Reader, drain_readers, run_inline};
 use crate::registry::Registry;
 use crate::share::{HistoryBlocks, Snapshot, Status};
-use crate::space::Extent;
+use crate::space::{Extent, update_reference_page_count};
 use crate::tree::{Location, Tree};
 use crate::{LogPosition, Result, StoreError};
 
@@ -64,6 +64,7 @@ impl CheckpointSnapshot {
         let generation = context.generation.fetch_add(1, Ordering::Relaxed) + 1;
         context.frozen_generation.store(generation, Ordering::Relaxed);
         *context.schedule.lock() = None;
+        context.copied_tile_count.set_total(0);
         *context.checkpoint_progress.lock() = CheckpointProgress {
             log_bytes: context.log.get_used_bytes(),
             dirty_bytes: context.dirty_bytes.get_total(),
@@ -160,8 +161,9 @@ impl CheckpointSnapshot {
         };
         let transaction = mode.run_job(context, publish).await?;
         drain_readers(context, mode).await;
-        let commit = move |_: &Arc<Context>| {
+        let commit = move |context: &Arc<Context>| {
             transaction.commit_space();
+            update_reference_page_count(&Reader::for_store(context, IoMode::Blocking));
             Ok(position)
         };
         mode.run_job(context, commit).await

@@ -17,6 +17,10 @@ pub(super) fn build_key(address: u64, is_tile: bool) -> u64 {
     address + u64::from(is_tile)
 }
 
+pub(super) fn is_tile_key(key: u64) -> bool {
+    key % 2 == 1
+}
+
 /// All additions must precede all releases.
 pub(super) struct References {
     reader: Reader,

@@ -26,7 +26,7 @@ fn measure_list(list: &RetainedList) -> usize {
 
 impl ShareGuard<'_> {
     /// Returns the most disk space that applying `changes` adds to a checkpoint, apart from records.
-    fn estimate_rewrite_bytes(&self, changes: &[Change]) -> u64 {
+    fn estimate_rewrite_bytes(&self, changes: &[Change], retains_parent: bool) -> u64 {
         let (geometry, mut nodes, mut end) = (self.share.geometry, Vec::new(), 0);
         for change in changes.iter().filter(|change| check_node(change.node).is_ok()) {
             nodes.push(change.node);
@@ -34,13 +34,26 @@ impl ShareGuard<'_> {
         }
         let top_level =
             geometry.find_stored_level(self.core.state.tree.level.max(find_covering_level(end)));
+        let shares_tiles = retains_parent || !self.core.state.retained.is_empty();
+        let tile_count =
+            if shares_tiles { geometry.count_rewritten_tiles(&nodes, top_level) } else { 0 };
         geometry.estimate_rewrite_bytes(&nodes, top_level)
+            + self.share.context.estimate_reference_bytes(tile_count)
     }
 
     /// Returns the most disk space that the checkpoint of `changes` and their `runs` needs.
-    fn estimate_change_bytes(&self, changes: &[Change], runs: &[RecordRun]) -> u64 {
+    fn estimate_change_bytes(
+        &self,
+        changes: &[Change],
+        runs: &[RecordRun],
+        retains_parent: bool,
+    ) -> u64 {
         let record_bytes = runs.iter().map(|run| estimate_disk_bytes(self.share.geometry, run));
-        self.estimate_rewrite_bytes(changes) + record_bytes.sum::<u64>()
+        self.estimate_rewrite_bytes(changes, retains_parent) + record_bytes.sum::<u64>()
+    }
+
+    fn get_accepted_reservation(&self) -> u64 {
+        self.core.accepted_charge.as_ref().map_or(0, Charge::get_amount)
     }
 
     /// Fails unless the disk has room for `changes` and `runs` in place of the accepted proposal.
@@ -50,9 +63,8 @@ impl ShareGuard<'_> {
         runs: &[RecordRun],
         margin: Margin,
     ) -> Result<()> {
-        let released_bytes = self.core.accepted_charge.as_ref().map_or(0, Charge::get_amount);
-        let byte_count = self.estimate_change_bytes(changes, runs);
-        self.share.context.check_rewrite_space(byte_count, released_bytes, margin)
+        let byte_count = self.estimate_change_bytes(changes, runs, false);
+        self.share.context.check_rewrite_space(byte_count, self.get_accepted_reservation(), margin)
     }
 
     /// Fails unless the disk has room for the checkpoint of `changes` and their `runs`.
@@ -93,20 +105,20 @@ impl ShareGuard<'_> {
         if !is_truncation && (kept_count > 0 || body.retains_parent()) {
             self.check_copied_groups(&body.changes)?;
         }
-        match accepted {
+        let released_bytes = match accepted {
             // The request's parent root will turn the accepted proposal's reservation into rewrites.
-            Some(accepted) if accepted.version < body.version => {
-                let byte_count = self.estimate_change_bytes(&body.changes, runs);
-                self.share.context.check_rewrite_space(byte_count, 0, margin)
-            }
-            _ => self.check_rewrites(&body.changes, runs, margin),
-        }
+            Some(accepted) if accepted.version < body.version => 0,
+            _ => self.get_accepted_reservation(),
+        };
+        let byte_count = self.estimate_change_bytes(&body.changes, runs, body.retains_parent());
+        self.share.context.check_rewrite_space(byte_count, released_bytes, margin)
     }
 
     /// A root cannot be refused, so the accepted proposal holds the space for it until it is replaced.
     pub(super) fn reserve_accepted_rewrites(&mut self) {
-        let byte_count =
-            self.get_accepted().map(|proposal| self.estimate_rewrite_bytes(&proposal.body.changes));
+        let byte_count = self.get_accepted().map(|proposal| {
+            self.estimate_rewrite_bytes(&proposal.body.changes, proposal.body.retains_parent())
+        });
         let counter = &self.share.context.accepted_rewrite_bytes;
         self.core.accepted_charge = byte_count.map(|count| counter.charge_amount(count));
     }

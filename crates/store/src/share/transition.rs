@@ -122,7 +122,13 @@ impl Transition {
 impl ShareGuard<'_> {
     pub(super) fn begin_transition(&self, reader: Reader, group_hashes: GroupHashes) -> Transition {
         let reader = TreeReader { reader, geometry: self.share.geometry };
-        let editor = Editor { reader, group_hashes, dirty_bytes: 0, rewrite_bytes: 0 };
+        let editor = Editor {
+            reader,
+            group_hashes,
+            dirty_bytes: 0,
+            rewrite_bytes: 0,
+            rewritten_tile_count: 0,
+        };
         Transition { state: self.core.state.clone(), editor, added_record_count: 0 }
     }
 
@@ -357,6 +363,9 @@ impl ShareGuard<'_> {
         let memory_bytes = roots.len() * ROOT_MEMORY_BYTES + control_bytes.unwrap_or(0);
         context.dirty_bytes.add_amount((editor.dirty_bytes + memory_bytes) as u64);
         context.rewrite_bytes.add_amount(editor.rewrite_bytes);
+        if !state.retained.stored.is_empty() {
+            context.charge_copied_tiles(editor.rewritten_tile_count);
+        }
         self.charge_block_rewrites(&entry, roots.len());
         let installs_retained = matches!(entry, Entry::InstallRetained(..));
         let logged = LoggedEntry { entry, group_hashes: editor.group_hashes.into_hashes() };

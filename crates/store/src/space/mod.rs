@@ -3,6 +3,7 @@
 mod allocator;
 mod deferred_punches;
 mod extent_set;
+mod reference_pages;
 mod reserve;
 mod rewrites;
 mod volume;
@@ -10,6 +11,7 @@ mod volume;
 pub(crate) use allocator::{Allocator, SavedAllocator};
 pub(crate) use deferred_punches::run_deferred_punches;
 pub(crate) use extent_set::{Extent, ExtentSet};
+pub(crate) use reference_pages::update_reference_page_count;
 pub(crate) use reserve::ReserveFile;
 pub(crate) use rewrites::{AWAITING_CHECKPOINT, Margin};
 pub(crate) use volume::{Volume, create_first_file};

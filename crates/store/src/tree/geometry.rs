@@ -83,25 +83,32 @@ impl Geometry {
         height.map_or(0, |height| 1 << (height % TILE_HEIGHT))
     }
 
-    /// Returns the most disk space of the groups and tiles above the ascending `nodes`, in a tree whose
-    /// top has `top_level`. Replacing the nodes rewrites those.
-    pub fn estimate_rewrite_bytes(self, nodes: &[NodeId], top_level: u8) -> u64 {
-        let (top, mut byte_count) = (NodeId { level: top_level, index: 0 }, 0);
-        let nodes =
-            &nodes[..nodes.partition_point(|it| it.get_segments().start < top.get_segments().end)];
-        for level in (0..=top_level).filter(|level| self.find_stored_level(*level) == *level) {
-            let tile = BlockPointer { address: 0, sector_count: MAX_TILE_SECTOR_COUNT, stamp: 0 };
-            let length = match level == self.get_group_level() {
-                true => self.get_group_bytes() as u64,
-                false => tile.get_extent(self.get_tile_kind(level)).length,
-            };
+    /// Iterates over the levels of groups and tiles in a tree whose top has `top_level`, each with its
+    /// number of ancestors of the ascending `nodes`. Replacing the nodes rewrites those.
+    fn count_ancestors(self, nodes: &[NodeId], top_level: u8) -> impl Iterator<Item = (u8, u64)> {
+        let nodes = &nodes[..nodes.partition_point(|it| it.get_segments().start >> top_level == 0)];
+        let levels = (0..=top_level).filter(move |level| self.find_stored_level(*level) == *level);
+        levels.map(move |level| {
             let mut previous_index = None;
-            for node in nodes.iter().filter(|node| node.level < level) {
-                let index = node.index >> (level - node.level);
-                byte_count += if previous_index.replace(index) == Some(index) { 0 } else { length };
-            }
-        }
-        byte_count
+            let descendants = nodes.iter().filter(|node| node.level < level);
+            let indexes = descendants.map(|node| node.index >> (level - node.level));
+            (level, indexes.filter(|it| previous_index.replace(*it) != Some(*it)).count() as u64)
+        })
+    }
+
+    /// Returns the number of tiles above the ascending `nodes`.
+    pub fn count_rewritten_tiles(self, nodes: &[NodeId], top_level: u8) -> u64 {
+        self.count_ancestors(nodes, top_level).skip(1).map(|(_, count)| count).sum()
+    }
+
+    /// Returns the most disk space of the groups and tiles above the ascending `nodes`.
+    pub fn estimate_rewrite_bytes(self, nodes: &[NodeId], top_level: u8) -> u64 {
+        let tile = BlockPointer { address: 0, sector_count: MAX_TILE_SECTOR_COUNT, stamp: 0 };
+        let get_length = |level| match level == self.get_group_level() {
+            true => self.get_group_bytes() as u64,
+            false => tile.get_extent(self.get_tile_kind(level)).length,
+        };
+        self.count_ancestors(nodes, top_level).map(|(level, count)| count * get_length(level)).sum()
     }
 }
 

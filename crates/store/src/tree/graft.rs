@@ -121,6 +121,8 @@ pub(crate) struct Editor {
     pub dirty_bytes: usize,
     /// The most disk space that their checkpoint takes for what they copy.
     pub rewrite_bytes: u64,
+    /// The most tiles that they copy.
+    pub rewritten_tile_count: u64,
 }
 
 impl Editor {
@@ -167,6 +169,7 @@ impl Editor {
             self.graft_node(NodeId { level, index: 0 }, &target.build_ancestor(level), source)?;
         let tree = Tree { level, top }.lower_top(geometry);
         self.rewrite_bytes += geometry.estimate_rewrite_bytes(source.nodes, tree.level);
+        self.rewritten_tile_count += geometry.count_rewritten_tiles(source.nodes, tree.level);
         Ok(tree)
     }
 
@@ -185,6 +188,17 @@ impl Editor {
             }
             Some(_) => {}
         }
+        // The source may share its branch with `target`, so it is split before that is locked.
+        let children;
+        let source = match source.subtrees {
+            [(first, link)] if *first == node => {
+                let [left, right] = node.get_children();
+                let [left_link, right_link] = run_inline(self.reader.get_children(node, link))?;
+                children = [(left, left_link), (right, right_link)];
+                Source { subtrees: &children, ..source }
+            }
+            _ => source,
+        };
         match target.visit_branch(|children| self.graft_children(node, children, source)) {
             Ok(result) => result,
             Err(content) => {
@@ -203,15 +217,7 @@ impl Editor {
         source: Source,
     ) -> Result<Link> {
         let [left, right] = node.get_children();
-        let children;
-        let subtrees = match source.subtrees {
-            [(first, link)] if *first == node => {
-                let [left_link, right_link] = run_inline(self.reader.get_children(node, link))?;
-                children = [(left, left_link), (right, right_link)];
-                [&children[..1], &children[1..]]
-            }
-            subtrees => split_descendants(node, subtrees, |subtree| subtree.0),
-        };
+        let subtrees = split_descendants(node, source.subtrees, |subtree| subtree.0);
         let fragments = split_descendants(node, source.fragments, |fragment| fragment.group);
         let nodes = split_descendants(node, source.nodes, |node| *node);
         let select_side = |side: usize| Source {

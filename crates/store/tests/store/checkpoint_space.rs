@@ -13,7 +13,7 @@ use truckee_store::{
 
 use crate::fixture::*;
 
-const HEADROOM_BYTES: u64 = 1 << 20;
+pub const HEADROOM_BYTES: u64 = 1 << 20;
 const GROUP_COUNT: u64 = 200;
 const STAGING_ID: StagingId = StagingId(1);
 
@@ -28,7 +28,7 @@ fn build_options() -> StoreOptions {
     }
 }
 
-fn open_store(disk: &MemoryDisk) -> RunningStore {
+pub fn open_store(disk: &MemoryDisk) -> RunningStore {
     RunningStore::open(Arc::new(disk.clone()), build_options()).unwrap()
 }
 
@@ -37,7 +37,7 @@ fn get_reserve_file_bytes(disk: &MemoryDisk) -> u64 {
 }
 
 /// Leaves the store only its headroom, five eighths of which are in the reserve file.
-async fn fill_disk(disk: &MemoryDisk, running: &RunningStore) {
+pub async fn fill_disk(disk: &MemoryDisk, running: &RunningStore) {
     running.checkpoint_all().await;
     sleep(Duration::from_secs(2)).await;
     assert_eq!(get_reserve_file_bytes(disk), HEADROOM_BYTES / 8 * 5);
@@ -46,7 +46,7 @@ async fn fill_disk(disk: &MemoryDisk, running: &RunningStore) {
 }
 
 /// Returns a store whose share has [`GROUP_COUNT`] whole groups.
-async fn start_with_image() -> (MemoryDisk, RunningStore, Arc<Share>, Content) {
+pub async fn start_with_image() -> (MemoryDisk, RunningStore, Arc<Share>, Content) {
     let disk = MemoryDisk::new(1);
     let running = open_store(&disk);
     let share = running.create_share(FILE_ID);
@@ -58,7 +58,7 @@ async fn start_with_image() -> (MemoryDisk, RunningStore, Arc<Share>, Content) {
 }
 
 /// Runs `mutate` as a server does: it waits for the fill, and repeats a delayed mutation.
-async fn submit_mutation(
+pub async fn submit_mutation(
     store: &Store,
     share: &Share,
     mutate: impl Fn(&mut ShareGuard) -> Result<()>,
@@ -81,14 +81,22 @@ async fn accept_candidate(store: &Store, share: &Share, candidate: &Candidate) -
         .await
 }
 
-async fn commit_candidate(store: &Store, share: &Share, candidate: Candidate) -> Result<Content> {
+pub async fn commit_candidate(
+    store: &Store,
+    share: &Share,
+    candidate: Candidate,
+) -> Result<Content> {
     accept_candidate(store, share, &candidate).await?;
     share.lock().record_root(candidate.get_root()).unwrap();
     Ok(candidate.content)
 }
 
 /// Builds one proposal with a hole in each of `groups`.
-fn build_trims(content: &Content, share: &Share, groups: impl Iterator<Item = u64>) -> Candidate {
+pub fn build_trims(
+    content: &Content,
+    share: &Share,
+    groups: impl Iterator<Item = u64>,
+) -> Candidate {
     let ranges: Vec<_> = groups.map(|it| SegmentRange::new(16 * it + 5, 16 * it + 6)).collect();
     content.build_edits(share.get_file_id(), &ranges, [], 0)
 }

@@ -15,6 +15,8 @@ mod migration;
 mod model;
 mod overwrites;
 mod retained;
+mod retained_damage;
+mod retained_full_disk;
 mod saturation;
 mod slot_reads;
 mod space;

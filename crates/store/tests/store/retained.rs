@@ -10,7 +10,7 @@ use truckee_store::{MemoryDisk, RetainedState, Share, StagingBase, StoreError};
 use crate::fixture::*;
 
 pub const SEGMENT_COUNT: u64 = 2400;
-pub const GROUP_BYTES: u64 = 16 * SLOT_BYTES;
+const GROUP_BYTES: u64 = 16 * SLOT_BYTES;
 const FILE_BYTES: u64 = SEGMENT_COUNT * SLOT_BYTES;
 
 /// Returns a store whose share has [`SEGMENT_COUNT`] checkpointed records in version 1.

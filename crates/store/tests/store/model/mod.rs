@@ -3,6 +3,8 @@
 //! After each crash every share must equal its model at some log position that is at least its last
 //! one reported durable. `STORE_SEED_COUNT` and `STORE_SEED_OFFSET` select other seeds.
 
+mod retention;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +19,8 @@ use truckee_format::{
     View,
 };
 use truckee_store::{
-    LogPosition, MemoryDisk, PowerLoss, Result, Share, StagingBase, StoreError, StoreOptions,
+    LogPosition, MemoryDisk, PowerLoss, Result, RetainedState, Share, StagingBase, StoreError,
+    StoreOptions,
 };
 
 use crate::fixture::*;
@@ -34,16 +37,30 @@ struct ShareModel {
     applied: Arc<Content>,
     latest_root: Option<Arc<SignedRoot>>,
     accepted: Option<Arc<Candidate>>,
+    /// The state of each version that `applied` lists.
+    retained_states: RetainedStates,
 }
 
-type Summary =
-    (Bytes, Option<Arc<SignedRoot>>, Option<Arc<SignedRoot>>, Option<Arc<SignedProposal>>);
+type RetainedStates = BTreeMap<Version, RetainedState>;
+type Summary = (
+    Bytes,
+    Option<Arc<SignedRoot>>,
+    Option<Arc<SignedRoot>>,
+    Option<Arc<SignedProposal>>,
+    RetainedStates,
+);
 type Models = [Option<ShareModel>; SHARE_COUNT];
 
 impl ShareModel {
     fn build_summary(&self) -> Summary {
         let accepted = self.accepted.as_ref().map(|candidate| candidate.proposal.clone());
-        (self.control.clone(), self.applied.root.clone(), self.latest_root.clone(), accepted)
+        (
+            self.control.clone(),
+            self.applied.root.clone(),
+            self.latest_root.clone(),
+            accepted,
+            self.retained_states.clone(),
+        )
     }
 
     fn apply_content(&mut self, content: Content) {
@@ -51,6 +68,7 @@ impl ShareModel {
         if content.get_version() > latest {
             self.latest_root = content.root.clone();
         }
+        self.adopt_retained_list(&content);
         self.applied = Arc::new(content);
         self.accepted = None;
     }
@@ -58,6 +76,7 @@ impl ShareModel {
     fn verify_share(&self, share: &Share) {
         assert!(self.build_summary() == read_summary(share), "the voting state differs");
         self.applied.verify_version(share).unwrap();
+        self.list_versions(RetainedState::Stored).iter().for_each(|it| it.verify_retained(share));
         if let Some(candidate) = &self.accepted {
             let view = View::Accepted(candidate.proposal.body.compute_digest());
             candidate.content.verify_view(&share.lock(), view).unwrap();
@@ -68,7 +87,9 @@ impl ShareModel {
 fn read_summary(share: &Share) -> Summary {
     let guard = share.lock();
     let (applied, latest) = (guard.get_applied_root().cloned(), guard.get_latest_root().cloned());
-    (guard.get_control().clone(), applied, latest, guard.get_accepted().cloned())
+    let versions = guard.get_retained_list().get_entries().iter().map(|entry| entry.version);
+    let states = versions.map(|it| (it, guard.get_retained_state(it).unwrap())).collect();
+    (guard.get_control().clone(), applied, latest, guard.get_accepted().cloned(), states)
 }
 
 /// A version that was applied, and until when it must stay readable.
@@ -93,12 +114,14 @@ struct Simulation {
     leak_search: Option<JoinHandle<Result<bool>>>,
     has_fault: bool,
     was_disk_limited: bool,
+    /// Whether proposals retain their parents.
+    retains_versions: bool,
 }
 
 type Coverage = BTreeMap<&'static str, u64>;
 
 impl Simulation {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, retains_versions: bool) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let disk = MemoryDisk::new(seed);
         disk.set_max_delay(Duration::from_millis(random.random_range(0..3) * 2));
@@ -114,6 +137,7 @@ impl Simulation {
             direct_write_bytes: 1 << [0, 15, 16, 17][seed as usize % 4],
             share_cache_bytes: 0,
             history_length: 16,
+            leak_search_group_count: if retains_versions { 16 } else { usize::MAX },
             staging_timeout: Duration::from_secs(20),
             ..StoreOptions::build_small()
         };
@@ -130,6 +154,7 @@ impl Simulation {
             leak_search: None,
             has_fault: false,
             was_disk_limited: false,
+            retains_versions,
         }
     }
 
@@ -150,11 +175,17 @@ impl Simulation {
             _ => (SegmentRange::new(start, end), 1.0),
         };
         let written: Vec<u64> = (start..end).filter(|_| self.random.random_bool(density)).collect();
-        parent.build_edit(build_file_id(number as u8), replaced, written, self.random.random())
+        let candidate =
+            parent.build_edit(build_file_id(number as u8), replaced, written, self.random.random());
+        if self.retains_versions { self.change_retained_list(parent, candidate) } else { candidate }
     }
 
     fn record_mutation(&mut self, number: usize, share: &Share, model: ShareModel) {
         assert!(model.build_summary() == read_summary(share), "the voting state differs");
+        if model.is_deleted() {
+            // A deletion ends the pins.
+            self.old_versions.retain(|old| old.share_number != number);
+        }
         let content = model.applied.clone();
         self.old_versions.push(OldVersion {
             share_number: number,
@@ -206,6 +237,7 @@ impl Simulation {
         nodes.dedup();
         let (changes, runs) = target.build_changes(&nodes);
         let root = target.root.clone().unwrap();
+        share.lock().offer_retained_list(target.build_retained_list())?;
         if runs.iter().map(|run| run.records.len()).sum::<usize>() < 300_000 && self.random.random()
         {
             share.lock().install(root, &changes, &runs)?;
@@ -237,12 +269,15 @@ impl Simulation {
         };
         let share = store.get_share(file_id)?.unwrap();
         match (self.random.random_range(0..100), model.accepted.clone()) {
-            (0, _) => {
+            (choice, _) if choice == 0 || (choice < 25 && model.is_deleted()) => {
                 let position = store.remove_share(file_id)?;
                 self.models[number] = None;
                 self.old_versions.retain(|old| old.share_number != number);
                 self.snapshots[number].push((position, None));
                 return Ok(());
+            }
+            (choice, _) if self.retains_versions && (choice >= 75 || model.is_deleted()) => {
+                self.mutate_retained_versions(number, &share, &mut model, coverage)?;
             }
             (1..8, _) => {
                 model.control = self.random.random::<[u8; 20]>().to_vec().into();
@@ -461,6 +496,9 @@ impl Simulation {
         }
         tokio::time::sleep(Duration::from_secs(120)).await;
         self.verify_store();
+        if self.retains_versions {
+            self.verify_stored_bytes().await;
+        }
         assert_eq!(self.running.store.get_usage().overlay_bytes, 0);
         self.finish_leak_search(coverage).await;
         // A pool of this size empties the B-trees of free extents.
@@ -487,8 +525,8 @@ impl Simulation {
     }
 }
 
-async fn run_seed(seed: u64, coverage: &mut Coverage) {
-    let mut simulation = Simulation::new(seed);
+async fn run_seed(seed: u64, retains_versions: bool, coverage: &mut Coverage) {
+    let mut simulation = Simulation::new(seed, retains_versions);
     for _ in 0..STEP_COUNT {
         let must_crash = match simulation.run_step(coverage).await {
             Ok(()) if simulation.has_overtaken_entry() => simulation.random.random_bool(0.3),
@@ -509,18 +547,19 @@ async fn run_seed(seed: u64, coverage: &mut Coverage) {
     simulation.verify_cleanup(coverage).await;
 }
 
-async fn run_seeds(first_seed: u64) {
+async fn run_seeds(first_seed: u64, retains_versions: bool) {
     let read_variable = |name| std::env::var(name).ok().map(|text| text.parse::<u64>().unwrap());
     let first_seed = first_seed + read_variable("STORE_SEED_OFFSET").unwrap_or(0);
     let seed_count = read_variable("STORE_SEED_COUNT").unwrap_or(16);
     let mut coverage = Coverage::new();
     for seed in first_seed..first_seed + seed_count {
         println!("seed {seed}");
-        run_seed(seed, &mut coverage).await;
+        run_seed(seed, retains_versions, &mut coverage).await;
     }
     println!("{coverage:?}");
     let branches = ["commit", "install", "pinned read", "retained read", "lost tail", "full disk"];
-    for branch in branches.into_iter().chain([
+    let retention_branches = retention::BRANCHES.into_iter().filter(|_| retains_versions);
+    for branch in branches.into_iter().chain(retention_branches).chain([
         "crash in recovery",
         "pin across a crash",
         "leak search",
@@ -532,15 +571,25 @@ async fn run_seeds(first_seed: u64) {
 
 #[tokio::test(start_paused = true)]
 async fn store_matches_model_from_seed_0() {
-    run_seeds(0).await;
+    run_seeds(0, false).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn store_matches_model_from_seed_1000000() {
-    run_seeds(1_000_000).await;
+    run_seeds(1_000_000, false).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn store_matches_model_from_seed_2000000() {
-    run_seeds(2_000_000).await;
+    run_seeds(2_000_000, false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_with_retained_versions_matches_model_from_seed_3000000() {
+    run_seeds(3_000_000, true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_with_retained_versions_matches_model_from_seed_4000000() {
+    run_seeds(4_000_000, true).await;
 }
