@@ -1,0 +1,177 @@
+"""The binary and text file objects that `Path.open` returns."""
+
+from __future__ import annotations
+
+import errno
+import io
+import operator
+import sys
+import threading
+from typing import TYPE_CHECKING, Any, Generic, TypeVar
+
+from truckee import _native
+from truckee._arguments import check_non_negative, convert_to_bytes
+from truckee.errors import ConflictError, UnavailableError
+
+if TYPE_CHECKING:
+    from typing_extensions import Buffer
+
+    from truckee._client import Client
+
+Source = TypeVar("Source", bound=_native.Reader | _native.Draft | _native.File)
+ReadableSource = TypeVar("ReadableSource", bound=_native.Reader | _native.Draft)
+
+
+class Stream(io.RawIOBase, Generic[Source]):
+    """Owns a native object until it is closed."""
+
+    def __init__(self, client: Client, source: Source, mode: str) -> None:
+        self.mode = mode
+        self._client = client
+        self._source: Source | None = source
+        self._lock = threading.RLock()
+
+    def _get_source(self) -> Source:
+        if self._source is None:
+            raise ValueError("I/O operation on closed file")
+        return self._source
+
+    def close(self) -> None:
+        """Commits the changes. If that fails, it raises the error and discards them."""
+        try:
+            super().close()
+        finally:
+            self._source = None
+
+    def discard(self) -> None:
+        """Closes the file object without committing the changes since the last `flush`."""
+        self._source = None
+        self.close()
+
+    def __exit__(self, exception_type: type[BaseException] | None, *details: Any) -> None:
+        if exception_type is None:
+            self.close()
+        else:
+            self.discard()
+
+
+class ReadStream(Stream[ReadableSource]):
+    """Reads one version."""
+
+    _position = 0
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    @property
+    def size(self) -> int:
+        return self._get_source().get_size()
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
+        with self._lock:
+            origins = {io.SEEK_SET: 0, io.SEEK_CUR: self._position, io.SEEK_END: self.size}
+            if whence not in origins:
+                raise ValueError(f"whence is {whence}; expected 0, 1 or 2")
+            position = origins[whence] + operator.index(offset)
+            if position < 0:
+                raise OSError(errno.EINVAL, f"the position {position} is negative")
+            self._position = position
+            return position
+
+    def read(self, size: int | None = -1) -> bytes:
+        with self._lock:
+            length = sys.maxsize if size is None or size < 0 else size
+            data = self._get_source().read_range(self._position, length)
+            self._position += len(data)
+            return data
+
+    def readall(self) -> bytes:
+        return self.read()
+
+    def readinto(self, buffer: Buffer) -> int:
+        view = memoryview(buffer).cast("B")
+        data = self.read(len(view))
+        view[: len(data)] = data
+        return len(data)
+
+    def peek(self, size: int = 0) -> bytes:
+        """Returns the next bytes. Without it, `readline` takes a round trip for each byte."""
+        return self._get_source().read_range(self._position, max(size, io.DEFAULT_BUFFER_SIZE))
+
+
+class WriteStream(ReadStream[_native.Draft]):
+    """Collects changes, which `flush` and `close` commit as one version."""
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, buffer: Buffer) -> int:
+        data = convert_to_bytes(buffer)
+        with self._lock:
+            self._get_source().write_data(self._position, data)
+            self._position += len(data)
+        return len(data)
+
+    def truncate(self, size: int | None = None) -> int:
+        size = self._position if size is None else check_non_negative("size", size)
+        self._get_source().set_size(size)
+        return size
+
+    def flush(self) -> None:
+        super().flush()
+        if self._source is None:
+            return
+        try:
+            self._source.commit_changes()
+        except (ConflictError, UnavailableError, OSError):
+            raise
+        except BaseException:
+            # The changes may be applied, so a second attempt could report a false conflict.
+            self._source = None
+            raise
+
+
+class AppendStream(Stream[_native.File]):
+    """Buffers whole writes, and adds them at the end that the file has when they commit."""
+
+    def __init__(self, client: Client, source: _native.File, mode: str) -> None:
+        super().__init__(client, source, mode)
+        self._buffer = bytearray()
+
+    def writable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        return int(self._get_source().get_status()["size"]) + len(self._buffer)
+
+    def write(self, buffer: Buffer) -> int:
+        data = convert_to_bytes(buffer)
+        if len(data) > _native.MAX_EDIT_BYTES:
+            message = f"an append has {len(data)} bytes, over the limit of {_native.MAX_EDIT_BYTES}"
+            raise OSError(errno.EFBIG, message)
+        with self._lock:
+            self._get_source()
+            if len(self._buffer) + len(data) > _native.MAX_EDIT_BYTES:
+                self.flush()
+            self._buffer += data
+        return len(data)
+
+    def flush(self) -> None:
+        super().flush()
+        with self._lock:
+            # A failed append may be applied, so no later call repeats it.
+            data, self._buffer = bytes(self._buffer), bytearray()
+            if data and self._source is not None:
+                self._source.append_data(data, (None, True))
+
+
+class TextStream(io.TextIOWrapper):
+    """Discards its changes if its `with` block raises, as a binary file object does."""
+
+    def __exit__(self, exception_type: type[BaseException] | None, *details: Any) -> None:
+        if exception_type is not None and isinstance(self.buffer, Stream):
+            self.buffer.discard()
+        self.close()

@@ -1,0 +1,199 @@
+//! A writable file object: a base version, and changes that become its successor at once.
+
+use bytes::Bytes;
+use futures::stream::{self, StreamExt};
+use pyo3::prelude::*;
+use rustix::io::Errno;
+use tokio::sync::Mutex;
+use truckee_client::{
+    Edit, Error as ClientError, File, MAX_FILE_BYTES, MAX_UNSTAGED_BYTES, WriteReceipt,
+};
+use truckee_directory::{FileKind, Precondition, check_modifiable, mark_rewritten};
+
+use crate::commit::{OpenFile, check_unchanged, describe_contents};
+use crate::error::Result;
+use crate::location::GridPath;
+use crate::overlay::{Extent, Overlay};
+use crate::reader::{VersionReader, allocate_buffer, clip_range};
+use crate::runtime::ProcessBound;
+
+/// Any this many ranges fit the limit on an edit's runs of segments.
+const MAX_UNSTAGED_RANGES: usize = 32;
+/// The separate ranges that a file object holds between two commits.
+const MAX_RANGES: usize = 1 << 20;
+
+fn check_limit(subject: &'static str, actual: u64, limit: u64) -> Result<()> {
+    match actual > limit {
+        true => Err(ClientError::TooLarge { subject, actual, limit }.into()),
+        false => Ok(()),
+    }
+}
+
+pub(crate) struct DraftState {
+    path: GridPath,
+    /// It is `None` until the first commit of a new file.
+    base: Option<(OpenFile, VersionReader)>,
+    overlay: Overlay,
+    has_changes: bool,
+}
+
+impl DraftState {
+    /// A missing file needs `is_truncating`, and gets its name at the first commit.
+    pub(crate) async fn open(
+        path: &GridPath,
+        may_exist: bool,
+        is_truncating: bool,
+    ) -> Result<Mutex<Self>> {
+        let (base, is_writable) = match path.find_file().await? {
+            Some(_) if !may_exist => return Err(path.build_error(Errno::EXIST, "already exists")),
+            None if !is_truncating => return Err(path.build_error(Errno::NOENT, "does not exist")),
+            None => (None, path.open_parent().await?.0.is_writable()),
+            Some((open, status)) => {
+                path.check_regular_file(&status)?;
+                check_modifiable(&status.metadata)?;
+                let is_writable = open.file.get_capability().get_write_key().is_some();
+                let reader = VersionReader::from_latest(&open, status);
+                (Some((open, reader)), is_writable)
+            }
+        };
+        if !is_writable {
+            return Err(ClientError::PermissionDenied { required: "write" }.into());
+        }
+        let kept_base = base.as_ref().filter(|_| !is_truncating);
+        let overlay = Overlay::new(kept_base.map_or(0, |(_, reader)| reader.status.size))?;
+        Ok(Mutex::new(Self { path: path.clone(), base, overlay, has_changes: is_truncating }))
+    }
+
+    async fn read_range(&self, offset: u64, length: u64) -> Result<Bytes> {
+        let bytes = clip_range(offset, length, self.overlay.get_size());
+        let mut buffer = allocate_buffer(&bytes)?;
+        if let Some((_, reader)) = &self.base {
+            if !self.has_changes {
+                return reader.read_range(bytes).await;
+            }
+            if let Some(range) = self.overlay.find_base_range(&bytes) {
+                buffer.resize((range.start - bytes.start) as usize, 0);
+                buffer.extend_from_slice(&reader.read_range(range).await?);
+            }
+        }
+        buffer.resize((bytes.end - bytes.start) as usize, 0);
+        self.overlay.apply_changes(bytes.start, &mut buffer)?;
+        Ok(buffer.into())
+    }
+
+    /// Adds the changes to `edit`, and uploads them first if they are large.
+    async fn stage_changes(&self, file: &File, mut edit: Edit) -> Result<Edit> {
+        let (size, extents) = (self.overlay.get_size(), self.overlay.read_extents());
+        let kept_base =
+            self.base.as_ref().filter(|_| self.overlay.find_base_range(&(0..size)).is_some());
+        if kept_base.is_none() {
+            edit = mark_rewritten(edit).set_size(0);
+        }
+        if self.overlay.count_data_bytes() <= MAX_UNSTAGED_BYTES as u64
+            && self.overlay.count_ranges() <= MAX_UNSTAGED_RANGES
+        {
+            for extent in extents {
+                edit = match extent? {
+                    (bytes, Some(data)) => edit.write(bytes.start, data),
+                    (bytes, None) => edit.zero(bytes.start, bytes.end - bytes.start),
+                };
+            }
+            return Ok(edit.set_size(size));
+        }
+        let Some((_, reader)) = kept_base else {
+            let select_data = |(bytes, data): Extent| Some(bytes.start).zip(data);
+            let data = extents.filter_map(move |extent| extent.map(select_data).transpose());
+            return Ok(file.stage_replacement(size, stream::iter(data).boxed(), edit).await?);
+        };
+        let pin = file.pin_latest().await?;
+        check_unchanged(&reader.status, pin.get_status())?;
+        Ok(file.stage_extents(&pin.to_view(), size, stream::iter(extents).boxed(), edit).await?)
+    }
+
+    async fn create_file(&self) -> Result<(OpenFile, WriteReceipt)> {
+        let (parent, name) = self.path.open_parent().await?;
+        let creation = parent.begin_creation(name, FileKind::File, Precondition::Absent).await?;
+        let open = OpenFile::new(self.path.connection.clone(), creation.get_file().clone());
+        let write_contents = async {
+            let edit = self.stage_changes(&open.file, open.start_edit()).await?;
+            Ok(open.file.commit(edit).await.map_err(ClientError::into_definite)?)
+        };
+        match write_contents.await {
+            Ok(receipt) => {
+                creation.require_parent_path(self.path.get_parent_names()).link_file().await?;
+                Ok((open, receipt))
+            }
+            Err(error) => {
+                creation.discard_file().await;
+                Err(error)
+            }
+        }
+    }
+
+    async fn commit_changes(&mut self) -> Result<()> {
+        if !self.has_changes {
+            return Ok(());
+        }
+        let (open, receipt) = match &self.base {
+            None => Box::pin(self.create_file()).await?,
+            Some((open, reader)) => {
+                let edit = self.stage_changes(&open.file, open.start_edit()).await?;
+                let receipt = open.commit_edit(Some(&reader.status), edit).await?;
+                (self.base.take().expect("this arm has a base").0, receipt)
+            }
+        };
+        let reader = VersionReader::from_latest(&open, describe_contents(&receipt));
+        (self.base, self.has_changes) = (Some((open, reader)), false);
+        self.overlay.clear_changes();
+        Ok(())
+    }
+}
+
+#[pyclass(frozen, module = "truckee._native")]
+pub(crate) struct Draft(pub(crate) ProcessBound<Mutex<DraftState>>);
+
+#[pymethods]
+impl Draft {
+    fn get_size(&self, python: Python) -> Result<u64> {
+        self.0.run_operation(python, |state| async { Ok(state.lock().await.overlay.get_size()) })
+    }
+
+    fn read_range(&self, python: Python, offset: u64, length: u64) -> Result<Bytes> {
+        self.0.run_operation(python, |state| async move {
+            state.lock().await.read_range(offset, length).await
+        })
+    }
+
+    fn write_data(&self, python: Python, offset: u64, data: &[u8]) -> Result<()> {
+        self.0.run_operation(python, |state| async move {
+            if !data.is_empty() {
+                let mut state = state.lock().await;
+                let (end, range_count) =
+                    (offset.saturating_add(data.len() as u64), state.overlay.count_ranges());
+                check_limit("the file size", end, MAX_FILE_BYTES)?;
+                check_limit(
+                    "the count of unflushed ranges",
+                    range_count as u64,
+                    MAX_RANGES as u64,
+                )?;
+                state.overlay.write_data(offset, data)?;
+                state.has_changes = true;
+            }
+            Ok(())
+        })
+    }
+
+    fn set_size(&self, python: Python, size: u64) -> Result<()> {
+        check_limit("the file size", size, MAX_FILE_BYTES)?;
+        self.0.run_operation(python, |state| async move {
+            let mut state = state.lock().await;
+            state.has_changes |= size != state.overlay.get_size();
+            state.overlay.set_size(size);
+            Ok(())
+        })
+    }
+
+    fn commit_changes(&self, python: Python) -> Result<()> {
+        self.0.run_operation(python, |state| async { state.lock().await.commit_changes().await })
+    }
+}

@@ -1,0 +1,113 @@
+//! A file object's uncommitted changes, in an unnamed sparse temporary file.
+
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::{fs, io};
+
+use bytes::Bytes;
+use rangemap::RangeMap;
+
+/// The most bytes that one extent holds in memory.
+const MAX_EXTENT_BYTES: u64 = 1 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Content {
+    /// The temporary file has the bytes, at their own offset.
+    Data,
+    Zeros,
+}
+
+/// A replaced range, with its data or with `None` for zeros.
+pub(crate) type Extent = (Range<u64>, Option<Bytes>);
+
+pub(crate) struct Overlay {
+    temporary_file: fs::File,
+    /// All lie below `size`. The base version has every other byte below `size`.
+    changes: RangeMap<u64, Content>,
+    size: u64,
+}
+
+impl Overlay {
+    pub(crate) fn new(base_size: u64) -> io::Result<Self> {
+        Ok(Self {
+            temporary_file: tempfile::tempfile()?,
+            changes: RangeMap::new(),
+            size: base_size,
+        })
+    }
+
+    pub(crate) fn get_size(&self) -> u64 {
+        self.size
+    }
+
+    pub(crate) fn count_ranges(&self) -> usize {
+        self.changes.len()
+    }
+
+    pub(crate) fn count_data_bytes(&self) -> u64 {
+        let data = self.changes.iter().filter(|(_, content)| **content == Content::Data);
+        data.map(|(range, _)| range.end - range.start).sum()
+    }
+
+    pub(crate) fn set_size(&mut self, size: u64) {
+        if size > self.size {
+            self.changes.insert(self.size..size, Content::Zeros);
+        }
+        self.changes.remove(size..u64::MAX);
+        self.size = size;
+    }
+
+    /// `data` must not be empty.
+    pub(crate) fn write_data(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
+        self.temporary_file.write_all_at(data, offset)?;
+        let end = offset + data.len() as u64;
+        self.set_size(self.size.max(end));
+        self.changes.insert(offset..end, Content::Data);
+        Ok(())
+    }
+
+    /// Forgets the changes, which the base version now has.
+    pub(crate) fn clear_changes(&mut self) {
+        self.changes.clear();
+        // A failure only keeps the space until the file object is closed.
+        let _ = self.temporary_file.set_len(0);
+    }
+
+    /// Returns the smallest range with all of `bytes` that come from the base version.
+    pub(crate) fn find_base_range(&self, bytes: &Range<u64>) -> Option<Range<u64>> {
+        self.changes.gaps(bytes).reduce(|first, last| first.start..last.end)
+    }
+
+    /// Applies the changes to `buffer`, which has the bytes from `offset` on.
+    pub(crate) fn apply_changes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let bytes = offset..offset + buffer.len() as u64;
+        for (range, content) in self.changes.overlapping(&bytes) {
+            let (start, end) = (range.start.max(bytes.start), range.end.min(bytes.end));
+            let part = &mut buffer[(start - offset) as usize..(end - offset) as usize];
+            match content {
+                Content::Data => self.temporary_file.read_exact_at(part, start)?,
+                Content::Zeros => part.fill(0),
+            }
+        }
+        Ok(())
+    }
+
+    /// Yields the changes in ascending order.
+    pub(crate) fn read_extents(&self) -> Box<dyn Iterator<Item = io::Result<Extent>> + Send + '_> {
+        Box::new(self.changes.iter().flat_map(move |(range, &content)| {
+            let step = if content == Content::Data { MAX_EXTENT_BYTES } else { range.end };
+            let read_extent =
+                move |start| self.read_extent(start..range.end.min(start + step), content);
+            range.clone().step_by(step as usize).map(read_extent)
+        }))
+    }
+
+    fn read_extent(&self, bytes: Range<u64>, content: Content) -> io::Result<Extent> {
+        if content == Content::Zeros {
+            return Ok((bytes, None));
+        }
+        let mut data = vec![0; (bytes.end - bytes.start) as usize];
+        self.temporary_file.read_exact_at(&mut data, bytes.start)?;
+        Ok((bytes, Some(data.into())))
+    }
+}

@@ -1,0 +1,42 @@
+"""A grid of real server processes, from the `truckee` command on the PATH."""
+
+import contextlib
+import json
+import os
+import pathlib
+import signal
+import subprocess
+from collections.abc import Iterator
+
+
+class LocalGrid:
+    def __init__(self, directory: pathlib.Path) -> None:
+        self.directory = directory
+        self.config_path = directory / "client.toml"
+
+    def run_command(self, *arguments: str, data: bytes = b"") -> bytes:
+        environment = {**os.environ, "TRUCKEE_CONFIG": str(self.config_path)}
+        result = subprocess.run(
+            ["truckee", *arguments], input=data, env=environment, capture_output=True
+        )
+        assert result.returncode == 0, result.stderr.decode()
+        return result.stdout
+
+    def start_servers(self) -> None:
+        self.run_command("local", "up", str(self.directory), "--servers=10", "--no-manager")
+
+    def stop_servers(self) -> None:
+        self.run_command("local", "down", str(self.directory))
+
+    @contextlib.contextmanager
+    def pause_servers(self, server_count: int) -> Iterator[None]:
+        """Each server is in its own rack, and holds a share of every file."""
+        status = json.loads(self.run_command("local", "status", str(self.directory), "--json"))
+        process_ids = [server["pid"] for server in status["servers"][:server_count]]
+        for process_id in process_ids:
+            os.kill(process_id, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for process_id in process_ids:
+                os.kill(process_id, signal.SIGCONT)

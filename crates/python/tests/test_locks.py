@@ -1,0 +1,53 @@
+"""Locks among clients and among threads."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import truckee
+
+
+def test_lock_refuses_other_clients(path: truckee.Path, rival_path: truckee.Path) -> None:
+    file, rival = path.open_file(), rival_path.open_file()
+    with file.lock() as lock:
+        assert lock.is_held()
+        assert [holder.is_shared for holder in rival.list_lock_holders()] == [False]
+        with pytest.raises(truckee.LockedError):
+            rival.write(0, b"x")
+        for other in [rival, path.open_file()]:
+            with pytest.raises(truckee.LockedError):
+                other.lock(shared=True, timeout=0)
+        path.write_bytes(b"take two")
+        file.write(0, b"T")
+    assert not lock.is_held()
+    with rival.lock(shared=True, timeout=30), file.lock(shared=True, timeout=30):
+        assert rival.read(0, 8) == b"Take two"
+
+
+def test_locked_increments_are_never_lost(path: truckee.Path, rival_path: truckee.Path) -> None:
+    path.write_text("0")
+
+    def increment_counter(counter_path: truckee.Path) -> None:
+        for _ in range(5):
+            with counter_path.open_file().lock():
+                counter_path.write_text(str(int(counter_path.read_text()) + 1))
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(increment_counter, [path, path, rival_path, rival_path]))
+    assert path.read_text() == "20"
+
+
+def test_broken_lock_cannot_overwrite_its_successor(
+    path: truckee.Path, rival_path: truckee.Path
+) -> None:
+    file, rival = path.open_file(), rival_path.open_file()
+    with file.lock() as lock:
+        rival.break_locks()
+        with rival.lock():
+            rival.write(5, b"two")
+        with pytest.raises(truckee.ConflictError):
+            file.write(5, b"old")
+        with pytest.raises(truckee.ConflictError):
+            path.write_bytes(b"old")
+        assert not lock.is_held()
+    assert path.read_bytes() == b"take two"

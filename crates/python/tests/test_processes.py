@@ -1,0 +1,65 @@
+"""The GIL, signals, `fork` and background renewals."""
+
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+
+import pytest
+
+import truckee
+
+FORK_PROGRAM = """
+import os, sys, truckee
+path = truckee.Client().get_path(sys.argv[1])
+file = path.open_file()
+lock = file.lock()
+if os.fork() == 0:
+    try:
+        file.write(0, b"child")
+    except truckee.ForkError as error:
+        print(error)
+    print(truckee.Client().get_path(sys.argv[1]).read_text())
+    sys.exit()
+assert os.wait()[1] == 0
+assert lock.is_held()
+file.write(5, b"two")
+lock.release()
+"""
+
+
+def test_child_gets_a_clear_error_and_can_connect_itself(path: truckee.Path) -> None:
+    command = [sys.executable, "-W", "ignore", "-c", FORK_PROGRAM, str(path)]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=120, cwd="/")
+    assert (result.returncode, result.stderr) == (0, "")
+    assert "do not survive a fork" in result.stdout
+    assert result.stdout.endswith("take one\n")
+    assert path.read_bytes() == b"take two"
+
+
+def test_waiting_call_releases_the_gil(path: truckee.Path, rival_path: truckee.Path) -> None:
+    threading.Timer(0.5, rival_path.open_file().lock().release).start()
+    with path.open_file().lock(timeout=60) as lock:
+        assert lock.is_held()
+
+
+def test_signal_interrupts_a_waiting_call(path: truckee.Path, rival_path: truckee.Path) -> None:
+    file = path.open_file()
+    previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    try:
+        with rival_path.open_file().lock(), pytest.raises(KeyboardInterrupt):
+            threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGUSR1]).start()
+            file.lock(timeout=60)
+    finally:
+        signal.signal(signal.SIGUSR1, previous_handler)
+    with file.lock(timeout=60) as lock:
+        assert lock.is_held()
+
+
+def test_lock_is_renewed_between_calls(path: truckee.Path) -> None:
+    command = ["truckee", "write", str(path), "--offset=0"]
+    with path.open_file().lock():
+        time.sleep(14)  # An unrenewed lease ends after 12 s.
+        assert subprocess.run(command, input=b"x", capture_output=True).returncode == 3

@@ -1,0 +1,45 @@
+"""Retained versions."""
+
+import pytest
+
+import truckee
+from local_grid import LocalGrid
+
+
+def test_save_can_be_read_and_restored_without_two_racks(
+    grid: LocalGrid, path: truckee.Path
+) -> None:
+    file = path.open_file()
+    path.write_bytes(b"take two!")
+    with grid.pause_servers(2):
+        [retained] = file.list_versions()
+        assert (retained.version, retained.size, retained.name) == (1, 8, None)
+        assert retained.expiry_time > retained.replaced_time
+        assert path.read_text(version=1) == "take one"
+        file.restore_version(1)
+        assert path.read_bytes() == b"take one"
+        assert path.read_bytes(version=file.list_versions()[0].version) == b"take two!"
+
+
+def test_only_first_overwrites_retain(path: truckee.Path, rival_path: truckee.Path) -> None:
+    file = path.open_file()
+    file.write(0, b"1")
+    own_version = file.write(0, b"2")
+    rival_version = rival_path.open_file().write(0, b"3")
+    file.write(0, b"4", retry=True)
+    file.write(0, b"5")
+    assert [entry.version for entry in file.list_versions()] == [rival_version, own_version, 1]
+
+
+def test_named_version_lasts_until_deleted(path: truckee.Path) -> None:
+    file = path.open_file()
+    version = file.keep_version("approved")
+    file.truncate(0)
+    named = [entry for entry in file.list_versions() if entry.name == "approved"]
+    assert [(entry.version, entry.expiry_time) for entry in named] == [(version, None)]
+    assert path.read_bytes(version=version) == b"take one"
+    file.delete_version(version)
+    with pytest.raises(truckee.VersionNotRetainedError):
+        path.read_bytes(version=version)
+    file.delete_all_versions()
+    assert file.list_versions() == []
