@@ -52,4 +52,4 @@ that call `shutil.copyfile` while another mount rewrites the file with changing 
 
 The empty store was a misreading: `fuse_write_update_attr` raises the size only if a byte was written. The kernel ignores a short
 read if the attributes changed while it was in flight. Once the version is fixed, the mount delays such changes, which is why the
-repeated read succeeds. It cannot see a read that is still in the kernel's queue, and no notification lowers a size, so a narrow race remains.
+repeated read succeeds. It cannot see a read that is still in the kernel's queue, and no notification lowers a size, so a narrow race remained. [Verifying the size](bugs/78-copy-has-old-length-and-new-bytes.md) has since replaced all four designs.

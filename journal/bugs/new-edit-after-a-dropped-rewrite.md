@@ -11,7 +11,7 @@ Its next read continued in them, so a copy had parts of both.
 until one starts at offset 0. The process's edits fail through every descriptor, until it reads the file again or replaces it. Writable mappings fail for good.
 
 **What failed.** A first fix marked only the writable descriptor that had read, and any read cleared that. A second missed `SEEK_END`, and took a readahead for a reload.
-A store through a later mapping still succeeds, and has an expected failure: its page read equals a reload.
+A store through a later mapping succeeded until [bug 80](80-cached-pages-of-a-dropped-rewrite.md) was fixed.
 
 **Cost.** A program that follows such a file, as `tail -f` does, gets an error. A mapping can raise `SIGBUS`.
 

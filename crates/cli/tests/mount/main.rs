@@ -22,6 +22,7 @@ mod linearizability;
 mod lock_sizes;
 mod locks;
 mod mappings;
+mod page_copies;
 mod paths;
 mod programs;
 mod recovery;

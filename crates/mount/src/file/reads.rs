@@ -1,5 +1,7 @@
 //! Reads and seeks through a descriptor.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, Whence};
 use truckee_client::ReadSource;
@@ -53,61 +55,44 @@ impl Volume {
         let open_file = self.open_files.get_handle(handle)?;
         let reader = open_file.page_reader.as_ref().unwrap_or(&open_file.reader);
         if let ReadSource::Pinned(pin) = reader.get_source() {
-            self.share_page_base(
-                &open_file,
-                Contents::new(open_file.node.get_file_id(), pin.get_status()),
-            );
+            let contents = Contents::new(open_file.node.get_file_id(), pin.get_status());
+            for other in self.list_other_readers(&open_file) {
+                other.base.record_cached_pages(contents);
+            }
             return self.read_file(handle, offset, length, caller).await;
         }
         let bytes = offset..offset.saturating_add(length.into());
-        let sizes = open_file.node.state.lock().recent_sizes.clone();
-        let min_size = sizes.iter().copied().min().unwrap_or(0);
-        let is_first_readahead =
-            open_file.session.is_first_page_read(open_file.node.number, caller)
-                && (offset == 0 || u64::from(length) > procfs::page_size());
-        let drop_flag = open_file.find_rewrite_drop_flag();
-        let (contents, data) =
-            open_file.session.read_pages((handle, caller), reader, bytes, min_size).await?;
-        // A readahead from offset 0 is no reload.
+        let (OpenFile { session, node, .. }, drop_flag) =
+            (&*open_file, open_file.find_rewrite_drop_flag());
+        let (contents, data) = session.read_pages((handle, caller), reader, bytes).await?;
+        // A page read at offset 0 is no reload: a readahead or a store may have caused it.
         open_file.check_read_offset(offset.max(1))?;
-        // The kernel may have a larger size, and ignore this short read because of a reply to another
-        // thread. It repeats a failed readahead silently, and such replies then wait.
-        if is_first_readahead
-            && data.len() < length as usize
-            && sizes.iter().any(|size| *size > offset + data.len() as u64)
+        open_file.join_pass(contents, caller)?;
+        let other_readers = self.list_other_readers(&open_file);
+        if session.inspect_state(|state| state.has_dropped_pages(node.number) && !state.has_locks())
         {
-            return Err(Errno::EAGAIN.into());
+            other_readers.iter().try_for_each(|other| other.check_read_offset(offset.max(1)))?;
         }
-        if data.is_empty() {
-            // This reply lowers the size to `offset`, which voids the short read before it. A failed
-            // readahead changes no size, whichever reply arrives first.
-            let size = open_file
-                .session
-                .inspect_state(|state| state.get_page_cache_size(open_file.node.number));
-            if u64::from(length) > procfs::page_size() && size.is_some_and(|size| size < offset) {
-                return Err(Errno::EAGAIN.into());
-            }
-            open_file.session.wait_for_short_reads().await;
-        }
-        open_file.base.record_read(offset, data.len(), contents, open_file.session.get_size());
         let drop_flag = drop_flag.or_else(|| open_file.find_rewrite_drop_flag());
-        open_file.base.record_rewrite_read(offset, drop_flag);
+        session.set_page_drop_flag(node.number, drop_flag.clone());
+        session.verify_page_size(node).await?;
+        open_file.base.record_read(offset, data.len(), contents, open_file.session.get_size());
+        open_file.base.record_rewrite_read(offset.max(1), drop_flag.clone());
         open_file.base.record_mapping();
-        self.share_page_base(&open_file, contents);
+        for other in other_readers {
+            other.base.record_cached_pages(contents);
+            if drop_flag.is_some() && !other.base.has_read_dropped_rewrite() {
+                other.base.record_rewrite_read(offset.max(1), drop_flag.clone());
+            }
+        }
         Ok(data)
     }
 
-    /// Records that each other reader of the inode may see the pages of `contents` that `reader` has
-    /// fetched, with no request of its own.
-    fn share_page_base(&self, reader: &OpenFile, contents: Contents) {
-        for (handle, can_read, _) in self.list_access_modes(&reader.node) {
-            if can_read
-                && handle != reader.handle
-                && let Ok(other) = self.open_files.get_handle(handle)
-            {
-                other.base.record_cached_pages(contents);
-            }
-        }
+    /// Returns the descriptors that may see the pages which `reader` fetches, with no request of their own.
+    fn list_other_readers(&self, reader: &OpenFile) -> Vec<Arc<OpenFile>> {
+        let modes = self.list_access_modes(&reader.node).into_iter();
+        let others = modes.filter(|(handle, can_read, _)| *can_read && *handle != reader.handle);
+        others.flat_map(|(handle, ..)| self.open_files.get_handle(handle)).collect()
     }
 
     /// Returns the first offset from `offset` on that is data, or that is in a hole.

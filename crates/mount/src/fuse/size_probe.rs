@@ -43,6 +43,8 @@ impl Drop for RemovalReply {
 
 struct Probe {
     target: INodeNo,
+    /// Concurrent probes of `target` use different names, because Linux serializes the first lookups of one.
+    name_index: usize,
     guard_sender: Option<oneshot::Sender<InodeGuard>>,
 }
 
@@ -104,12 +106,20 @@ impl SizeProbe {
         let (sender, receiver) = oneshot::channel();
         let run_call = move || {
             let number = probe.target;
-            let mut path = self.mount_point.join(DIRECTORY_NAME);
-            path.extend((number != DIRECTORY_NUMBER).then(|| number.0.to_string()));
             // The probe returns to this thread, which drops its sender.
             let mut probe = Some(probe);
             let result = run_detached(|thread_id| {
-                self.probes.lock().extend(probe.take().map(|probe| (thread_id, probe)));
+                let mut probes = self.probes.lock();
+                let is_free = |index: &usize| {
+                    !probes.values().any(|it| (it.target, it.name_index) == (number, *index))
+                };
+                let name_index = (0..probes.len()).find(is_free).unwrap_or(probes.len());
+                probes.extend(probe.take().map(|probe| (thread_id, Probe { name_index, ..probe })));
+                drop(probes);
+                let mut path = self.mount_point.join(DIRECTORY_NAME);
+                path.extend(
+                    (number != DIRECTORY_NUMBER).then(|| format!("{}-{name_index}", number.0)),
+                );
                 let result = call(&path);
                 probe = self.probes.lock().remove(&thread_id);
                 result
@@ -126,7 +136,7 @@ impl SizeProbe {
     /// Returns once no call holds the lock of inode `number`, and holds it instead.
     pub(crate) async fn lock_inode(self: Arc<Self>, number: INodeNo) -> io::Result<InodeGuard> {
         let (sender, receiver) = oneshot::channel();
-        let probe = Probe { target: number, guard_sender: Some(sender) };
+        let probe = Probe { target: number, name_index: 0, guard_sender: Some(sender) };
         let removal = self.run_probe(probe, |path| lremovexattr(path, ATTRIBUTE_NAME));
         match receiver.await {
             Ok(guard) => Ok(guard),
@@ -153,7 +163,7 @@ impl SizeProbe {
             let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
             Ok(statx(CWD, path, flags, StatxFlags::SIZE)?.stx_size)
         };
-        self.run_probe(Probe { target: number, guard_sender: None }, get_size).await
+        self.run_probe(Probe { target: number, name_index: 0, guard_sender: None }, get_size).await
     }
 }
 
@@ -236,7 +246,8 @@ mod tests {
         let waker = Waker::from(Arc::new(DescriptorWaker { writer, result_sender }));
         let mut context = Context::from_waker(&waker);
         let (guard_sender, guard_receiver) = oneshot::channel();
-        let probe = Probe { target: INodeNo::ROOT, guard_sender: Some(guard_sender) };
+        let probe =
+            Probe { target: INodeNo::ROOT, name_index: 0, guard_sender: Some(guard_sender) };
         let mut completion =
             pin!(Arc::new(SizeProbe::new(PathBuf::new())).run_probe(probe, |_| {
                 POLL_BARRIER.wait();

@@ -125,7 +125,7 @@ impl Volume {
         {
             open_file.base.record_rewrite_read(u64::MAX, Some(drop_flag));
         }
-        let snapshot = match node.get_pin() {
+        let mut snapshot = match node.get_pin() {
             Some(pin) => pin.get_status().into(),
             None => {
                 let file = node.file.to_cached();
@@ -133,16 +133,29 @@ impl Volume {
                 snapshot?
             }
         };
+        let session = self.write_back.find_session(node.get_file_id());
+        let build_request = |size| SizeRequest {
+            inode: number,
+            size,
+            caller,
+            is_seek: handle.is_some(),
+            follows_lookup,
+        };
+        while let Some(session) = &session
+            && session.wait_for_page_users(build_request(snapshot.size)).await
+        {
+            snapshot = Box::pin(self.fetch_attributes(&node.file)).await?;
+        }
         // The kernel would adopt the size 0, and `sendfile` would report the end of the file.
         if snapshot.is_deleted && node.kind != FileKind::Directory {
             return Err(Errno::ESTALE.into());
         }
         let file_attr = self.build_file_attr(&node, snapshot);
-        if let Some(session) = self.write_back.find_session(node.get_file_id()) {
+        if let Some(session) = session {
             if handle.is_some() && node.get_pin().is_none() && !session.has_pages(number) {
                 Box::pin(node.report_growth(&session, file_attr.size)).await?;
             }
-            let (size, is_seek) = (file_attr.size, handle.is_some());
+            let size = file_attr.size;
             let is_sparse_status = !follows_lookup && file_attr.blocks < size / 512;
             let own_handles = session.inspect_state(|it| it.list_thread_handles(number, caller));
             let handles = session.inspect_state(|it| it.list_outdated_handles());
@@ -157,7 +170,7 @@ impl Volume {
                     open_file.passes.record_sparse_status(view, epoch);
                 }
             }
-            let request = SizeRequest { inode: number, size, caller, is_seek, follows_lookup };
+            let request = build_request(size);
             Box::pin(session.prepare_size_reply(request)).await?;
             session.record_known_size(request, handle);
         }

@@ -17,6 +17,7 @@ use truckee_client::{ExtentFinder, Prefetcher, ReadSource, Version, VersionView}
 use truckee_directory::Attributes;
 
 use crate::errno::Result;
+use crate::inode::contents::Contents;
 use crate::kernel::{ThreadId, is_maximal_request};
 use crate::open_file::OpenFile;
 use crate::session::barriers::{BarrierSource, Epoch};
@@ -55,8 +56,8 @@ struct Pass {
     min_seek_offset: u64,
     /// Whether the last seek has found nothing.
     is_last_seek_empty: bool,
-    /// Whether such a seek has found a hole, so that the program depends on the extents of `view`.
-    has_listed_holes: bool,
+    /// Whether the program depends on the extents of `view`: it has listed a hole, or has read pages.
+    depends_on_extents: bool,
     /// Those holes that no read has skipped yet, in ascending order.
     listed_holes: Arc<Mutex<VecDeque<Range<u64>>>>,
     /// It has the bytes before `end`, if they are at most [`MAX_HASHED_BYTES`].
@@ -112,7 +113,7 @@ impl Pass {
             self.seek_time.is_some_and(|it| self.end > 0 || it.elapsed() < MAX_START_DELAY);
         Ok(get_rewrite_time(newer) != get_rewrite_time(&self.view)
             && (self.end > MAX_HASHED_BYTES
-                || self.has_listed_holes
+                || self.depends_on_extents
                 || (needs_size && newer.get_status().size != self.view.get_status().size)
                 || blake3::hash(&newer.read(0, self.end).await?) != self.hasher.finalize()))
     }
@@ -171,7 +172,7 @@ impl Pass {
         let max_offset = self.listed_end.max(self.end);
         let is_at_boundary = !self.is_last_seek_empty && [self.end, max_offset].contains(&offset);
         (is_at_boundary || (self.min_seek_offset..=max_offset).contains(&offset))
-            && !(offset == 0 && (self.has_listed_holes || self.end > 0))
+            && !(offset == 0 && (self.depends_on_extents || self.end > 0))
     }
 
     /// Follows a seek at `offset` with `result`. Returns whether the pass continues.
@@ -188,7 +189,7 @@ impl Pass {
         let holes = &mut *self.listed_holes.lock();
         if is_data && offset < extent_end && holes.back().is_none_or(|last| last.end <= offset) {
             holes.push_back(offset..extent_end);
-            self.has_listed_holes = true;
+            self.depends_on_extents = true;
         }
         holes.len() <= MAX_LISTED_HOLE_COUNT
     }
@@ -247,6 +248,26 @@ impl OpenFile {
         }
     }
 
+    /// Precedes the reply to `reader` with pages of `contents`. A copy takes their extents from any pass that
+    /// has only made seeks, so that pass must keep their version. Fails with `ESTALE` if it has an older one.
+    pub(crate) fn join_pass(&self, contents: Contents, reader: ThreadId) -> Result<()> {
+        let mut pass = match self.passes.current.lock().as_mut().filter(|pass| !pass.has_data) {
+            None => return Ok(()),
+            Some(pass) if pass.view.get_status().content_id == contents.content_id => {
+                pass.depends_on_extents = true;
+                return Ok(());
+            }
+            Some(pass) => pass.clone(),
+        };
+        let rewrite_time =
+            Attributes::from_metadata(&self.session.get_base().metadata).rewrite_time;
+        pass.is_superseded = rewrite_time != get_rewrite_time(&pass.view);
+        match pass.is_superseded && !self.end_pass_at_barrier(&pass, Some(reader))? {
+            true => Err(Errno::ESTALE.into()),
+            false => Ok(()),
+        }
+    }
+
     fn begin_pass(view: &VersionView, epoch: Epoch) -> Pass {
         Pass {
             view: view.clone(),
@@ -256,7 +277,7 @@ impl OpenFile {
             listed_end: 0,
             min_seek_offset: 0,
             is_last_seek_empty: false,
-            has_listed_holes: false,
+            depends_on_extents: false,
             listed_holes: Arc::default(),
             hasher: Box::default(),
             state_before_skip: None,

@@ -205,6 +205,18 @@ impl State {
                 return Err((Errno::ESTALE.into(), conflict.to_string()));
             } else if let Some(failure) = descriptor.failure {
                 return Err((failure, "an earlier commit failed".into()));
+            } else if self
+                .write_back
+                .bases
+                .lock()
+                .rewrite_reads
+                .refuse_edit(descriptor.process, self.get_file_id())
+            {
+                let pid = descriptor.process.pid;
+                return Err((
+                    Errno::ESTALE.into(),
+                    format!("process {pid} has read an overwrite that was then dropped"),
+                ));
             } else if let Some(reason) = self.find_lost_lock(*handle) {
                 return Err((Errno::ESTALE.into(), reason));
             }

@@ -23,6 +23,7 @@ mod locking;
 pub(crate) mod name_check;
 mod overwrites;
 mod page_reads;
+mod page_sizes;
 mod pages;
 pub(crate) mod pass_pins;
 mod protection;

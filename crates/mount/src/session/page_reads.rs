@@ -1,16 +1,13 @@
 //! Serves reads into the page cache, and sends the notifications that `pages` calls for.
-//!
-//! The kernel's size of an inode must match the version of its pages. The mount can raise it. The
-//! kernel lowers it at a reply with attributes or at a short read, but only if no notification came
-//! while that request was in flight.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, INodeNo};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use truckee_client::{Prefetcher, VersionView};
 
 use super::Session;
@@ -26,18 +23,15 @@ const MAX_FIRST_READ_COUNT: usize = 4;
 /// How long an invalidation of the attributes waits for short reads.
 const MAX_SHORT_READ_WAIT: Duration = Duration::from_secs(5);
 const SHORT_READ_POLL_INTERVAL: Duration = Duration::from_millis(2);
-/// The kernel raises the size at once, but may then wait for the very read that is being served.
-const EXTENSION_TIMEOUT: Duration = Duration::from_millis(50);
 
 impl Session {
     /// Reads `bytes` into the page cache of the inode of `handle`, and returns them with the
-    /// contents that they come from. The kernel's size is at least `min_size`.
+    /// contents that they come from.
     pub(crate) async fn read_pages(
         self: &Arc<Self>,
         (handle, caller): (FileHandle, ThreadId),
         reader: &Prefetcher,
         bytes: Range<u64>,
-        min_size: u64,
     ) -> Result<(Contents, Bytes)> {
         let read =
             self.update_pages(|state| state.begin_page_read(handle, caller, bytes.clone()))?;
@@ -61,13 +55,7 @@ impl Session {
             match self.update_pages(|state| state.finish_page_read(read, &view, may_retry)) {
                 PageVerdict::Retry => continue,
                 PageVerdict::Refuse => return Err(Errno::ESTALE.into()),
-                PageVerdict::ServeAndFixSize if min_size < status.size => {
-                    let last_byte = view.read(status.size - 1, 1).await?[0];
-                    let extension =
-                        self.write_back.kernel.extend_size(read.inode, status.size, last_byte);
-                    timeout(EXTENSION_TIMEOUT, extension).await.unwrap_or(Ok(()))?;
-                }
-                PageVerdict::Serve | PageVerdict::ServeAndFixSize => {}
+                PageVerdict::Serve => {}
             }
             if read.can_write {
                 let view = view.clone();
@@ -77,10 +65,13 @@ impl Session {
         }
     }
 
-    /// Precedes a page read of `inode` by `caller`. Returns whether it fixes the version of the pages.
-    pub(crate) fn is_first_page_read(self: &Arc<Self>, inode: INodeNo, caller: ThreadId) -> bool {
-        self.update_pages(|state| state.finish_revalidation(inode, caller));
-        !self.has_pages(inode)
+    /// Precedes the reply with a page of `inode`, which shows the rewrite of any `drop_flag`.
+    pub(crate) fn set_page_drop_flag(
+        self: &Arc<Self>,
+        inode: INodeNo,
+        drop_flag: Option<Arc<AtomicBool>>,
+    ) {
+        self.update_pages(|state| state.set_page_drop_flag(inode, drop_flag));
     }
 
     pub(crate) fn has_pages(&self, inode: INodeNo) -> bool {
@@ -119,27 +110,24 @@ impl Session {
     /// length, so an `fstat` fails with `ESTALE`.
     pub(crate) async fn prepare_size_reply(self: &Arc<Self>, request: SizeRequest) -> Result<()> {
         let (SizeRequest { inode, size, is_seek, .. }, kernel) = (request, &self.write_back.kernel);
-        let is_part_of_open = self.update_pages(|state| state.is_part_of_open(request));
-        for (stale_inode, old_size) in self.update_pages(|state| state.take_caller_pages(request)) {
+        let (has_conflict, stale_inodes) = self.update_pages(|state| {
+            (state.has_size_conflict(request), state.take_caller_pages(request))
+        });
+        if has_conflict {
+            let (path, pid) = (
+                self.inspect_state(|state| state.path.clone()),
+                kernel.get_process_id(request.caller).pid,
+            );
+            tracing::warn!("{path} is mapped at an older size; process {pid} must open it again");
+            return Err(Errno::ESTALE.into());
+        }
+        for (stale_inode, old_size) in stale_inodes {
             if old_size < size {
                 self.raise_kernel_size(stale_inode, size).await?;
             }
             self.invalidate_inodes([stale_inode]).await;
         }
         if !is_seek && self.inspect_state(|state| state.keeps_other_version(inode, size)) {
-            if !is_part_of_open
-                && self.inspect_state(|state| {
-                    state.has_stale_pages(inode) && state.get_page_cache_size(inode) != Some(size)
-                })
-            {
-                let process = kernel.get_process_id(request.caller);
-                let path = self.inspect_state(|state| state.path.clone());
-                tracing::warn!(
-                    "{path} is mapped at an older size; process {} must open it again",
-                    process.pid
-                );
-                return Err(Errno::ESTALE.into());
-            }
             self.wait_for_short_reads().await;
             kernel.invalidate_attributes(inode)?;
         }
@@ -154,7 +142,7 @@ impl Session {
         Ok(())
     }
 
-    pub(crate) async fn wait_for_short_reads(&self) {
+    async fn wait_for_short_reads(&self) {
         let deadline = Instant::now() + MAX_SHORT_READ_WAIT;
         // A second idle poll covers a reply that is being sent, and a request that is being read.
         let mut idle_count = 0;

@@ -9,9 +9,11 @@ use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use fuser::{FileHandle, INodeNo};
+use tokio::sync::OnceCell;
 use tokio::time::Instant;
 use truckee_client::{ContentId, FileStatus, Prefetcher, ReadSource, VersionView};
 
@@ -39,11 +41,22 @@ pub(super) struct CachedPages {
     /// The reader that has since asked for the file's attributes by path. Unless that was part of an
     /// `open`, it revalidates its descriptor, and its next page read starts the latest version.
     revalidating_thread: Option<ThreadId>,
+    /// It is set once the kernel is known to have their size.
+    size_verification: Arc<OnceCell<()>>,
+    /// The flag that a drop of the uncommitted rewrite which they show sets.
+    drop_flag: Option<Arc<AtomicBool>>,
 }
 
 impl CachedPages {
     fn new(revision: Revision, pinned_reader: Option<Arc<Prefetcher>>) -> Self {
-        Self { revision, pinned_reader, is_detached: false, revalidating_thread: None }
+        Self {
+            revision,
+            pinned_reader,
+            is_detached: false,
+            revalidating_thread: None,
+            size_verification: Arc::default(),
+            drop_flag: None,
+        }
     }
 }
 
@@ -63,8 +76,6 @@ pub(super) enum PageVerdict {
     /// The inode's other pages have a version that is no longer readable.
     Refuse,
     Serve,
-    /// They are the first of an inode that has only readers, so the kernel's size may be older.
-    ServeAndFixSize,
 }
 
 /// A `getattr` by `caller` that has found `inode` with `size`.
@@ -82,6 +93,30 @@ impl State {
     /// Returns the size of the version whose pages `inode` caches.
     pub(crate) fn get_page_cache_size(&self, inode: INodeNo) -> Option<u64> {
         Some(self.pages.get(&inode)?.revision.size)
+    }
+
+    pub(super) fn find_size_verification(&self, inode: INodeNo) -> Option<Arc<OnceCell<()>>> {
+        Some(self.pages.get(&inode)?.size_verification.clone())
+    }
+
+    /// Returns whether the last pages of `inode` have shown a rewrite that was then dropped.
+    pub(crate) fn has_dropped_pages(&self, inode: INodeNo) -> bool {
+        let flag = self.pages.get(&inode).and_then(|pages| pages.drop_flag.as_ref());
+        flag.is_some_and(|flag| flag.load(Ordering::Relaxed))
+    }
+
+    /// Precedes the reply with a page of `inode`, which shows the rewrite of any `drop_flag`.
+    pub(super) fn set_page_drop_flag(
+        &mut self,
+        inode: INodeNo,
+        drop_flag: Option<Arc<AtomicBool>>,
+    ) {
+        let was_dropped = self.has_dropped_pages(inode);
+        let Some(pages) = self.pages.get_mut(&inode) else { return };
+        pages.drop_flag = drop_flag;
+        if was_dropped {
+            pages.size_verification = Arc::default();
+        }
     }
 
     fn is_changing(&self) -> bool {
@@ -140,7 +175,7 @@ impl State {
 
     /// Precedes a page read of `inode` by `caller`. Another thread's read shows that the old version
     /// is still in use.
-    pub(super) fn finish_revalidation(&mut self, inode: INodeNo, caller: ThreadId) {
+    fn finish_revalidation(&mut self, inode: INodeNo, caller: ThreadId) {
         let pages = self.pages.get_mut(&inode);
         if pages.and_then(|pages| pages.revalidating_thread.take()) == Some(caller) {
             self.pages.remove(&inode);
@@ -163,6 +198,7 @@ impl State {
         let Descriptor { inode, can_write, ref mut page_reader, .. } =
             *self.edit_descriptor(handle)?;
         page_reader.get_or_insert(caller);
+        self.finish_revalidation(inode, caller);
         if !self.commits.has_unqueued_append() {
             self.overwrites.record_page_read(inode, bytes);
         }
@@ -220,8 +256,7 @@ impl State {
         let pinned_reader = needs_pin.then(|| self.pin_view(view));
         self.pages.insert(inode, CachedPages::new(revision, pinned_reader));
         self.record_mappings(read);
-        let has_only_readers = !self.is_changing() && self.can_keep_pages(inode);
-        if has_only_readers { PageVerdict::ServeAndFixSize } else { PageVerdict::Serve }
+        PageVerdict::Serve
     }
 
     fn pin_view(&self, view: &VersionView) -> Arc<Prefetcher> {
@@ -287,15 +322,19 @@ impl State {
             && (self.can_keep_pages(inode) || !self.is_changing())
         {
             let (revision, pinned_reader) = (view.get_status().into(), Some(self.pin_view(view)));
-            self.pages.insert(inode, CachedPages { revision, pinned_reader, ..*pages });
+            self.pages
+                .entry(inode)
+                .and_modify(|it| (it.revision, it.pinned_reader) = (revision, pinned_reader));
         }
     }
 
     pub(super) fn detach_stale_inode(&mut self, inode: INodeNo, snapshot: InodeAttributes) -> bool {
         // If only this mount's changes have overtaken the lookup, the kernel ignores its size.
         let is_overtaken = snapshot.version.is_some_and(|it| it < self.last_foreign_change.version);
-        let keeps_pages = (is_overtaken || self.has_stale_pages(inode))
-            && self.keeps_other_version(inode, snapshot.size);
+        // A new descriptor's pages would continue another's copy of a dropped rewrite.
+        let keeps_pages = self.has_dropped_pages(inode)
+            || ((is_overtaken || self.has_stale_pages(inode))
+                && self.keeps_other_version(inode, snapshot.size));
         if keeps_pages {
             self.pages.entry(inode).and_modify(|pages| pages.is_detached = true);
         } else if self.has_stale_pages(inode) {
@@ -343,25 +382,47 @@ impl State {
                 && self.list_descriptors(inode).any(|it| it.can_write && it.process == *process))
     }
 
-    /// Records `request`, and returns whether it belongs to a call by path or directly follows an
-    /// `open`. Programs such as `cp` and `cat` give up if that fails.
-    pub(super) fn is_part_of_open(&mut self, request: SizeRequest) -> bool {
-        if request.follows_lookup {
-            return true;
-        }
-        self.open_times.retain(|_, time| time.elapsed() < MAX_FIRST_STATUS_DELAY);
+    /// Returns the descriptor whose `open` `request` directly follows.
+    fn find_opened_handle(&self, request: SizeRequest) -> Option<FileHandle> {
         let is_own = |it: &Descriptor| (it.inode, it.thread) == (request.inode, request.caller);
-        let mut handles = self.open_times.keys().copied();
-        let handle = handles.rfind(|handle| self.descriptors.get(handle).is_some_and(is_own));
-        if let Some(handle) = handle.filter(|_| request.caller != ThreadId::UNMAPPED) {
-            self.open_times.remove(&handle);
-        }
-        handle.is_some()
+        let recent =
+            self.open_times.iter().filter(|(_, time)| time.elapsed() < MAX_FIRST_STATUS_DELAY);
+        recent.map(|it| *it.0).rfind(|handle| self.descriptors.get(handle).is_some_and(is_own))
+    }
+
+    /// Returns whether `request` is an `fstat` of an inode whose stale pages have another size.
+    fn meets_other_size(&self, request: SizeRequest) -> bool {
+        !(request.is_seek || request.follows_lookup)
+            && self.has_stale_pages(request.inode)
+            && self.get_page_cache_size(request.inode) != Some(request.size)
+    }
+
+    /// Returns whether a mapping or a copy of the size from `request` would get the bytes of another version.
+    pub(super) fn has_size_conflict(&self, request: SizeRequest) -> bool {
+        self.meets_other_size(request) && !self.needs_latest_pages(request)
+    }
+
+    /// Returns whether `request` waits for the end of such a conflict. Once it `has_waited`, it also waits for
+    /// the descriptors that may be copying cached pages without a request.
+    pub(super) fn should_delay_status(&self, request: SizeRequest, has_waited: bool) -> bool {
+        let may_copy = |(handle, it): (&FileHandle, &Descriptor)| {
+            it.inode == request.inode && !self.open_times.contains_key(handle)
+        };
+        self.meets_other_size(request)
+            && self.find_opened_handle(request).is_some()
+            && (self.has_size_conflict(request)
+                || (has_waited && self.descriptors.iter().any(may_copy)))
     }
 
     /// Serves `request`. Returns the inodes whose pages the kernel must drop, with their old sizes.
     pub(super) fn take_caller_pages(&mut self, request: SizeRequest) -> Vec<(INodeNo, u64)> {
         let SizeRequest { inode: target, size, caller, follows_lookup, .. } = request;
+        if !follows_lookup
+            && caller != ThreadId::UNMAPPED
+            && let Some(handle) = self.find_opened_handle(request)
+        {
+            self.open_times.remove(&handle);
+        }
         self.size_replies
             .retain(|(thread, time)| *thread != caller && time.elapsed() < MAX_REPLY_DELAY);
         self.size_replies.truncate(1);

@@ -35,6 +35,7 @@ impl State {
         let has_writer = self.list_descriptors(node.number).any(|it| it.can_write);
         let is_shared = |writer: &&Descriptor| {
             writer.can_write
+                && !self.has_dropped_pages(writer.inode)
                 && writer.node.is_writable() == node.is_writable()
                 && writer.node.get_location().entry == node.get_location().entry
                 && (is_mappable(writer) || !(has_writer || self.has_stale_pages(writer.inode)))

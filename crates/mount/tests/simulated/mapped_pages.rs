@@ -4,7 +4,7 @@ use bytes::Bytes;
 use fuser::{Errno, OpenFlags, WriteFlags};
 use libc::{O_APPEND, O_RDONLY, O_RDWR, O_WRONLY};
 
-use crate::page_cache::{TwoMounts, run_with_page_cache};
+use crate::page_cache::{SECOND, TwoMounts, run_with_page_cache};
 use crate::process::{File, Process};
 
 async fn read_page(reader: Process<'_>, file: &File<'_>) -> Bytes {
@@ -99,13 +99,31 @@ fn fstat_gives_no_size_that_a_mapping_would_lack() {
     });
 }
 
-/// A known bug: an error would fail `cp` and `cat`, whose requests are the same.
 #[test]
-#[should_panic(expected = "the mapping is shorter than the size from fstat")]
 fn first_fstat_after_an_open_gives_no_size_that_a_mapping_would_lack() {
     run_with_page_cache(async |mounts| {
         let size = get_size_beside_old_pages(mounts, 0).await;
-        assert_ne!(size, Ok(6), "the mapping is shorter than the size from fstat");
+        assert_eq!(size, Err(Errno::ESTALE));
+    });
+}
+
+#[test]
+fn first_fstat_after_an_open_waits_for_a_copy_of_the_old_pages() {
+    run_with_page_cache(async |mounts| {
+        let [copier, mapper] = [1, 2].map(|pid| Process::new(&mounts.local, pid));
+        let copied = copier.open_file("file", O_RDONLY).await.unwrap();
+        read_page(copier, &copied).await;
+        let file = mapper.open_file("file", O_RDONLY).await.unwrap();
+        // This request stands for the permission check of the `open`.
+        file.get_size().await.unwrap();
+        mounts.write_remotely("file", 0, "longer").await;
+        let finish_copy = async {
+            tokio::time::sleep(SECOND).await;
+            assert_eq!(read_page(copier, &copied).await, "old");
+            copied.close_file().await.unwrap();
+        };
+        assert_eq!(tokio::join!(file.get_size(), finish_copy).0, Ok(6));
+        assert_eq!(read_page(mapper, &file).await, "longer");
     });
 }
 

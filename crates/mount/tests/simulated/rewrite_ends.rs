@@ -549,9 +549,7 @@ fn write_at_the_end_of_a_dropped_rewrite_is_refused() {
     });
 }
 
-/// A known bug: the first page read of a new mapping equals that of a reload.
 #[test]
-#[should_panic(expected = "the store is applied to other contents")]
 fn process_that_has_read_a_dropped_rewrite_cannot_edit_through_a_new_mapping() {
     run_with_page_cache(async |mounts| {
         let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;

@@ -331,3 +331,22 @@ fn aligned_read_of_a_leading_hole_keeps_the_listed_extents() {
         assert_eq!(file.read_bytes(offset, 1).await.unwrap(), "a");
     });
 }
+
+#[test]
+fn page_reads_and_the_seeks_that_guide_them_have_one_version() {
+    for has_read_page in [false, true] {
+        run_on_two_mounts(async |local, remote| {
+            write_blocks(remote, "a", [0, 3 << 20]).await;
+            let file = local.open_file("f", O_RDONLY).await.unwrap();
+            let hole_start = file.seek_extent(0, Whence::Hole).await.unwrap();
+            if has_read_page {
+                file.read_pages(0, 4096).await.unwrap();
+            }
+            write_blocks(remote, "b", [1 << 20, 3 << 20]).await;
+            match has_read_page {
+                true => assert_eq!(file.seek_extent(hole_start, Whence::Data).await, Ok(3 * MIB)),
+                false => assert_eq!(file.read_pages(0, 1).await, Err(Errno::ESTALE)),
+            }
+        });
+    }
+}

@@ -1,0 +1,111 @@
+//! Copies through the page cache, whose size and bytes must belong to one version.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::process::{Command, Stdio};
+
+use rustix::io::Errno;
+
+use crate::harness::{Mount, assert_errno, open_read_write, read_range, start_grid};
+
+const MIB: usize = 1 << 20;
+
+/// Returns what `sendfile` copies from the offset of `input`, up to `max_bytes`.
+fn send_bytes(input: &File, max_bytes: usize) -> io::Result<Vec<u8>> {
+    let (output, mut byte_count) = (tempfile::tempfile()?, 0);
+    while let count @ 1.. = rustix::fs::sendfile(&output, input, None, max_bytes - byte_count)? {
+        byte_count += count;
+    }
+    read_range(&output, 0, byte_count)
+}
+
+#[test]
+fn copy_has_the_size_of_its_version_beside_a_writable_descriptor() {
+    let (grid, root) = start_grid();
+    let [saver, copier] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    for (new_size, has_lease) in [(70_000, false), (20_010, false), (100, false), (70_000, true)] {
+        let name = format!("{new_size}-{has_lease}");
+        fs::write(saver.get_path(&name), [1; 20_000]).unwrap();
+        let (mut holder, input) =
+            (open_read_write(&copier.get_path(&name)), File::open(copier.get_path(&name)).unwrap());
+        input.metadata().unwrap();
+        fs::write(saver.get_path(&name), vec![2; new_size]).unwrap();
+        if has_lease {
+            holder.write_all(&[2]).unwrap();
+        }
+        let copy = send_bytes(&input, MIB).unwrap();
+        assert!(copy == vec![2; new_size], "the copy of {name} has {} bytes", copy.len());
+    }
+}
+
+/// Linux ignores a short read if the reply to another thread's `fstat` overtakes it.
+#[test]
+fn copy_of_a_shrunk_file_has_no_padding_during_other_status_calls() {
+    let (grid, root) = start_grid();
+    let saver = Mount::start(&grid, &root, &[]);
+    let copier = Mount::start_in_shared_namespace(&grid, &root);
+    let build_version =
+        |value: u8| vec![value; [300_000, 1500, 70_000, 20_000][usize::from(value % 4)]];
+    fs::write(saver.get_path("f"), build_version(1)).unwrap();
+    std::thread::scope(|scope| {
+        let readers = [(); 6].map(|()| {
+            scope.spawn(|| {
+                for _ in 0..500 {
+                    let copy = send_bytes(&File::open(copier.get_path("f")).unwrap(), MIB).unwrap();
+                    assert!(
+                        copy == build_version(copy[0]),
+                        "version {} has {} bytes",
+                        copy[0],
+                        copy.len()
+                    );
+                }
+            })
+        });
+        for value in (1..=252).cycle().take_while(|_| !readers.iter().all(|it| it.is_finished())) {
+            fs::write(saver.get_path("f"), build_version(value)).unwrap();
+        }
+    });
+}
+
+#[test]
+fn copy_of_cached_pages_does_not_continue_after_their_rewrite_is_dropped() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start_in_shared_namespace(&grid, &root);
+    for refill in ["none", "new descriptor", "reloaded descriptor"] {
+        let path = mount.get_path(refill);
+        fs::write(&path, vec![1; MIB]).unwrap();
+        let mut writer = Command::new("tee")
+            .arg(&path)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        // `tee` has written the first block to the file once it prints the second.
+        for _ in 0..2 {
+            writer.stdin.as_ref().unwrap().write_all(&[2; 8192]).unwrap();
+            writer.stdout.as_mut().unwrap().read_exact(&mut [0; 8192]).unwrap();
+        }
+        let [earlier, input] = [(); 2].map(|()| File::open(&path).unwrap());
+        send_bytes(&earlier, 8192).unwrap();
+        assert_eq!(send_bytes(&input, 4096).unwrap(), [2; 4096]);
+        let _input_pipe = writer.stdin.take();
+        writer.kill().and_then(|()| writer.wait()).unwrap();
+        match refill {
+            "new descriptor" => {
+                assert!(send_bytes(&File::open(&path).unwrap(), MIB).unwrap() == vec![1; MIB])
+            }
+            "reloaded descriptor" => {
+                drop(read_range(&earlier, 0, 1).and_then(|_| send_bytes(&earlier, MIB)))
+            }
+            _ => {}
+        }
+        match send_bytes(&input, MIB) {
+            // The invalidation of the pages is asynchronous.
+            Ok(rest) => assert!(
+                rest.iter().all(|byte| *byte == 2),
+                "the copy is mixed after refill {refill}"
+            ),
+            result => assert_errno(result, Errno::STALE),
+        }
+    }
+}

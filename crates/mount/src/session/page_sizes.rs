@@ -1,0 +1,96 @@
+//! Rule 3 for the page cache: the kernel's size of an inode and its pages belong to one version.
+//!
+//! `sendfile`, `copy_file_range` and mappings end at that size, and send no request for it. So no page is
+//! returned until the kernel has reported the size of its version, and no `fstat` returns another size.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fuser::{Errno, INodeNo};
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{sleep, timeout};
+
+use super::Session;
+use super::pages::SizeRequest;
+use super::write_back::STALL_TIMEOUT;
+use crate::errno::Result;
+use crate::inode::Node;
+
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const PAGE_USER_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+impl Session {
+    /// Returns once the kernel has the size of the pages of `inode`.
+    ///
+    /// The probe that changes the size then waits for the page read that is being served. So a further one
+    /// starts after each interval, and reports the result.
+    async fn probe_until_adopted(&self, inode: INodeNo) -> std::io::Result<()> {
+        let get_size = || self.get_kernel_size(inode, self.get_size());
+        let (mut probes, mut interval) = (FuturesUnordered::new(), MIN_PROBE_INTERVAL);
+        loop {
+            let old_size = get_size();
+            probes.push(self.write_back.kernel.refresh_size(inode));
+            if let Ok(Some(result)) = timeout(interval, probes.next()).await {
+                // Another process of this mount may be writing.
+                let new_size = get_size();
+                if result?.is_none_or(|it| {
+                    (old_size.min(new_size)..=old_size.max(new_size)).contains(&it)
+                }) {
+                    return Ok(());
+                }
+                sleep(interval).await;
+            }
+            interval = MAX_PROBE_INTERVAL.min(2 * interval);
+        }
+    }
+
+    /// Precedes the reply to a page read of `node`. Fails with `ESTALE` if the kernel may keep another size.
+    pub(crate) async fn verify_page_size(&self, node: &Node) -> Result<()> {
+        let inode = node.number;
+        let Some(verification) = self.inspect_state(|state| state.find_size_verification(inode))
+        else {
+            return Ok(());
+        };
+        let verify_size = async || {
+            let size = self.get_kernel_size(inode, self.get_size());
+            let is_unchanged = self.inspect_state(|it| {
+                it.size_versions.get(&inode) == Some(&it.last_foreign_change.version)
+            });
+            let (is_only_size, is_last_size) = {
+                let state = node.state.lock();
+                let is_only_size =
+                    state.extended_size <= size && state.recent_sizes.iter().all(|it| *it == size);
+                (is_only_size, state.recent_sizes.front() == Some(&size))
+            };
+            if is_unchanged || is_only_size {
+                return Ok(());
+            }
+            let probes = Box::pin(self.probe_until_adopted(inode));
+            let error = match timeout(self.get_busy_timeout() + STALL_TIMEOUT, probes).await {
+                Ok(Ok(())) => return Ok(()),
+                // No probe succeeds after a lazy unmount.
+                Ok(Err(_)) if is_last_size => return Ok(()),
+                Ok(Err(error)) => error,
+                Err(elapsed) => elapsed.into(),
+            };
+            let path = &node.get_location().path;
+            tracing::error!(
+                "cannot read the pages of {path}: cannot set its size to {size}: {error}"
+            );
+            Err(Errno::ESTALE.into())
+        };
+        verification.get_or_try_init(verify_size).await.copied()
+    }
+
+    /// Delays the first `fstat` after an `open` while other processes use pages of another size, because `cp`
+    /// and `cat` give up if it fails. Returns whether it did.
+    pub(crate) async fn wait_for_page_users(self: &Arc<Self>, request: SizeRequest) -> bool {
+        let mut has_waited = false;
+        while self.inspect_state(|state| state.should_delay_status(request, has_waited)) {
+            sleep(PAGE_USER_POLL_INTERVAL).await;
+            has_waited = true;
+        }
+        has_waited
+    }
+}

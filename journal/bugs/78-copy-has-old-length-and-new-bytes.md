@@ -1,0 +1,19 @@
+# `cp` wrote a new version's bytes at the old length
+
+**Found by.** A model tester.
+
+**Symptom.** Another mount saved a longer version between a copier's `fstat` and its first `sendfile` or `copy_file_range`, while any local process had the file open for writing. 47 of 509 `cp` runs were cut short, and exited with 0.
+
+**Cause.** The first page read raised the kernel's size with `FUSE_NOTIFY_STORE`. That overwrites a cached byte, which could undo a store into a mapping, so it was skipped beside a writer.
+Nothing checked its result after 50 ms. Lowering the size relied on a short read, which Linux ignores if another reply has overtaken it.
+
+**Fix.** If the kernel may have another size, no page is returned until the mount has looked the inode up through its own mount point, and `statx` has shown the size of the pages. Otherwise the read fails with `ESTALE`.
+This works in both directions, so it replaces the notification, two deliberate failures of a readahead and a wait, which had only narrowed `sendfile`'s zero padding.
+
+The lookup that changes the size then waits for the page that is being read. So a second lookup reports the result, under another name.
+
+**What failed.** The suggested fix, the notification beside idle writers too, was rejected for the byte that it overwrites. A stress test of 3,000 copies did not reproduce the padding before the fix. The kernel of the file system simulation, which ignores every short read, does.
+
+**Cost.** After a change of the size, the first page read starts two or more probes and waits at least 1 ms.
+
+**Test.** `page_copies::copy_has_the_size_of_its_version_beside_a_writable_descriptor` in `crates/cli/tests/mount`, which copied 20,000 of 70,000 bytes.
