@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use truckee_client::{Edit, Error, File};
-use truckee_protocol::{FileRequest, Reply};
+use truckee_protocol::{FileRequest, Reply, ServerStatus};
 use truckee_testkit::{
     FIRST_REMOVAL_RESERVE_SEED, GridOptions, PowerLoss, SimulatedGrid, run_seeds, run_simulation,
 };
@@ -163,12 +163,22 @@ fn writes_are_refused_while_four_servers_are_full() {
         let (file, _) = create_filled_file(&grid, KIB).await;
         fill_disks(&file).await;
         delay_three_servers(&grid, Duration::from_millis(3));
-        for attempt in 0..150 {
+        let mut refusal_count = 0;
+        for _ in 0..150 {
             let result = reopen_file(&grid, &file).await.append(vec![1; 1 << 18]).await;
-            // A checkpoint can free the space for a few more appends.
-            let is_admitted = result.is_ok() && attempt < 100;
-            assert!(is_admitted || matches!(result, Err(Error::DiskFull { .. })), "{result:?}");
+            if matches!(result, Err(Error::DiskFull { .. })) {
+                refusal_count += 1;
+                continue;
+            }
+            // A checkpoint can free space at any time. One of the four servers has then accepted the
+            // append, which takes 125 KiB, with half of its reserve still free.
+            let had_space = (0..4).map(|server| grid.get_store_usage(server)).any(|usage| {
+                usage.free_bytes + 128 * KIB
+                    >= ServerStatus::compute_reserve(usage.capacity_bytes) / 2
+            });
+            assert!(result.is_ok() && had_space, "{result:?}");
         }
+        assert!(refusal_count >= 50, "{refusal_count} of 150 appends were refused");
         assert!(grid.get_store_usage(0).free_bytes > 2 * MIB, "the writes used the reserve");
         file.set_size(0).await.unwrap();
     });
