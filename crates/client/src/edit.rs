@@ -8,6 +8,7 @@ use bytes::Bytes;
 use truckee_format::{Change, MAX_FILE_BYTES, MAX_METADATA_BYTES, SignedRoot, Version};
 use truckee_protocol::Priority;
 
+use crate::extended_attributes::ExtendedAttributeUpdate;
 use crate::versions::ListChange;
 use crate::write::StagedBlocks;
 use crate::{ContentId, Error, Result};
@@ -88,6 +89,7 @@ pub enum Retention {
 pub struct Edit {
     pub(crate) steps: Vec<Step>,
     pub(crate) metadata: Option<MetadataUpdate>,
+    pub(crate) extended_attributes: Option<ExtendedAttributeUpdate>,
     pub(crate) base_version: Option<Version>,
     pub(crate) retries_conflicts: bool,
     pub(crate) deletes_file: bool,
@@ -233,7 +235,7 @@ impl Edit {
     }
 
     pub(crate) fn is_lease_exempt(&self) -> bool {
-        self.ignores_leases && self.steps.is_empty()
+        self.ignores_leases && self.steps.is_empty() && self.extended_attributes.is_none()
     }
 
     pub(crate) fn ends_at_size_zero(&self) -> bool {
@@ -243,7 +245,10 @@ impl Edit {
 
     /// Returns whether the edit must have a version to itself.
     pub(crate) fn requires_own_batch(&self) -> bool {
-        self.base_version.is_some() || self.list_change.is_some() || self.staged.is_some()
+        self.base_version.is_some()
+            || self.list_change.is_some()
+            || self.staged.is_some()
+            || self.extended_attributes.is_some()
     }
 
     /// Returns whether the edit may follow `earlier` in one version. A save may not replace contents
@@ -285,7 +290,9 @@ impl Edit {
                 Step::Zero { offset, length } => *offset..offset.saturating_add(*length),
                 Step::SetSize(size) => *size..u64::MAX,
                 Step::Append(_) => continue,
-                Step::Restore(_) if self.steps.len() == 1 => continue,
+                Step::Restore(_) if self.steps.len() == 1 && self.extended_attributes.is_none() => {
+                    continue;
+                }
                 Step::Restore(_) => {
                     return Err(Error::Rejected { reason: "a restore cannot have further steps" });
                 }

@@ -49,7 +49,7 @@ impl FileStatus {
 }
 
 /// Versions of one file with equal identifiers have equal bytes. Writing the same bytes again gives
-/// a new identifier, and changing only the metadata does not.
+/// a new identifier, and changing only the metadata or extended attributes does not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ContentId {
     size: u64,
@@ -68,7 +68,10 @@ impl ContentId {
     pub const EMPTY: Self = Self { size: 0, tree_root: Hash::HOLE };
 
     pub(crate) fn from_root(root: &SignedRoot) -> Self {
-        Self { size: root.size, tree_root: root.tree_root }
+        match root.size {
+            0 => Self::EMPTY,
+            size => Self { size, tree_root: root.content_root.unwrap_or(root.tree_root) },
+        }
     }
 }
 

@@ -226,7 +226,7 @@ impl File {
         TreeSource::from_root(Some(root), lane, self.shared.timeout)
     }
 
-    fn get_range_reader(&self) -> Result<RangeReader<'_>> {
+    pub(crate) fn get_range_reader(&self) -> Result<RangeReader<'_>> {
         Ok(RangeReader {
             remote: &self.shared.remote,
             cache: &self.shared.cache,
@@ -309,7 +309,7 @@ impl File {
 #[derive(Clone)]
 pub struct VersionView {
     pub(crate) file: File,
-    root: Arc<SignedRoot>,
+    pub(crate) root: Arc<SignedRoot>,
     status: FileStatus,
     /// For a retained version, a root whose list has it.
     listing_root: Option<Arc<SignedRoot>>,

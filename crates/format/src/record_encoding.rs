@@ -36,6 +36,7 @@ struct AddedFields<'a, R> {
     retained: R,
     writer_name: Cow<'a, Option<SealedName>>,
     extended_attribute_bytes: u32,
+    content_root: Option<Hash>,
 }
 
 /// A reference to a retained list.
@@ -61,6 +62,7 @@ impl<R: RetainedField> AddedFields<'_, R> {
             retained: R::EMPTY_LIST,
             writer_name: Cow::Owned(None),
             extended_attribute_bytes: 0,
+            content_root: None,
         }
     }
 
@@ -106,7 +108,8 @@ impl BorshSerialize for BodyFields<'_> {
 
 impl ProposalBody {
     fn get_added_fields(&self) -> AddedFields<'_, RetainedUpdate> {
-        let Self { kind, withdrawn_digest, stamp, extended_attribute_bytes, .. } = *self;
+        let Self { kind, withdrawn_digest, stamp, extended_attribute_bytes, content_root, .. } =
+            *self;
         let (retained, writer_name) = (self.retained.clone(), Cow::Borrowed(&self.writer_name));
         AddedFields {
             kind,
@@ -115,6 +118,7 @@ impl ProposalBody {
             retained,
             writer_name,
             extended_attribute_bytes,
+            content_root,
         }
     }
 
@@ -172,6 +176,7 @@ impl BorshDeserialize for Proposal {
             retained: added.retained,
             writer_name: added.writer_name.into_owned(),
             extended_attribute_bytes: added.extended_attribute_bytes,
+            content_root: added.content_root,
         };
         let is_repeated = record_version == RecordVersion::V2 && bool::deserialize_reader(reader)?;
         let proposal = Self { ballot, body, is_repeated };
@@ -182,7 +187,8 @@ impl BorshDeserialize for Proposal {
 
 impl Root {
     fn get_added_fields(&self) -> AddedFields<'_, Hash> {
-        let Self { kind, withdrawn_digest, stamp, extended_attribute_bytes, .. } = *self;
+        let Self { kind, withdrawn_digest, stamp, extended_attribute_bytes, content_root, .. } =
+            *self;
         let (retained, writer_name) = (self.retained_digest, Cow::Borrowed(&self.writer_name));
         AddedFields {
             kind,
@@ -191,6 +197,7 @@ impl Root {
             retained,
             writer_name,
             extended_attribute_bytes,
+            content_root,
         }
     }
 }
@@ -236,6 +243,7 @@ impl BorshDeserialize for Root {
             retained_digest: added.retained,
             writer_name: added.writer_name.into_owned(),
             extended_attribute_bytes: added.extended_attribute_bytes,
+            content_root: added.content_root,
         })
     }
 }

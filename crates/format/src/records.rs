@@ -81,6 +81,9 @@ pub struct ProposalBody {
     pub writer_name: Option<SealedName>,
     /// The length of the extended attributes at [`EXTENDED_ATTRIBUTE_OFFSET`].
     pub extended_attribute_bytes: u32,
+    /// The tree root of the last version that changed the contents, if only extended attributes have
+    /// changed the tree since. A writer that changes the contents must clear it.
+    pub content_root: Option<Hash>,
 }
 
 /// Why a proposal is malformed.
@@ -168,6 +171,7 @@ impl ProposalBody {
             ),
             writer_name: parent.and_then(|root| root.writer_name.clone()),
             extended_attribute_bytes: parent.map_or(0, |root| root.extended_attribute_bytes),
+            content_root: parent.and_then(|root| root.content_root),
         }
     }
 
@@ -260,6 +264,7 @@ impl ProposalBody {
             retained_digest: self.retained.compute_digest(),
             writer_name: self.writer_name.clone(),
             extended_attribute_bytes: self.extended_attribute_bytes,
+            content_root: self.content_root,
         }
     }
 }
@@ -318,6 +323,8 @@ pub struct Root {
     pub writer_name: Option<SealedName>,
     /// The length of the extended attributes at [`EXTENDED_ATTRIBUTE_OFFSET`].
     pub extended_attribute_bytes: u32,
+    /// See [`ProposalBody::content_root`].
+    pub content_root: Option<Hash>,
 }
 
 impl Signable for Root {

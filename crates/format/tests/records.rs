@@ -196,7 +196,12 @@ fn largest_root_has_max_root_bytes() {
     let name = "n".repeat(MAX_NAME_BYTES);
     let writer_name =
         create_key().get_read_key().seal_name(&name, &Entropy::from_seed([0; 32])).ok();
-    let root = Root { writer_name, withdrawn_digest: Some(Hash::HOLE), ..build_root() };
+    let root = Root {
+        writer_name,
+        withdrawn_digest: Some(Hash::HOLE),
+        content_root: Some(Hash::HOLE),
+        ..build_root()
+    };
     assert_eq!(encode_to_vec(&sign_record(root)).len(), MAX_ROOT_BYTES);
 }
 
@@ -242,7 +247,7 @@ fn decoding_rejects_version_2_of_a_v1_record() {
     assert_eq!(std::mem::replace(&mut bytes[0], 2), 1);
     for (stamp, expected) in [(0_u64, false), (1, true)] {
         let added_bytes =
-            encode_to_vec(&(ProposalKind::Legacy, 0_u8, stamp, Hash::HOLE, 0_u8, 0_u32));
+            encode_to_vec(&(ProposalKind::Legacy, 0_u8, stamp, Hash::HOLE, 0_u8, 0_u32, 0_u8));
         assert_eq!(
             borsh::from_slice::<Root>(&[&bytes[..], &added_bytes].concat()).is_ok(),
             expected

@@ -26,7 +26,8 @@ impl RemoteFile {
             let placement = round.get_placement();
             let (quorums, all_shares) = (placement.quorums, placement.get_all_shares());
             // No proposal leaves before W shares store its parent, unless it discards the contents.
-            if root.size == 0 || self.get_highest_version() > root.version {
+            let is_empty = root.size == 0 && root.extended_attribute_bytes == 0;
+            if is_empty || self.get_highest_version() > root.version {
                 return Ok(());
             }
             round.send_to_shares(all_shares, &FileRequest::Inspect);

@@ -12,11 +12,14 @@ use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use tokio::io::AsyncRead;
 use tokio::task::spawn_blocking;
 use tokio_util::io::StreamReader;
-use truckee_client::{Edit, Error as ClientError, File, StreamPosition};
+use truckee_client::{Edit, Error as ClientError, ExtendedAttributes, File, StreamPosition};
 use truckee_directory::{
     Attributes, Directory, Entry, Error, FileKind, Precondition, is_read_only_mode,
 };
 
+use super::extended_attributes::{
+    add_extended_attributes, read_local_attributes, write_local_attributes,
+};
 use super::{Copier, MAX_SMALL_FILE_BYTES, Node, Slot};
 use crate::transfer::sparse::{MAX_DENSE_BYTES, is_sparse, stream_extents};
 use crate::transfer::{AttributePolicy, LocalTarget, OpenVersion, sync_parent};
@@ -54,7 +57,12 @@ impl Copier {
                 if metadata.is_symlink() {
                     let text = fs::read_link(path)?.into_os_string().into_vec();
                     return self
-                        .upload_file(Contents::Dense(Box::new(&text[..])), attributes, slot)
+                        .upload_file(
+                            Contents::Dense(Box::new(&text[..])),
+                            attributes,
+                            ExtendedAttributes::new(),
+                            slot,
+                        )
                         .await;
                 }
                 ensure!(metadata.is_file(), "it is not a regular file, directory or symbolic link");
@@ -67,7 +75,9 @@ impl Copier {
                     },
                     false => Contents::Dense(Box::new(file)),
                 };
-                return self.upload_file(contents, attributes, slot).await;
+                return self
+                    .upload_file(contents, attributes, read_local_attributes(path)?, slot)
+                    .await;
             }
         };
         if let Slot::Entry(parent, name) = &slot {
@@ -86,6 +96,7 @@ impl Copier {
             attributes.kind != FileKind::Directory,
             "its entry and its attributes differ in type"
         );
+        let extended_attributes = version.read_extended_attributes().await?;
         let _permit = acquire_permit(size).await;
         let is_link = matches!(slot, Slot::LocalLink(_));
         let (Slot::Local(path) | Slot::LocalLink(path)) = slot else {
@@ -99,7 +110,7 @@ impl Copier {
                     Contents::Dense(Box::new(StreamReader::new(chunks)))
                 }
             };
-            return self.upload_file(contents, attributes, slot).await;
+            return self.upload_file(contents, attributes, extended_attributes, slot).await;
         };
         if attributes.kind == FileKind::Symlink {
             ensure!(
@@ -126,6 +137,9 @@ impl Copier {
             false => LocalTarget::open(&path).await?,
         };
         let destination = target.into_destination(policy)?;
+        if let Some(file) = destination.get_regular_file() {
+            write_local_attributes(file, &path, &extended_attributes)?;
+        }
         destination.write_version(&version).await?;
         destination.finish().await
     }
@@ -134,6 +148,7 @@ impl Copier {
         &self,
         contents: Contents<'_>,
         attributes: Attributes,
+        extended_attributes: ExtendedAttributes,
         slot: Slot,
     ) -> Result<()> {
         let Slot::Entry(parent, name) = slot else { bail!("the destination needs a name") };
@@ -143,6 +158,7 @@ impl Copier {
         );
         let write_data = async |file: &File| {
             let settings = Edit::new().set_metadata(attributes.to_metadata());
+            let settings = add_extended_attributes(settings, extended_attributes);
             match contents {
                 Contents::Dense(data) => {
                     file.write_stream(StreamPosition::Replace, data, settings).await

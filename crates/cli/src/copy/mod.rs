@@ -1,5 +1,6 @@
 //! Copies trees between local directories and the grid.
 
+mod extended_attributes;
 mod file;
 
 use std::ffi::OsStr;
@@ -13,9 +14,12 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::task::spawn_blocking;
-use truckee_client::{Capability, Edit, FileId};
+use truckee_client::{Capability, Edit, ExtendedAttributes, FileId};
 use truckee_directory::{Attributes, Directories, Directory, Entry, FileKind, escape_name};
 
+use self::extended_attributes::{
+    add_extended_attributes, read_local_attributes, write_local_attributes,
+};
 use crate::directories::ensure_directory;
 use crate::exit::AppliedSteps;
 use crate::output::escape_path;
@@ -126,7 +130,7 @@ async fn prepare_grid_directory(
     if restrict_mode(PERMISSION_BITS, source_mode) != PERMISSION_BITS {
         let restrict =
             move |stored: &mut Attributes| stored.mode = restrict_mode(stored.mode, source_mode);
-        update_attributes(&directory, restrict).await?;
+        update_attributes(&directory, ExtendedAttributes::new(), restrict).await?;
         steps.record_step();
     }
     Ok(directory)
@@ -134,16 +138,22 @@ async fn prepare_grid_directory(
 
 async fn update_attributes(
     directory: &Directory,
+    extended_attributes: ExtendedAttributes,
     update: impl Fn(&mut Attributes) + Send + Sync + 'static,
 ) -> Result<()> {
     let edit = Attributes::update_in_edit(Edit::new().retry_on_conflict(), update);
-    directory.get_file().commit(edit).await?;
+    directory.get_file().commit(add_extended_attributes(edit, extended_attributes)).await?;
     Ok(())
 }
 
 /// Applies `attributes`, and makes the directory `path` durable.
-fn finish_local_directory(path: &Path, attributes: &Attributes) -> io::Result<()> {
+fn finish_local_directory(
+    path: &Path,
+    attributes: &Attributes,
+    extended_attributes: &ExtendedAttributes,
+) -> io::Result<()> {
     let directory = fs::File::open(path)?;
+    write_local_attributes(&directory, path, extended_attributes)?;
     apply_attributes(&directory, attributes)?;
     directory.sync_all()?;
     sync_parent(path)
@@ -204,7 +214,10 @@ impl Copier {
         }
     }
 
-    async fn list_children(&self, source: &Node) -> Result<(Attributes, Vec<(Vec<u8>, Node)>)> {
+    async fn list_children(
+        &self,
+        source: &Node,
+    ) -> Result<(Attributes, ExtendedAttributes, Vec<(Vec<u8>, Node)>)> {
         let mut children = Vec::new();
         match source {
             Node::Local(path, metadata) => {
@@ -217,7 +230,11 @@ impl Copier {
                 }
                 // Names that are adjacent in a directory share its pages.
                 children.sort_by(|left, right| left.0.cmp(&right.0));
-                Ok((source.build_local_attributes(metadata)?, children))
+                Ok((
+                    source.build_local_attributes(metadata)?,
+                    read_local_attributes(path)?,
+                    children,
+                ))
             }
             Node::Grid(capability, _) => {
                 let directory = self.directories.open_root(capability).await?;
@@ -228,8 +245,9 @@ impl Copier {
                         Node::Grid(entry.get_capability()?, entry.kind),
                     ));
                 }
-                let status = directory.get_file().get_status().await?;
-                Ok((Attributes::from_metadata(&status.metadata), children))
+                let view = directory.get_file().fetch_latest_view().await?;
+                let attributes = Attributes::from_metadata(&view.get_status().metadata);
+                Ok((attributes, view.read_extended_attributes().await?, children))
             }
         }
     }
@@ -241,7 +259,7 @@ impl Copier {
         depth: usize,
         ancestors: &[FileId],
     ) -> Result<()> {
-        let (attributes, children) = self.list_children(&source).await?;
+        let (attributes, extended_attributes, children) = self.list_children(&source).await?;
         let is_merge = matches!(&slot, Slot::Root(_) | Slot::LocalRoot(_))
             || matches!(&slot, Slot::Local(path) if depth == 0 && path.is_dir());
         if let Slot::LocalLink(path) = &slot {
@@ -310,11 +328,17 @@ impl Copier {
         match target {
             _ if is_merge => {}
             Slot::Local(path) | Slot::LocalLink(path) | Slot::LocalRoot(path) => {
-                spawn_blocking(move || finish_local_directory(&path, &attributes)).await??;
+                spawn_blocking(move || {
+                    finish_local_directory(&path, &attributes, &extended_attributes)
+                })
+                .await??;
             }
             Slot::Root(directory) | Slot::Entry(directory, _) => {
                 let attributes = Attributes { kind: FileKind::Directory, ..attributes };
-                update_attributes(&directory, move |stored| *stored = attributes).await?;
+                update_attributes(&directory, extended_attributes, move |stored| {
+                    *stored = attributes
+                })
+                .await?;
             }
         }
         Ok(())

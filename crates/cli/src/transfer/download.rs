@@ -126,6 +126,11 @@ impl Destination {
         Ok(Self { file, name: STANDARD_OUTPUT_NAME.into(), replacement: None })
     }
 
+    /// Returns the temporary file, unless the destination is a pipe or a device.
+    pub fn get_regular_file(&self) -> Option<&File> {
+        self.replacement.is_some().then_some(&self.file)
+    }
+
     /// Appends `bytes`. In a regular file, a chunk of zeros becomes a hole.
     pub async fn write_bytes(&self, bytes: Bytes) -> Result<()> {
         if self.replacement.is_some() && is_all_zeros(&bytes) {

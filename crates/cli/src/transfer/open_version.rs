@@ -2,25 +2,26 @@
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
-use truckee_client::{File, FileStatus, PinnedReader, Result};
+use truckee_client::{ExtendedAttributes, File, FileStatus, PinnedReader, Result, VersionView};
 
 /// A file up to this size arrives in one round trip, with no pin.
 const MAX_UNPINNED_BYTES: u64 = 256 << 10;
 
 /// One version of a file.
 pub enum OpenVersion {
-    Buffered(FileStatus, Bytes),
+    Buffered(VersionView, Bytes),
     Pinned(PinnedReader),
 }
 
 impl OpenVersion {
     pub async fn open_latest(file: &File) -> Result<Self> {
         let result = file.read(0, MAX_UNPINNED_BYTES).await?;
-        match file.get_newest_view().map(|view| view.get_status().clone()) {
-            Some(status)
-                if status.version == result.version && status.size <= MAX_UNPINNED_BYTES =>
+        match file.get_newest_view() {
+            Some(view)
+                if view.get_status().version == result.version
+                    && result.size <= MAX_UNPINNED_BYTES =>
             {
-                Ok(Self::Buffered(status, result.data))
+                Ok(Self::Buffered(view, result.data))
             }
             _ => Ok(Self::Pinned(file.pin_latest().await?)),
         }
@@ -28,8 +29,15 @@ impl OpenVersion {
 
     pub fn get_status(&self) -> &FileStatus {
         match self {
-            Self::Buffered(status, _) => status,
+            Self::Buffered(view, _) => view.get_status(),
             Self::Pinned(reader) => reader.get_status(),
+        }
+    }
+
+    pub async fn read_extended_attributes(&self) -> Result<ExtendedAttributes> {
+        match self {
+            Self::Buffered(view, _) => view.read_extended_attributes().await,
+            Self::Pinned(reader) => reader.to_view().read_extended_attributes().await,
         }
     }
 

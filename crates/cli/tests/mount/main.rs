@@ -13,6 +13,7 @@ mod capacity;
 mod conflicts;
 mod environments;
 mod exits;
+mod extended_attributes;
 mod faults;
 mod files;
 mod harness;

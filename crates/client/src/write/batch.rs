@@ -13,6 +13,7 @@ use truckee_transport::Direction;
 use super::contention::Contention;
 use super::driver::Driver;
 use super::encoder::{EncodedPlan, encode_plan};
+use super::extended_attributes::{check_attribute_overlap, plan_extended_attributes};
 use super::host::WriteContext;
 use super::plan::Plan;
 use super::upload::Records;
@@ -330,6 +331,9 @@ impl<'a> Batch<'a> {
             Plan::new(self.context.remote.get_encoding(), head.map_or(0, |root| root.size));
         let mut sizes = Vec::with_capacity(self.edits.len());
         let (key, mut metadata) = (self.context.key.get_read_key(), None);
+        let check_size = |size| {
+            check_attribute_overlap(size, head.map_or(0, |root| root.extended_attribute_bytes))
+        };
         let mut remaining = std::mem::take(&mut self.edits).into_iter();
         while let Some(queued) = remaining.next() {
             let update_metadata = |size| {
@@ -342,7 +346,12 @@ impl<'a> Batch<'a> {
                 }
                 Ok(size)
             };
-            match queued.edit.compute_size(plan.get_size()).and_then(update_metadata) {
+            match queued
+                .edit
+                .compute_size(plan.get_size())
+                .and_then(check_size)
+                .and_then(update_metadata)
+            {
                 Ok(size) => {
                     plan.apply_edit(&queued.edit);
                     sizes.push(size);
@@ -364,10 +373,19 @@ impl<'a> Batch<'a> {
         &mut self,
         head: Option<&Arc<SignedRoot>>,
     ) -> Result<Option<Candidate>> {
-        let Some((plan, sizes, metadata)) = self.plan_edits(head) else { return Ok(None) };
+        let Some((mut plan, sizes, metadata)) = self.plan_edits(head) else { return Ok(None) };
+        let Some(first) = self.edits.first() else { return Ok(None) };
+        let planning = plan_extended_attributes(&self.context, head, &first.edit, &mut plan);
+        let new_attribute_bytes = match planning.await {
+            Err(_) if self.head_state != HeadState::Fresh => {
+                self.head_state = HeadState::Suspect;
+                return Ok(None);
+            }
+            result => result?,
+        };
         let layout = plan.compute_layout();
         let change_count = layout.count_changes();
-        if self.edits.is_empty() || (change_count > MAX_CHANGE_COUNT && self.edits.len() > 1) {
+        if change_count > MAX_CHANGE_COUNT && self.edits.len() > 1 {
             self.result.oversized_edits = std::mem::take(&mut self.edits);
             return Ok(None);
         }
@@ -386,6 +404,13 @@ impl<'a> Batch<'a> {
         }
         if self.has_steps() {
             body.writer_name = Some(self.context.writer_name.clone());
+        }
+        if let Some(byte_count) = new_attribute_bytes {
+            body.extended_attribute_bytes = byte_count;
+            let unchanged_head = head.filter(|_| !self.has_steps());
+            body.content_root = unchanged_head.map(|root| ContentId::from_root(root).tree_root);
+        } else if !body.changes.is_empty() {
+            body.content_root = None;
         }
         if let [Step::Restore(root)] = &first.steps[..] {
             body.extended_attribute_bytes = root.extended_attribute_bytes;

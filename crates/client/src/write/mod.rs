@@ -17,6 +17,7 @@ mod contention;
 mod driver;
 mod encoder;
 mod exchange;
+mod extended_attributes;
 mod host;
 mod plan;
 mod queue;

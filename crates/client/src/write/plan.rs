@@ -5,10 +5,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use rangemap::RangeMap;
-use truckee_format::{Change, Encoding, Hash, NodeId, SEGMENT_LIMIT, SegmentRange};
+use truckee_format::{
+    Change, EXTENDED_ATTRIBUTE_OFFSET, Encoding, Hash, NodeId, SEGMENT_LIMIT, SegmentRange,
+};
 
 use crate::Edit;
 use crate::edit::{Step, locate_staged_bytes};
+use crate::extended_attributes::locate_extended_attributes;
 
 /// The offset and the bytes of a write, or `None` for zeros. Later steps may have replaced a part of it.
 type Source = Option<(u64, Bytes)>;
@@ -119,6 +122,20 @@ impl Plan {
             }
             self.size = step.compute_size(self.size);
         }
+    }
+
+    /// Replaces `old_byte_count` bytes of encoded extended attributes with `data`, after all edits.
+    pub(super) fn replace_extended_attributes(&mut self, old_byte_count: u32, data: Bytes) {
+        let byte_count = data.len() as u64;
+        let [end, old_end] = [byte_count, old_byte_count.into()]
+            .map(|count| locate_extended_attributes(&self.encoding, count).end);
+        let freed_nodes = SegmentRange::new(end.min(old_end), old_end).list_covering_nodes();
+        self.staged_changes
+            .extend(freed_nodes.into_iter().map(|node| Change { node, hash: Hash::HOLE }));
+        self.replace_bytes(
+            EXTENDED_ATTRIBUTE_OFFSET..EXTENDED_ATTRIBUTE_OFFSET + byte_count,
+            Some(data),
+        );
     }
 
     fn remove_extents(&mut self, bytes: &Range<u64>) {

@@ -4,6 +4,7 @@ mod administration;
 mod deletions;
 mod durability;
 mod endless_copies;
+mod extended_attributes;
 mod failures;
 mod fragmented_copies;
 mod handover;

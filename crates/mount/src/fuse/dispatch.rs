@@ -14,8 +14,8 @@ use fuser::{
     Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation,
     INodeNo, InitFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags,
     ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock,
-    ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, Request, RequestId, SecurityContext, SetAttr,
-    Whence, WriteFlags,
+    ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId,
+    SecurityContext, SetAttr, Whence, WriteFlags, XattrFlags,
 };
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -75,6 +75,16 @@ fn send_status(reply: ReplyEmpty, result: Result<()>) {
 fn send_data(reply: ReplyData, result: Result<Bytes>) {
     match result {
         Ok(data) => reply.data(&data),
+        Err(Failure(errno)) => reply.error(errno),
+    }
+}
+
+/// A `buffer_size` of 0 asks only for the length of the result.
+fn send_attribute_bytes(reply: ReplyXattr, buffer_size: u32, result: Result<Vec<u8>>) {
+    match result {
+        Ok(bytes) if buffer_size == 0 => reply.size(bytes.len() as u32),
+        Ok(bytes) if bytes.len() <= buffer_size as usize => reply.data(&bytes),
+        Ok(_) => reply.error(Errno::ERANGE),
         Err(Failure(errno)) => reply.error(errno),
     }
 }
@@ -145,6 +155,23 @@ impl Dispatcher {
         self.run_request(|volume| {
             run_until_killed(get_caller(request), interrupt.clone(), serve(volume, interrupt))
                 .map(move |()| _ = interrupts.lock().remove(&id))
+        });
+    }
+
+    fn set_extended_attribute(
+        &self,
+        request: &Request,
+        number: INodeNo,
+        name: &OsStr,
+        value: Option<Vec<u8>>,
+        flags: XattrFlags,
+        reply: ReplyEmpty,
+    ) {
+        let (name, caller) = (name.as_bytes().to_vec(), get_caller(request));
+        self.run_interruptible(request, async move |volume, _| {
+            let call = InodeCall { number, caller, handle: None, is_exclusive: false };
+            let change = Box::pin(volume.set_extended_attribute(number, name, value, flags));
+            send_status(reply, volume.write_back.run_inode_call(call, change).await);
         });
     }
 
@@ -541,8 +568,38 @@ impl Filesystem for Dispatcher {
         self.set_lock(request, handle, lock, waits, reply);
     }
 
-    fn removexattr(&self, request: &Request, _: INodeNo, _: &OsStr, reply: ReplyEmpty) {
-        self.size_probe.serve_removal(get_caller(request), RemovalReply(Some(reply)));
+    fn getxattr(&self, _: &Request, number: INodeNo, name: &OsStr, size: u32, reply: ReplyXattr) {
+        let name = name.as_bytes().to_vec();
+        self.run_request(async move |volume| {
+            send_attribute_bytes(reply, size, volume.get_extended_attribute(number, &name).await);
+        });
+    }
+
+    fn listxattr(&self, _: &Request, number: INodeNo, size: u32, reply: ReplyXattr) {
+        self.run_request(async move |volume| {
+            send_attribute_bytes(reply, size, volume.list_extended_attributes(number).await);
+        });
+    }
+
+    fn setxattr(
+        &self,
+        request: &Request,
+        number: INodeNo,
+        name: &OsStr,
+        value: &[u8],
+        flags: XattrFlags,
+        _: u32,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.set_extended_attribute(request, number, name, Some(value.to_vec()), flags, reply);
+    }
+
+    fn removexattr(&self, request: &Request, number: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        if self.size_probe.find_target(get_caller(request)).is_some() {
+            return self.size_probe.serve_removal(get_caller(request), RemovalReply(Some(reply)));
+        }
+        self.set_extended_attribute(request, number, name, None, XattrFlags::empty(), reply);
     }
 
     fn opendir(&self, _: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {

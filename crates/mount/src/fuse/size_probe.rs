@@ -144,7 +144,7 @@ impl SizeProbe {
         }
     }
 
-    /// Serves a request by `caller` to remove an extended attribute, of which the mount has none.
+    /// Serves the request of the probing thread `caller` to remove an extended attribute.
     pub(crate) fn serve_removal(&self, caller: ThreadId, reply: RemovalReply) {
         let sender = self.probes.lock().get_mut(&caller.0).and_then(|it| it.guard_sender.take());
         if let Some(sender) = sender {

@@ -55,12 +55,16 @@ impl LockedShare<'_> {
         report.fast_votes.acceptance.take_if(|_| !store.is_durable(self.store.get_log_position()));
         let is_root_durable =
             access == ReadAccess::Full && store.is_durable(self.store.get_root_log_position());
+        let attribute_segment_count = self.store.get_applied_root().map_or(0, |root| {
+            root.encoding.count_segments(root.extended_attribute_bytes.into()) as u32
+        });
         let head = HeadReply {
             version,
             is_root_durable,
             grants_cache_lease,
-            segment_count: (self.store.get_applied_version() == version)
-                .then(|| self.store.count_applied_records() as u32),
+            segment_count: (self.store.get_applied_version() == version).then(|| {
+                (self.store.count_applied_records() as u32).saturating_sub(attribute_segment_count)
+            }),
             report,
             data: is_cached.then(RangeData::default),
         };

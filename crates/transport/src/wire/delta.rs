@@ -105,6 +105,7 @@ impl Reference {
                     retained,
                     writer_name,
                     extended_attribute_bytes,
+                    content_root,
                 } = &proposal.body;
                 let is_successor = proposal.ballot == self.proposal.ballot
                     && *uses_reserve == self.uses_reserve
@@ -114,6 +115,7 @@ impl Reference {
                     && *retained == RetainedUpdate::Unchanged(root.retained_digest)
                     && *writer_name == previous.writer_name
                     && *extended_attribute_bytes == previous.extended_attribute_bytes
+                    && content_root.is_none()
                     && previous.version.0.checked_add(1) == Some(version.0)
                     && *parent == root.compute_digest();
                 let delta = is_successor.then(|| ProposalDelta {
@@ -169,6 +171,7 @@ impl Reference {
             retained: RetainedUpdate::Unchanged(root.retained_digest),
             writer_name: previous.writer_name.clone(),
             extended_attribute_bytes: previous.extended_attribute_bytes,
+            content_root: None,
         };
         let proposal = Proposal { ballot: self.proposal.ballot.clone(), body, is_repeated: false };
         Some(FileRequest::Propose {
@@ -358,7 +361,7 @@ mod tests {
 
     #[test]
     fn proposal_that_does_not_follow_the_reference_is_sent_whole() -> io::Result<()> {
-        let modifications: [fn(&mut Proposal); 12] = [
+        let modifications: [fn(&mut Proposal); 13] = [
             |proposal| proposal.body.file_id.0.0[0] ^= 1,
             |proposal| proposal.ballot.content.counter += 1,
             |proposal| proposal.body.version.0 += 1,
@@ -371,6 +374,7 @@ mod tests {
             |proposal| proposal.body.retained = RetainedUpdate::Replaced(Arc::default()),
             |proposal| proposal.body.writer_name = borsh::from_slice(&[0; 4]).ok(),
             |proposal| proposal.body.extended_attribute_bytes = 1,
+            |proposal| proposal.body.content_root = Some(Hash::HOLE),
         ];
         for modify_proposal in modifications {
             let mut fixture = Fixture::default();

@@ -1,0 +1,102 @@
+//! `getxattr`, `listxattr`, `setxattr` and `removexattr`.
+
+use std::time::SystemTime;
+
+use fuser::{Errno, INodeNo, XattrFlags};
+use tokio::time::{Instant, sleep};
+use truckee_client::{Edit, Error, ExtendedAttributes};
+
+use crate::errno::Result;
+use crate::lock::contention::RELEASE_DELAY;
+use crate::volume::Volume;
+use crate::write::attribute_change::AttributeChange;
+
+const EXISTS_REASON: &str = "the extended attribute exists";
+const MISSING_REASON: &str = "the extended attribute does not exist";
+
+/// Any writer can store any name, so the mount exposes none that the kernel interprets. That also
+/// answers the queries for `security.capability`, SELinux labels and ACLs without a round trip.
+fn check_name(name: &[u8]) -> Result<()> {
+    if name.starts_with(b"user.") || name == b"security.NTACL" {
+        Ok(())
+    } else {
+        Err(Errno::EOPNOTSUPP.into())
+    }
+}
+
+impl Volume {
+    async fn read_extended_attributes(&self, number: INodeNo) -> Result<ExtendedAttributes> {
+        let node = self.get_node(number)?;
+        Ok(match node.get_pin() {
+            Some(pin) => pin.to_view().read_extended_attributes().await?,
+            None => node.file.to_cached().read_extended_attributes().await?,
+        })
+    }
+
+    /// Returns the value of the extended attribute `name` of inode `number`.
+    pub async fn get_extended_attribute(&self, number: INodeNo, name: &[u8]) -> Result<Vec<u8>> {
+        check_name(name)?;
+        Ok(Box::pin(self.read_extended_attributes(number))
+            .await?
+            .remove(name)
+            .ok_or(Errno::ENODATA)?)
+    }
+
+    /// Returns the names of the extended attributes of inode `number`, each followed by NUL.
+    pub async fn list_extended_attributes(&self, number: INodeNo) -> Result<Vec<u8>> {
+        let names = self.read_extended_attributes(number).await?.into_keys();
+        Ok(names
+            .filter(|name| check_name(name).is_ok())
+            .flat_map(|name| name.into_iter().chain([0]))
+            .collect())
+    }
+
+    /// Sets the extended attribute `name` of inode `number`, or removes it if `value` is `None`. The
+    /// change is durable when this returns, and precedes any buffered write. Like a write, it waits for
+    /// another client's lease.
+    pub async fn set_extended_attribute(
+        &self,
+        number: INodeNo,
+        name: Vec<u8>,
+        value: Option<Vec<u8>>,
+        flags: XattrFlags,
+    ) -> Result<()> {
+        check_name(&name)?;
+        let node = self.get_node(number)?;
+        if !node.is_writable() {
+            return Err(Errno::EACCES.into());
+        }
+        let must_exist = value.is_none() || flags.contains(XattrFlags::XATTR_REPLACE);
+        let edit = Edit::new().update_extended_attributes(move |attributes| {
+            let previous = match &value {
+                Some(value) => attributes.insert(name.clone(), value.clone()),
+                None => attributes.remove(&name),
+            };
+            match previous {
+                Some(_) if flags.contains(XattrFlags::XATTR_CREATE) => {
+                    Err(Error::Rejected { reason: EXISTS_REASON })
+                }
+                None if must_exist => Err(Error::Rejected { reason: MISSING_REASON }),
+                _ => Ok(()),
+            }
+        });
+        let change = AttributeChange { change_time: Some(SystemTime::now()), ..Default::default() };
+        let edit = change.extend_edit(edit, SystemTime::UNIX_EPOCH).retry_on_conflict();
+        let deadline = Instant::now() + self.directories.get_options().busy_timeout;
+        loop {
+            let pause = match self.write_back.find_session(node.get_file_id()) {
+                Some(session) => Some(session.pause_commits().await?),
+                None => None,
+            };
+            let Err(error) = node.file.commit(edit.clone()).await else { return Ok(()) };
+            drop(pause);
+            match error {
+                Error::Leased { .. } if Instant::now() < deadline => sleep(RELEASE_DELAY).await,
+                Error::Rejected { reason: EXISTS_REASON } => return Err(Errno::EEXIST.into()),
+                Error::Rejected { reason: MISSING_REASON } => return Err(Errno::ENODATA.into()),
+                Error::TooLarge { .. } => return Err(Errno::ENOSPC.into()),
+                error => return Err(error.into()),
+            }
+        }
+    }
+}
