@@ -22,8 +22,11 @@ struct Export {
 
 impl Export {
     fn start(grid: &Grid, target: &str, address: &str) -> Self {
-        let mut process =
-            grid.build_command(&["nbd", target, "--listen", address]).spawn().unwrap();
+        Self::start_with_arguments(grid, &["nbd", target, "--listen", address])
+    }
+
+    fn start_with_arguments(grid: &Grid, arguments: &[&str]) -> Self {
+        let mut process = grid.build_command(arguments).spawn().unwrap();
         let (mut log, mut line) = (BufReader::new(process.stderr.take().unwrap()), String::new());
         log.read_line(&mut line).unwrap();
         let mut export = Self { process, log, uri: String::new() };
@@ -228,4 +231,34 @@ fn rival_writer_makes_fio_fail_and_keeps_the_last_version() {
     );
     let log = export.stop_process();
     assert!(log.contains("another writer has changed the file"), "{log}");
+}
+
+#[test]
+fn export_retains_the_image_at_its_first_write_and_another_serves_that_version() {
+    let (grid, image) = (Grid::start(), generate_data(8 << 20));
+    let capability = grid.put_data(&image);
+    let export = Export::start(&grid, &capability, "127.0.0.1:0");
+    fs::write(grid.get_path("new.img"), generate_data(8 << 20)).unwrap();
+    run_tool(&grid, &format!("nbdcopy new.img {}", export.uri)).expect_text();
+    // Naming a version is no conflict for the export.
+    grid.run(&["version", "keep", &capability, "--name", "installed"]).expect_text();
+    run_tool(&grid, &format!("nbdcopy new.img {}", export.uri)).expect_text();
+    assert_eq!(export.stop_process(), "");
+    let listing: Value = grid.run(&["version", "list", &capability, "--json"]).expect_json();
+    assert_eq!(listing["versions"].as_array().unwrap().len(), 2, "{listing}");
+
+    grid.run(&["truncate", &capability, "--size", "1MiB"]).expect_text();
+    let version = listing["versions"][1]["version"].to_string();
+    let arguments = ["nbd", &capability, "--listen", "127.0.0.1:0", "--at-version", &version];
+    let export = Export::start_with_arguments(&grid, &arguments);
+    run_tool(&grid, &format!("nbdinfo --is read-only {}", export.uri)).expect_text();
+    let copy_image = || run_tool(&grid, &format!("nbdcopy {} -", export.uri));
+    assert!(copy_image().expect_bytes() == image);
+    grid.run(&["version", "delete", &capability, &version]).expect_text();
+    wait_until("reads of the deleted version fail", || {
+        let outcome = copy_image();
+        assert!(image.starts_with(&outcome.stdout));
+        outcome.exit_code != Some(0)
+    });
+    assert!(export.stop_process().contains("is not retained"));
 }

@@ -106,8 +106,8 @@ fn deleted_expired_and_unknown_versions_are_errors() {
     run_line(&grid, "version delete main:scene 1").expect_text();
     run_line(&grid, "truncate main:scene --size 4 --trash-retention 1s").expect_text();
     run_line(&grid, "truncate main:scene --size 3 --trash-retention 0s").expect_text();
-    wait_until("version 3 has expired", || list_versions(&grid).len() == 1);
-    for version in [0, 1, 3, 4, u64::MAX] {
+    wait_until("version 4 has expired", || list_versions(&grid).len() == 1);
+    for version in [0, 1, 3, 4, 5, u64::MAX] {
         let message = format!("version {version} is not retained");
         for command in [
             "get main:scene output --at-version",
@@ -120,7 +120,7 @@ fn deleted_expired_and_unknown_versions_are_errors() {
     }
     assert!(!grid.get_path("output").exists());
     assert_version(&grid, 2, b"two");
-    assert_version(&grid, 5, b"thr");
+    assert_version(&grid, 6, b"thr");
     run_line(&grid, "version keep main:scene --name final").expect_text();
     run_line(&grid, "version delete main:scene --all").expect_text();
     assert!(list_versions(&grid).is_empty());

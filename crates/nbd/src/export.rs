@@ -16,8 +16,8 @@ use tokio::time::Instant;
 use tokio_util::io::StreamReader;
 use tokio_util::task::AbortOnDropHandle;
 use truckee_client::{
-    Client, Edit, Error, ExtentFinder, File, MAX_UNSTAGED_BYTES, PrefetchBudget, Prefetcher,
-    ReadSource, StreamPosition,
+    Client, Edit, Error, ExtentFinder, File, MAX_UNSTAGED_BYTES, PinnedReader, PrefetchBudget,
+    Prefetcher, ReadSource, Retention, StreamPosition,
 };
 use truckee_directory::{Directories, READ_ONLY_REASON, check_modifiable, touch_metadata};
 
@@ -61,6 +61,7 @@ pub struct Export {
     /// For a writable export, an exclusive handle: it fails for good once another writer changes
     /// the bytes.
     file: File,
+    source: ReadSource,
     /// It is `None` for a read-only export.
     lease: Option<ExportLease>,
     info: ExportInfo,
@@ -148,9 +149,11 @@ impl Export {
             (Some(lease), status)
         };
         let preferred_block_bytes = file.get_encoding().segment_bytes() as u32;
+        let file = file.to_content_exclusive(&status);
         Ok(Self {
             directories,
-            file: file.to_content_exclusive(&status),
+            source: ReadSource::Latest(file.clone()),
+            file,
             lease,
             info: ExportInfo { size: status.size, is_read_only, preferred_block_bytes },
             read_outage: OutageClock::new(options.outage_timeout),
@@ -164,8 +167,21 @@ impl Export {
         })
     }
 
+    /// Exports the version of `reader`, which is one of `file`, read-only.
+    pub async fn open_version(
+        client: &Client,
+        file: File,
+        reader: PinnedReader,
+        options: ExportOptions,
+    ) -> Result<Self, Error> {
+        let export =
+            Self::open(client, file, ExportOptions { is_read_only: true, ..options }).await?;
+        let info = ExportInfo { size: reader.get_status().size, ..export.info };
+        Ok(Self { info, source: ReadSource::Pinned(Arc::new(reader)), ..export })
+    }
+
     pub(crate) fn create_read_state(&self) -> ReadState {
-        let source = ReadSource::Latest(self.file.clone());
+        let source = self.source.clone();
         let prefetcher = Prefetcher::new(source.clone(), self.prefetch_budget.clone())
             .with_max_distance(MAX_PREFETCH_DISTANCE_BYTES);
         ReadState { prefetcher, extents: Arc::new(ExtentFinder::new(source)) }
@@ -198,7 +214,7 @@ impl Export {
 
     /// Returns the attributes for a new connection. A read-only export follows the file's size.
     pub(crate) async fn fetch_info(&self) -> Result<ExportInfo, Error> {
-        if !self.info.is_read_only {
+        if !self.info.is_read_only || matches!(self.source, ReadSource::Pinned(_)) {
             return Ok(self.info);
         }
         let status = self.retry_operation(Instant::now(), || self.file.get_status()).await?;
@@ -248,6 +264,9 @@ impl Export {
                 prefetcher.read_if_sequential(offset..offset + length).await?
             {
                 return Ok((data, view.get_status().size));
+            }
+            if let ReadSource::Pinned(reader) = &self.source {
+                return Ok((Box::pin(reader.read(offset, length)).await?, self.info.size));
             }
             if length < MIN_TRANSFER_READ_BYTES {
                 return self.file.read_bytes(offset, length).await;
@@ -370,6 +389,7 @@ impl Export {
                 lease.ensure_held(&self.file).await?;
                 let edit =
                     build_edit().await?.update_metadata(|metadata| Ok(touch_metadata(metadata)));
+                let edit = edit.retain_parent(Retention::AfterOtherClient);
                 self.directories.commit_edit(&self.file, edit).await
             };
             let error = match commit.await {

@@ -9,8 +9,9 @@ use nix::unistd::{User, geteuid};
 use truckee_listener::bind_listeners;
 use truckee_nbd::{Export, ExportOptions, ListenAddress, Listener};
 
+use crate::directories::TrashOptions;
 use crate::metrics::MetricsOptions;
-use crate::options::GlobalOptions;
+use crate::options::{GlobalOptions, VersionOptions};
 use crate::output::print_message;
 use crate::runtime::{Threading, build_runtime, run_future};
 use crate::session::{connect_client, open_target};
@@ -42,6 +43,10 @@ pub struct Arguments {
     #[arg(long, value_name = "COUNT", default_value = "1", value_parser = parse_thread_count)]
     threads: NonZeroUsize,
     #[command(flatten)]
+    version: VersionOptions,
+    #[command(flatten)]
+    trash: TrashOptions,
+    #[command(flatten)]
     metrics: MetricsOptions,
 }
 
@@ -69,17 +74,23 @@ impl Arguments {
             let client = connect_client(options)?;
             client.get_pool().set_bulk_runtime(transfer_runtime.handle().clone());
             self.metrics.start_listener(&client).await?;
+            self.trash.apply_retention(&client);
             let file = open_target(&client, &self.target).await?;
+            let reader = self.version.open_version(&file).await?;
             let listener = self.bind_listener().await;
             let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
-            let (is_read_only, outage_timeout) = (self.read_only, self.outage_timeout);
+            let (is_read_only, outage_timeout) =
+                (self.read_only || reader.is_some(), self.outage_timeout);
             if !is_read_only && io::stderr().is_terminal() {
                 for holder in file.list_leases().await.unwrap_or_default() {
                     print_message(format_args!("the file is locked by {holder}"));
                 }
             }
-            let export =
-                Export::open(&client, file, ExportOptions { is_read_only, outage_timeout }).await?;
+            let settings = ExportOptions { is_read_only, outage_timeout };
+            let export = match reader {
+                Some(reader) => Export::open_version(&client, file, reader, settings).await?,
+                None => Export::open(&client, file, settings).await?,
+            };
             let shutdown = listen_for_shutdown()?;
             if !listener.is_local()? {
                 print_message(
