@@ -151,29 +151,44 @@ impl Client {
             return Err(Error::Deleted);
         }
         read_key.decrypt_metadata(&highest.metadata)?;
-        let (highest_known_version, mut first_error) = (highest.version, None);
+        let (highest_known_version, mut first_error) = (highest.version, None::<Error>);
         if let Selection::Version(version) = selection {
             candidates.retain(|root| root.version == version);
             if candidates.is_empty() {
                 candidates.push(survivors.find_retained_root(version).await?);
             }
         }
-        for root in candidates {
-            match survivors.stream_ranges(&root).try_for_each(async |_| Ok(())).await {
-                Ok(()) => {
-                    let holder_count = survivors.holders.len();
-                    return Ok(SalvagedVersion {
-                        highest_known_version,
-                        holder_count,
-                        survivors,
-                        root,
-                        read_key,
-                    });
+        let mut retained_versions = match selection {
+            Selection::Newest => survivors.list_retained_versions(&candidates[0].encoding),
+            _ => Vec::new(),
+        };
+        retained_versions.retain(|version| candidates.iter().all(|root| root.version != *version));
+        candidates.reverse();
+        loop {
+            let next_version = candidates.last().map(|root| root.version);
+            let root = match retained_versions.pop_if(|version| Some(*version) > next_version) {
+                Some(version) => match survivors.find_retained_root(version).await {
+                    Ok(root) => root,
+                    Err(_) => continue,
+                },
+                None => {
+                    candidates.pop().ok_or_else(|| first_error.take().expect("there is a root"))?
                 }
-                Err(error) => first_error = first_error.or(Some(error)),
+            };
+            if let Err(error) = survivors.stream_ranges(&root).try_for_each(async |_| Ok(())).await
+            {
+                first_error = first_error.or(Some(error));
+                continue;
             }
+            let holder_count = survivors.holders.len();
+            return Ok(SalvagedVersion {
+                highest_known_version,
+                holder_count,
+                survivors,
+                root,
+                read_key,
+            });
         }
-        Err(first_error.expect("there is a root"))
     }
 }
 
@@ -384,6 +399,16 @@ impl Survivors {
         }
     }
 
+    /// Returns the versions that at least k holders claim to retain, in ascending order.
+    fn list_retained_versions(&self, encoding: &Encoding) -> Vec<Version> {
+        let claims = || self.holders.iter().map(|holder| &holder.retained_versions);
+        let mut versions: BTreeSet<_> = claims().flatten().copied().collect();
+        versions.retain(|version| {
+            claims().filter(|claim| claim.contains(version)).count() >= encoding.needed_shares()
+        });
+        versions.into_iter().collect()
+    }
+
     /// Returns the writer-signed root of `version`, from the holders that retain it.
     async fn find_retained_root(&self, version: Version) -> Result<Root> {
         let holders =
@@ -566,6 +591,7 @@ impl Survivors {
             result = match self.call_in_transfer(holder.server, request, transfer).await {
                 Ok(Reply::Range(data)) => return Ok(data),
                 Ok(_) => Err(Failure::InvalidReply),
+                Err(failure @ Failure::Refused(Refusal::Forbidden)) => return Err(failure),
                 Err(failure @ Failure::Refused(_)) => Err(failure),
                 Err(failure) => {
                     holder.is_unresponsive.store(true, Ordering::Relaxed);

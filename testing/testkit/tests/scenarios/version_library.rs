@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
 use tokio::time::sleep;
 use truckee_client::{
@@ -378,5 +379,99 @@ fn deletion_frees_automatic_and_named_versions() {
         sleep(Duration::from_secs(120)).await;
         assert_eq!(grid.get_store_usage(0).record_bytes, 0);
         assert!(matches!(reader.read(0, 1).await, Err(Error::Deleted)));
+    });
+}
+
+#[test]
+fn cached_reads_and_edits_follow_random_restores() {
+    for seed in 0..8 {
+        run_simulation(async {
+            let grid = start_grid(RACK_COUNTS[seed % 4], seed as u64);
+            let (file, contents) = create_filled_file(&grid, 40 * KIB).await;
+            let clients = [reopen_file(&grid, &file).await, file];
+            // The contents of each version, from version 0 on.
+            let (mut models, mut random) = (vec![Vec::new(), contents], grid.fork_generator());
+            for _ in 0..80 {
+                let file = &clients[random.generate_index(2)];
+                let (mut model, numbers) =
+                    (models.last().unwrap().clone(), list_numbers(file).await);
+                let offset = random.generate_in(0..=50 * KIB).saturating_sub(10 * KIB) as usize;
+                let edit = match random.generate_index(3) {
+                    0 if !numbers.is_empty() => {
+                        let version = random.choose_item(&numbers);
+                        model = models[version as usize].clone();
+                        assert_version(file, version, &model).await;
+                        file.stage_restore(Version(version), Edit::new()).await.unwrap()
+                    }
+                    1 => {
+                        model.resize(offset, 0);
+                        start_save().set_size(offset as u64)
+                    }
+                    _ => {
+                        let data = random.generate_bytes(5000);
+                        model.resize(model.len().max(offset + data.len()), 0);
+                        model[offset..][..data.len()].copy_from_slice(&data);
+                        start_save().write(offset as u64, data)
+                    }
+                };
+                assert_eq!(file.commit(edit).await.unwrap().version.0, models.len() as u64);
+                for reader in &clients {
+                    assert!(reader.read(0, 64 * KIB).await.unwrap().data == model, "seed {seed}");
+                }
+                if model.is_empty() {
+                    file.keep_version("empty").await.unwrap();
+                    models.push(Vec::new());
+                }
+                models.push(model);
+            }
+        });
+    }
+}
+
+#[test]
+fn failed_saves_evict_neither_colleagues_nor_the_last_complete_version() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (own, _) = create_filled_file(&grid, 100).await;
+        let colleague = reopen_file(&grid, &own).await;
+        let rewrite_file = async |file: &File| {
+            file.commit(start_save().set_size(0).write(0, vec![1; 100])).await.unwrap()
+        };
+        let mut expected = Vec::new();
+        for _ in 0..3 {
+            expected.push(colleague.write(0, vec![2; 100]).await.unwrap().version.0);
+            for _ in 0..6 {
+                rewrite_file(&own).await;
+            }
+        }
+        expected.push(rewrite_file(&own).await.version.0);
+        for _ in 0..20 {
+            own.record_failed_save(&rewrite_file(&own).await).await.unwrap();
+        }
+        expected.reverse();
+        assert_eq!(list_numbers(&colleague).await[1..], expected);
+    });
+}
+
+#[test]
+fn salvage_falls_back_to_a_retained_version() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, contents) = create_filled_file(&grid, 8 * KIB).await;
+        save_segment(&file, 1).await;
+        sleep(Duration::from_secs(60)).await;
+        (3..10).for_each(|server| grid.kill_server(server));
+        convert_replies(&grid, &[0], |request, reply| {
+            if let Request::File(_, FileRequest::ReadRange { view: View::Version(_), .. }) = request
+            {
+                *reply = Reply::Done;
+            }
+        });
+        let salvaged = grid.create_client().salvage_file(file.get_capability()).await.unwrap();
+        assert_eq!(
+            (salvaged.get_version(), salvaged.highest_known_version),
+            (Version(1), Version(2))
+        );
+        assert!(salvaged.stream_contents().next().await.unwrap().unwrap().data == contents);
     });
 }

@@ -190,8 +190,11 @@ fn choose_eviction(candidates: &[Candidate]) -> Option<usize> {
         let precedes_halving = size / 2 >= find_max_later_size(candidates, *index);
         (!automatic.is_incomplete, precedes_halving, index + RECENT_COUNT >= candidates.len())
     };
-    let lowest_rank = indexes.iter().map(get_rank).min()?;
+    let lowest_rank @ (.., is_recent) = indexes.iter().map(get_rank).min()?;
     indexes.retain(|index| get_rank(index) == lowest_rank);
+    if is_recent {
+        return Some(indexes[0]);
+    }
     // Evicting the smallest interval relative to its age makes the intervals grow geometrically.
     let now_ms = candidates.last()?.time_ms;
     let compute_ratio = |pair: &[usize]| {

@@ -232,3 +232,11 @@ fn name_past_the_limit_is_refused() {
     history.apply_change(ListChange::DeleteAll).unwrap();
     assert!(history.list.is_empty());
 }
+
+#[test]
+fn slots_beside_colleagues_versions_go_to_the_newest_saves() {
+    let mut history = History::from_steps(&[Step { client: 1, ..REWRITE }; 2]);
+    (0..5).for_each(|_| _ = history.apply_step(REWRITE));
+    let versions = history.list.get_entries().iter().map(|entry| entry.version.0);
+    assert_eq!(versions.collect::<Vec<_>>(), [1, 2, 5, 6]);
+}
