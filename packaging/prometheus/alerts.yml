@@ -89,6 +89,12 @@ groups:
         annotations:
           summary: A restarted server lacks the peers to sync some of its shares
           runbook: docs/runbook.md#rolled-back-or-waiting-server
+      - alert: TruckeeUnrecoverableVersions
+        expr: truckee_server_unrecoverable_versions > 0 or truckee_manager_unrecoverable_versions > 0
+        for: 5m
+        annotations:
+          summary: Too few intact copies of a retained version are left
+          runbook: docs/runbook.md#unrecoverable-version
       - alert: TruckeeForkedFiles
         expr: truckee_server_forked_files > 0
         annotations:

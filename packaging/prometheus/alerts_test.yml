@@ -46,6 +46,7 @@ tests:
       - {series: truckee_server_stalled_shares, values: 2x60}
       - {series: truckee_server_rollbacks_total, values: _x30 1x30}
       - {series: truckee_server_waiting_shares, values: 4x60}
+      - {series: truckee_server_unrecoverable_versions, values: 1x60}
       - {series: truckee_server_forked_files, values: 1x60}
       - {series: truckee_server_free_bytes, values: 10x60}
       - {series: truckee_server_capacity_bytes, values: 100x60}
@@ -62,4 +63,5 @@ tests:
           - {labels: '{alertname="TruckeeDamagedData"}', value: 1}
           - {labels: '{alertname="TruckeeDiskRolledBack"}', value: 1}
           - {labels: '{alertname="TruckeeSharesWaiting"}', value: 1}
+          - {labels: '{alertname="TruckeeUnrecoverableVersions"}', value: 1}
           - {labels: '{alertname="TruckeeForkedFiles"}', value: 1}

@@ -74,6 +74,8 @@ impl SyntheticServer {
                 deleted: false,
                 needs_write_back: false,
                 has_open_proposal: false,
+                retained_bytes: 0,
+                retention: Default::default(),
                 is_uploading: false,
                 pinned_versions: Vec::new(),
             }

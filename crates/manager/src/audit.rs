@@ -10,13 +10,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, sleep_until};
-use truckee_format::{SegmentRange, ShareIndex};
-use truckee_protocol::{FileRequest, Member, Refusal, ShareSet, get_max_range_segments};
+use truckee_format::{ShareIndex, Version};
+use truckee_protocol::{Member, Refusal, ShareSet};
 use truckee_quorum::{Failure, RemoteFile};
 
 use crate::Manager;
 use crate::challenge::{Challenge, Fault, Verdict};
-use crate::file::{FileState, ShareCondition};
+use crate::file::{FileKind, FileState, ShareCondition};
 
 const MAX_CONCURRENT_AUDITS: usize = 128;
 /// The further audits of a segment, spread over the heal timeout, that a server must all fail.
@@ -31,12 +31,19 @@ const MAX_RELAPSE_COUNT: u32 = 2;
 const MAX_INCONCLUSIVE_COUNT: u32 = 24;
 const QUARANTINE_TIME: Duration = Duration::from_secs(7 * 24 * 3600);
 
+/// A segment of the latest version, or of a retained one.
+#[derive(Clone, Copy)]
+struct AuditedSegment {
+    retained_version: Option<Version>,
+    index: u64,
+}
+
 /// A member that has failed an audit.
 struct Suspect {
     file: FileState,
     index: ShareIndex,
     member: Member,
-    segment: u64,
+    segment: AuditedSegment,
 }
 
 /// One challenge, and the verdict on each member that claims or fails to deny a sound share.
@@ -109,21 +116,32 @@ impl Manager {
                     file: file.clone(),
                     index,
                     member,
-                    segment: challenge.segment,
+                    segment: AuditedSegment {
+                        retained_version: challenge.retained_version,
+                        index: challenge.segment,
+                    },
                 });
             }
         }
         suspects
     }
 
-    /// Audits one segment of the latest version, and asks the members that fail to scrub it.
+    /// Chooses a retained version for half of the audits of a live file, and for all of a deleted one.
+    fn choose_retained_version(&self, file: &FileState) -> Option<Version> {
+        let version_count = file.retained_versions.len() as u64;
+        let choice_count = version_count * if file.kind == FileKind::Deleted { 1 } else { 2 };
+        let index = (choice_count > 0).then(|| self.entropy.generate_below(choice_count))?;
+        Some(file.retained_versions.get(index as usize)?.version)
+    }
+
+    /// Audits `segment` or a random one, and asks the members that fail to scrub it.
     ///
     /// Returns `None` unless k members proved it, since only then can an honest one rebuild it.
     async fn run_audit_round(
         &self,
         remote: &RemoteFile,
         file: &mut FileState,
-        segment: Option<u64>,
+        segment: Option<AuditedSegment>,
     ) -> Option<AuditRound> {
         let mut inspection = self.inspect_file(remote, &[]).await;
         if !inspection.silent_shares.is_empty() {
@@ -134,8 +152,17 @@ impl Manager {
             inspection = self.inspect_file(remote, &silent).await;
         }
         inspection.update_file(remote, file);
-        let root = remote.get_highest_root().filter(|root| !root.deleted)?;
-        let challenge = Challenge::choose_segment(remote, &root, segment).await?;
+        let (root, segment_index) = (remote.get_highest_root()?, segment.map(|it| it.index));
+        let retained_version =
+            segment.map_or_else(|| self.choose_retained_version(file), |it| it.retained_version);
+        let challenge = match retained_version {
+            Some(version) => {
+                Box::pin(Challenge::choose_retained_segment(remote, &root, version, segment_index))
+                    .await?
+            }
+            None if root.deleted => return None,
+            None => Challenge::choose_segment(remote, &root, segment_index).await?,
+        };
         let is_audited = |index: &ShareIndex| match inspection.get_condition(*index, root.version) {
             ShareCondition::Sound => true,
             ShareCondition::Unreachable => {
@@ -144,7 +171,8 @@ impl Manager {
             ShareCondition::Behind | ShareCondition::Joining | ShareCondition::Missing => false,
         };
         let live = file.placement.get_live_shares(&self.pool.get_roster());
-        let indexes: Vec<_> = live.iter().filter(is_audited).collect();
+        let holders = retained_version.map_or(live, |it| inspection.select_version_holders(it));
+        let indexes: Vec<_> = holders.iter().filter(is_audited).collect();
         let audit_server = async |server, index| {
             // A server that restarted after the inspection could not say that it is behind or wiped.
             let has_claimed_version =
@@ -153,6 +181,12 @@ impl Manager {
                 Verdict::Failed(Fault::Withheld(Failure::Refused(
                     Refusal::ViewUnavailable(_) | Refusal::NoSuchShare,
                 ))) if !has_claimed_version => Verdict::Excused,
+                // A later root or the expiry may have freed the version since the inspection.
+                Verdict::Failed(Fault::Withheld(Failure::Refused(Refusal::NotRetained {
+                    ..
+                }))) if self.has_withdrawn_claim(remote, &challenge, index).await => {
+                    Verdict::Excused
+                }
                 Verdict::Failed(Fault::Withheld(failure))
                     if self.is_outage(server, &failure).await =>
                 {
@@ -171,14 +205,25 @@ impl Manager {
                 .map(|(index, _)| *index)
                 .collect()
         };
-        let chunk_segments = get_max_range_segments(&remote.get_encoding());
-        let start = challenge.segment - challenge.segment % chunk_segments;
-        let request = FileRequest::Scrub(SegmentRange::new(start, start + chunk_segments));
         let failed = select_shares(|verdict| matches!(verdict, Verdict::Failed(_)));
-        remote.notify_shares(&file.placement, failed, &request);
+        remote.notify_shares(&file.placement, failed, &challenge.build_scrub_request());
         let proved = select_shares(|verdict| matches!(verdict, Verdict::Proved));
         (proved.count_shares() >= remote.get_encoding().needed_shares())
             .then_some(AuditRound { challenge, verdicts })
+    }
+
+    /// Returns whether the share `index` no longer claims the retained version of `challenge`.
+    async fn has_withdrawn_claim(
+        &self,
+        remote: &RemoteFile,
+        challenge: &Challenge,
+        index: ShareIndex,
+    ) -> bool {
+        let Some(version) = challenge.retained_version else { return false };
+        !Box::pin(self.inspect_file(remote, &[]))
+            .await
+            .select_version_holders(version)
+            .contains(index)
     }
 
     /// Audits the suspect's segment again, until it has healed or the server is quarantined.
@@ -229,7 +274,7 @@ impl Manager {
             }
         }
         let server = self.pool.get_roster().get_server_name(&member.server);
-        tracing::info!(server, file = %file.placement.file_id, segment, "a segment has healed");
+        tracing::info!(server, file = %file.placement.file_id, segment = segment.index, "a segment has healed");
         self.state.lock().progress.healed_blocks += 1;
     }
 }

@@ -6,9 +6,9 @@ use std::time::Duration;
 use data_encoding::HEXLOWER;
 use tokio::time::timeout;
 use truckee_format::{
-    Change, Hash, SegmentRange, ShareIndex, SignedRoot, View, compute_segment_hashes,
+    Change, Hash, SegmentRange, ShareIndex, SignedRoot, Version, View, compute_segment_hashes,
 };
-use truckee_protocol::{FileRequest, Refusal, Reply, Request, ServerId};
+use truckee_protocol::{FileRequest, Refusal, Reply, Request, ServerId, get_max_range_segments};
 use truckee_quorum::{Failure, RemoteFile, TreeSource, TreeWalk};
 use truckee_transport::Lane;
 
@@ -16,7 +16,10 @@ const CHALLENGE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// One segment that is not a hole, and its hash.
 pub(crate) struct Challenge {
+    /// The latest root.
     root: Arc<SignedRoot>,
+    /// The version of the segment, if it is not the latest.
+    pub(crate) retained_version: Option<Version>,
     pub(crate) segment: u64,
     expected: Hash,
 }
@@ -44,6 +47,35 @@ impl Challenge {
         segment: Option<u64>,
     ) -> Option<Self> {
         let source = TreeSource::from_root(Some(root), Lane::Interactive, CHALLENGE_TIMEOUT);
+        let leaf = Self::choose_leaf(remote, &source, segment).await?;
+        Some(Self::from_leaf(root, None, leaf))
+    }
+
+    /// Like [`Self::choose_segment`], in the `version` that `root` retains.
+    pub(crate) async fn choose_retained_segment(
+        remote: &RemoteFile,
+        root: &Arc<SignedRoot>,
+        version: Version,
+        segment: Option<u64>,
+    ) -> Option<Self> {
+        let list = remote.fetch_retained_list(root, CHALLENGE_TIMEOUT).await.ok()?;
+        let retained_root =
+            remote.fetch_retained_root(list.find_entry(version)?, CHALLENGE_TIMEOUT).await.ok()?;
+        let source =
+            TreeSource::from_retained(&retained_root, root, Lane::Interactive, CHALLENGE_TIMEOUT);
+        let leaf = Self::choose_leaf(remote, &source, segment).await?;
+        Some(Self::from_leaf(root, Some(version), leaf))
+    }
+
+    fn from_leaf(root: &Arc<SignedRoot>, retained_version: Option<Version>, leaf: Change) -> Self {
+        Self { root: root.clone(), retained_version, segment: leaf.node.index, expected: leaf.hash }
+    }
+
+    async fn choose_leaf(
+        remote: &RemoteFile,
+        source: &TreeSource,
+        segment: Option<u64>,
+    ) -> Option<Change> {
         let keep_one = |subtrees: &mut Vec<Change>| {
             subtrees.retain(|subtree| {
                 let SegmentRange { start, end } = subtree.node.get_segments();
@@ -52,9 +84,19 @@ impl Challenge {
             let index = remote.get_entropy().generate_below(subtrees.len() as u64) as usize;
             *subtrees = subtrees.get(index).copied().into_iter().collect();
         };
-        let leaves = TreeWalk::from_root(remote, &source).fetch_next_batch(keep_one).await.ok()?;
-        let leaf = leaves.first().filter(|leaf| !leaf.hash.is_hole())?;
-        Some(Self { root: root.clone(), segment: leaf.node.index, expected: leaf.hash })
+        let leaves = TreeWalk::from_root(remote, source).fetch_next_batch(keep_one).await.ok()?;
+        leaves.first().filter(|leaf| !leaf.hash.is_hole()).copied()
+    }
+
+    /// Builds the request that has a server scrub the chunk with the segment.
+    pub(crate) fn build_scrub_request(&self) -> FileRequest {
+        let chunk_segments = get_max_range_segments(&self.root.encoding);
+        let start = self.segment - self.segment % chunk_segments;
+        let range = SegmentRange::new(start, start + chunk_segments);
+        match self.retained_version {
+            Some(version) => FileRequest::ScrubRetained(version, range),
+            None => FileRequest::Scrub(range),
+        }
     }
 
     /// Asks `server` for its block of the share `index`.
@@ -65,7 +107,7 @@ impl Challenge {
         index: ShareIndex,
     ) -> Verdict {
         let request = FileRequest::ReadRange {
-            view: View::Version(self.root.version),
+            view: self.retained_version.map_or(View::Version(self.root.version), View::Retained),
             root: Some(self.root.clone()),
             range: SegmentRange::new(self.segment, self.segment + 1),
             omissions: Default::default(),
@@ -119,7 +161,9 @@ impl Challenge {
         let (root, expected) = (&self.root, HEXLOWER.encode(&self.expected.0));
         format!(
             "file {} version {} segment {}: expected hash {expected}, {outcome}",
-            root.file_id, root.version, self.segment
+            root.file_id,
+            self.retained_version.unwrap_or(root.version),
+            self.segment
         )
     }
 }

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use truckee_format::{PublicKey, ShareIndex, Version};
 use truckee_protocol::{
-    RackLayout, ServerId, ServerState, ShareSet, SignedPlacement, VerifiedRoster,
+    RackLayout, ServerId, ServerState, ShareSet, SignedPlacement, VerifiedRoster, count_rack_sizes,
 };
 
+use crate::retained::RetainedVersion;
 use crate::servers::ServerTable;
 
 /// What one member of a placement says of its share.
@@ -58,6 +59,9 @@ pub(crate) struct FileState {
     pub(crate) version: Version,
     /// The disk space of one share.
     pub(crate) stored_bytes: u64,
+    /// The part of it that only retained versions use.
+    pub(crate) retained_bytes: u64,
+    pub(crate) retained_versions: Vec<RetainedVersion>,
     /// Whether its shares store records, or a connected client is uploading some.
     pub(crate) has_data_or_upload: bool,
     pub(crate) conditions: Vec<ShareCondition>,
@@ -191,16 +195,26 @@ impl FileState {
             - self.placement.encoding.needed_shares() as i32
     }
 
+    /// Returns how many of `shares` are left after the loss of the two racks that have most of them.
+    pub(crate) fn count_after_two_racks(&self, roster: &VerifiedRoster, shares: ShareSet) -> usize {
+        count_rack_sizes(shares.iter().map(|index| self.get_rack(roster, index)))
+            .iter()
+            .skip(2)
+            .sum()
+    }
+
     pub(crate) fn get_server(&self, index: ShareIndex) -> ServerId {
         self.placement.get_member(index).server
     }
 
-    /// Returns the rack of each member according to `roster`, which may differ from the placement's.
+    /// Returns the rack of a member according to `roster`, which may differ from the placement's.
+    fn get_rack<'a>(&'a self, roster: &'a VerifiedRoster, index: ShareIndex) -> &'a str {
+        let member = self.placement.get_member(index);
+        roster.get_server(&member.server).map_or(&member.rack, |entry| &entry.rack)
+    }
+
+    /// Returns the rack of each member according to `roster`.
     pub(crate) fn list_racks<'a>(&'a self, roster: &'a VerifiedRoster) -> Vec<&'a str> {
-        let members = self.placement.members.iter();
-        let racks = members.map(|member| {
-            roster.get_server(&member.server).map_or(&member.rack, |entry| &entry.rack).as_str()
-        });
-        racks.collect()
+        self.placement.get_all_shares().iter().map(|index| self.get_rack(roster, index)).collect()
     }
 }

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use truckee_format::{Encoding, ShareIndex};
-use truckee_protocol::{Quorums, ServerState, ShareSet, VerifiedRoster, count_rack_sizes};
+use truckee_protocol::{Quorums, ServerState, ShareSet, VerifiedRoster};
 
+use crate::VersionCounts;
 use crate::file::{Availability, FileKind, FileState, ShareCondition};
 use crate::servers::ServerTable;
 
@@ -17,7 +18,8 @@ const MAX_DURABILITY_CLASSES: usize = 64;
 pub struct FileCounts {
     /// The files that have a version and are not deleted. The fields before `deleted` describe these.
     pub total: u64,
-    /// Those with fewer than N shares, and the deleted files with fewer that can be repaired.
+    /// Those with fewer than N shares of their latest or of a retained version, and the deleted files
+    /// with fewer that can be repaired.
     pub degraded: u64,
     /// The number of files for each number of further server failures that their data survives.
     /// The key is negative where fewer than k shares are reachable.
@@ -37,7 +39,8 @@ pub struct FileCounts {
     pub weak: u64,
     /// What the encodings and racks survive with all shares present, for up to 64 combinations.
     pub by_durability: Vec<DurabilityClass>,
-    /// The disk space of their shares that are missing, or on unreachable, quarantined or draining servers.
+    /// The disk space of their shares that are missing, or on unreachable, quarantined or draining servers,
+    /// and of the retained versions of shares that lack one.
     pub unrepaired_bytes: u64,
     /// The ten most endangered of the degraded ones.
     pub most_endangered: Vec<EndangeredFile>,
@@ -55,6 +58,8 @@ pub struct FileCounts {
     /// The files that no client can open, because a revoked manager signed their placement. It
     /// includes the deleted files that still have a quorum.
     pub unopenable: u64,
+    /// The retained versions of all files.
+    pub versions: VersionCounts,
 }
 
 /// The files that have the same share counts and survive the same faults.
@@ -107,6 +112,9 @@ impl FileCounts {
             FileKind::Unfinished => &mut self.unfinished,
             FileKind::Unconfirmed => &mut self.unconfirmed,
         } += 1;
+        if file.kind == FileKind::Live || file.has_final_root() {
+            self.versions.add_file(roster, servers, file);
+        }
         if file.has_revoked_signer
             || (file.kind != FileKind::Live && !file.is_repairable_deletion(roster))
         {
@@ -114,14 +122,10 @@ impl FileCounts {
         }
         let (placement, trusted) = (&file.placement, file.select_trusted(servers));
         let (encoding, quorums) = (&placement.encoding, placement.quorums);
-        let (racks, needed_count) = (file.list_racks(roster), encoding.needed_shares());
-        let count_remaining = |shares: ShareSet| -> usize {
-            count_rack_sizes(shares.iter().map(|index| racks[index.as_usize()]))
-                .iter()
-                .skip(2)
-                .sum()
-        };
-        self.degraded += u64::from(trusted != placement.get_all_shares());
+        let (share_count, needed_count) = (encoding.total_shares(), encoding.needed_shares());
+        let count_remaining = |shares| file.count_after_two_racks(roster, shares);
+        let incomplete = file.select_incomplete();
+        self.degraded += u64::from(trusted.difference(incomplete) != placement.get_all_shares());
         if file.kind == FileKind::Deleted {
             let remaining_count = count_remaining(trusted);
             // Nobody can give a deleted file another encoding, so it counts only if it lacks shares.
@@ -161,18 +165,22 @@ impl FileCounts {
             u64::from(reader_count < needed_count || !is_readable(reader_count));
         self.unwritable_after_two_racks +=
             u64::from(count_remaining(trusted.intersection(writable)) < quorums.write.into());
-        let two_rack_shares = (racks.len() - count_remaining(placement.get_all_shares())) as u8;
+        let two_rack_shares = (share_count - count_remaining(placement.get_all_shares())) as u8;
         self.add_durability(encoding, Quorums { two_rack_shares, ..quorums });
         let is_on_healthy_server = |index: &ShareIndex| {
             let server = file.get_server(*index);
             roster.get_server(&server).is_some_and(|entry| entry.state == ServerState::Active)
                 && servers.get_record(&server).get_evidence().is_none()
         };
-        let healthy_shares =
-            file.select_voters().union(file.select_lagging()).iter().filter(is_on_healthy_server);
+        let intact = file.select_voters().union(file.select_lagging());
+        let healthy: ShareSet = intact.iter().filter(is_on_healthy_server).collect();
         let unrepaired_bytes =
-            file.stored_bytes.saturating_mul((racks.len() - healthy_shares.count()) as u64);
-        self.unrepaired_bytes = self.unrepaired_bytes.saturating_add(unrepaired_bytes);
+            file.stored_bytes.saturating_mul((share_count - healthy.count_shares()) as u64);
+        let unfetched_bytes = file
+            .retained_bytes
+            .saturating_mul(healthy.intersection(incomplete).count_shares() as u64);
+        self.unrepaired_bytes =
+            self.unrepaired_bytes.saturating_add(unrepaired_bytes).saturating_add(unfetched_bytes);
         let survivable_failures = file.count_spare_shares(servers);
         *self.by_survivable_failures.entry(survivable_failures).or_default() += 1;
         if trusted != placement.get_all_shares() {

@@ -51,7 +51,14 @@ impl Inspection {
         }
     }
 
-    /// Replaces the placement and the conditions of `file`.
+    /// Returns the members that claim to store the retained `version`.
+    pub(crate) fn select_version_holders(&self, version: Version) -> ShareSet {
+        let holders =
+            self.reports.iter().filter(|it| it.1.retention.stored_versions.contains(&version));
+        holders.map(|(index, _)| *index).collect()
+    }
+
+    /// Replaces the placement, the conditions and the retained versions of `file`.
     pub(crate) fn update_file(&self, remote: &RemoteFile, file: &mut FileState) {
         let indexes = self.placement.encoding.list_share_indexes();
         file.conditions = indexes.map(|index| self.get_condition(index, file.version)).collect();
@@ -61,6 +68,9 @@ impl Inspection {
         } else if let Some(root) = remote.get_highest_root().filter(|root| root.deleted) {
             (file.kind, file.version) = (FileKind::Deleted, root.version);
         }
+        let version = file.version;
+        let current = self.reports.iter().filter(|it| it.1.acceptor.applied_version >= version);
+        file.update_retained_versions(current.map(|(index, report)| (*index, &report.retention)));
     }
 
     /// Returns whether the file has a root, or a first proposal that may be acknowledged.

@@ -13,7 +13,8 @@ use tokio::time::Instant;
 use truckee_format::{Encoding, FileId, ShareIndex, Version};
 use truckee_protocol::{
     CredentialError, Epoch, MAX_LISTED_PINS, MAX_LISTED_SHARES, MembershipState, PlacementError,
-    Quorums, Reply, Request, ServerId, ShareSet, ShareSummary, SignedPlacement, VerifiedRoster,
+    Quorums, Reply, Request, RetentionReport, ServerId, ShareSet, ShareSummary, SignedPlacement,
+    VerifiedRoster,
 };
 use truckee_transport::Lane;
 
@@ -73,6 +74,8 @@ struct Claim {
     latest_version: Version,
     applied_version: Version,
     stored_bytes: u64,
+    retained_bytes: u64,
+    retention: RetentionReport,
     is_deleted: bool,
     needs_write_back: bool,
     has_open_proposal: bool,
@@ -81,7 +84,7 @@ struct Claim {
 }
 
 /// Returns the former members with a pinned version that fewer than k + f `members` have pinned. A move
-/// copies only the latest version.
+/// copies no pinned version.
 fn select_pin_holders(encoding: &Encoding, members: &[&Claim], others: &[&Claim]) -> Vec<ServerId> {
     let count_pins = |claims: &[&Claim], version| {
         claims.iter().filter(|claim| claim.pinned_versions.contains(&version)).count()
@@ -217,6 +220,7 @@ impl<'a> Inventory<'a> {
             let file_ids = page.iter().map(|summary| Some(summary.placement.file_id));
             page.len() <= MAX_LISTED_SHARES as usize
                 && cursor.page_count < page_limit
+                && page.iter().all(|summary| summary.retention.is_well_formed())
                 && [cursor.last_file_id].into_iter().chain(file_ids).is_sorted_by(|a, b| a < b)
         };
         let page = match reply {
@@ -241,6 +245,8 @@ impl<'a> Inventory<'a> {
                 latest_version: summary.latest_version,
                 applied_version: summary.applied_version,
                 stored_bytes: summary.stored_bytes,
+                retained_bytes: summary.retained_bytes,
+                retention: summary.retention,
                 is_deleted: summary.deleted,
                 needs_write_back: summary.needs_write_back,
                 has_open_proposal: summary.has_open_proposal,
@@ -360,11 +366,13 @@ impl<'a> Inventory<'a> {
         let is_former = |claim: &&&Claim| {
             !matches!(claim.membership_state, MembershipState::Released | MembershipState::Target)
         };
-        FileState {
+        let mut file = FileState {
             kind,
             // Members that have missed the tombstone list a version that is no deletion.
             version: if has_tombstone && !has_deleted_members { Version(0) } else { version },
             stored_bytes: select_credible(members.iter().map(|it| it.stored_bytes), liar_count),
+            retained_bytes: select_credible(members.iter().map(|it| it.retained_bytes), liar_count),
+            retained_versions: Vec::new(),
             has_data_or_upload: select_credible(
                 members.iter().map(|it| it.is_uploading || it.stored_bytes > 0),
                 liar_count,
@@ -389,7 +397,12 @@ impl<'a> Inventory<'a> {
                 liar_count,
             ),
             availability: Availability::Writable,
-            placement,
-        }
+            placement: placement.clone(),
+        };
+        let current = members.iter().filter(|claim| claim.applied_version >= version);
+        file.update_retained_versions(
+            current.filter_map(|it| Some((placement.find_share_index(&it.server)?, &it.retention))),
+        );
+        file
     }
 }

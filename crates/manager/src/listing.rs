@@ -45,6 +45,8 @@ pub struct ListedFile {
     pub joining_shares: ShareSet,
     /// The voting members that have applied `version`.
     pub current_shares: ShareSet,
+    /// For each recoverable retained version, the current members that store it.
+    pub version_holders: Vec<ShareSet>,
     /// The other servers that were members, and have not freed their data.
     pub former_holders: Vec<ServerId>,
     /// Those that a reader of a pinned version still needs.
@@ -65,9 +67,23 @@ impl ListedFile {
             && self.current_shares != self.voting_shares.union(self.joining_shares)
             && !quorums.is_write_quorum(self.current_shares);
         // A former member that is down is not listed, so without k + f copies any server may be one.
-        let may_hold_version = self.former_holders.iter().any(|server| servers.contains(server))
-            || self.current_shares.count_shares() < Quorums::get_block_quorum(&placement.encoding);
-        is_joining || (is_catching_up && may_hold_version)
+        let may_hold_version = |holders: ShareSet| {
+            self.former_holders.iter().any(|server| servers.contains(server))
+                || holders.count_shares() < Quorums::get_block_quorum(&placement.encoding)
+        };
+        let is_fetching = placement.epoch > Epoch(0)
+            && (self.version_holders.iter())
+                .any(|holders| !quorums.is_write_quorum(*holders) && may_hold_version(*holders));
+        is_joining || is_fetching || (is_catching_up && may_hold_version(self.current_shares))
+    }
+
+    /// Returns whether the loss of `servers` takes a retained version below k shares on members.
+    pub fn loses_retained_version(&self, servers: &BTreeSet<ServerId>) -> bool {
+        let lost = servers.iter().filter_map(|id| self.placement.find_share_index(id)).collect();
+        self.version_holders.iter().any(|holders| {
+            let kept = holders.difference(lost);
+            kept != *holders && kept.count_shares() < self.placement.encoding.needed_shares()
+        })
     }
 }
 
@@ -88,11 +104,13 @@ impl Manager {
                 _ if file.has_tombstone() => ListedKind::Tombstoned,
                 FileKind::Deleted | FileKind::Unfinished => return,
             };
+            let current_shares = file.select_shares(&[ShareCondition::Sound]);
             visit_file(ListedFile {
                 kind,
                 voting_shares: file.select_voters(),
                 joining_shares: file.select_shares(&[ShareCondition::Joining]),
-                current_shares: file.select_shares(&[ShareCondition::Sound]),
+                current_shares,
+                version_holders: file.list_version_holders(current_shares).collect(),
                 former_holders: file.former_holders,
                 pin_holders: file.pin_holders,
                 tombstone_holders: file.tombstone_holders,

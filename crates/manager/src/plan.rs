@@ -24,7 +24,8 @@ pub enum MoveReason {
     Dead,
     /// The server was wiped, or never received the share.
     Missing,
-    /// The server answers probes, but the share has long failed to vote or to catch up.
+    /// The server answers probes, but the share has long failed to vote, to catch up or to fetch a
+    /// retained version.
     Lagging,
     /// The server is quarantined.
     Quarantined,
@@ -217,6 +218,13 @@ impl<'a> Planner<'a> {
         plan
     }
 
+    /// Returns whether the share `index` may leave the trusted shares `kept`. Each retained version keeps
+    /// W holders, unless the racks break the rack rule.
+    fn may_move_holder(&self, kept: ShareSet, index: ShareIndex) -> bool {
+        self.file.keeps_versions_without(kept, index)
+            || Quorums::compute(&self.file.placement.encoding, self.racks.clone()).is_err()
+    }
+
     /// Plans the required moves and those that spread the shares over more racks.
     pub(crate) fn plan_repair(&self) -> Option<Plan> {
         let (placement, trusted) = (&self.file.placement, self.file.select_trusted(self.servers));
@@ -241,9 +249,14 @@ impl<'a> Planner<'a> {
         moves.sort_by_key(|(reason, index)| {
             (*reason, Reverse(count_rack_shares(&self.racks, self.racks[index.as_usize()])))
         });
+        let mut kept = trusted;
         moves.retain(|(_, index)| {
-            let is_allowed = !trusted.contains(*index) || sound_move_limit > 0;
-            sound_move_limit -= usize::from(is_allowed && trusted.contains(*index));
+            let is_allowed = !trusted.contains(*index)
+                || (sound_move_limit > 0 && self.may_move_holder(kept, *index));
+            if is_allowed && trusted.contains(*index) {
+                sound_move_limit -= 1;
+                kept.remove(*index);
+            }
             is_allowed
         });
         let mut unplaced: ShareSet = moves.iter().map(|(_, index)| *index).collect();
@@ -298,7 +311,9 @@ impl<'a> Planner<'a> {
         let racks = self.list_planned_racks(plan, ShareSet::default());
         let get_rack_size = |index: &ShareIndex| count_rack_shares(&racks, racks[index.as_usize()]);
         let planned = plan.iter().map(|replacement| replacement.index).collect();
-        let index = movable.difference(planned).iter().max_by_key(get_rack_size)?;
+        let kept = movable.difference(planned);
+        let index =
+            kept.iter().filter(|it| self.may_move_holder(kept, *it)).max_by_key(get_rack_size)?;
         let target = self.choose_target(index, &racks, plan, false)?;
         (count_rack_shares(&racks, &target.rack) + 1 < get_rack_size(&index)).then(|| Replacement {
             index,
@@ -311,7 +326,8 @@ impl<'a> Planner<'a> {
     /// that is no fuller. The target ends up no more loaded than the source, so moves cannot cycle.
     pub(crate) fn plan_rebalance(&self) -> Option<Plan> {
         let (all_shares, servers) = (self.file.placement.get_all_shares(), self.servers);
-        if self.file.select_trusted(servers) != all_shares || self.file.stored_bytes == 0 {
+        let complete = self.file.select_trusted(servers).difference(self.file.select_incomplete());
+        if complete != all_shares || self.file.stored_bytes == 0 {
             return None;
         }
         let holders = all_shares.iter().filter_map(|index| {

@@ -266,6 +266,10 @@ impl Manager {
         let start_times = state.lagging_members.remove(&file_id).unwrap_or_default();
         let lagging =
             file.select_lagging().union(file.select_shares(&[ShareCondition::Unreachable]));
+        // A server that rebuilds may have the retained versions of many moves in its queue.
+        let stalled = (file.select_fetching().iter())
+            .filter(|index| !state.servers.get_record(&file.get_server(*index)).is_rebuilding());
+        let lagging = lagging.union(stalled.collect());
         let find_start_time = |index: ShareIndex| {
             let server = file.get_server(index);
             let record = state.servers.get_record(&server);

@@ -48,6 +48,7 @@ struct AssignedShares {
     pinned_count: u64,
     lagging_count: u64,
     byte_count: u64,
+    unfetched_bytes: u64,
 }
 
 /// A uniform sample of up to `MAX_SAMPLED_FILES` of the offered files.
@@ -193,8 +194,16 @@ impl Manager {
                     ));
                     totals.byte_count = totals.byte_count.saturating_add(file.stored_bytes);
                 }
-                for server in &file.pin_holders {
+                let needed_holders =
+                    if file.needs_former_holders() { &file.former_holders } else { &Vec::new() };
+                for server in BTreeSet::from_iter(needed_holders.iter().chain(&file.pin_holders)) {
                     assignments.entry(*server).or_default().pinned_count += 1;
+                }
+                for index in file.select_incomplete().iter() {
+                    let totals = assignments.entry(file.get_server(index)).or_default();
+                    totals.lagging_count += 1;
+                    totals.unfetched_bytes =
+                        totals.unfetched_bytes.saturating_add(file.retained_bytes);
                 }
                 visit_file(file);
             }
@@ -210,6 +219,7 @@ impl Manager {
             record.pinned_shares = totals.pinned_count;
             record.lagging_shares = totals.lagging_count;
             record.assigned_bytes = totals.byte_count;
+            record.unfetched_bytes = totals.unfetched_bytes;
         }
         state.servers.update_totals(&roster);
         let duration = start_time.elapsed();
@@ -301,7 +311,9 @@ fn assess_file(roster: &VerifiedRoster, state: &State, file: &FileState) -> Asse
         .select_shares(&[ShareCondition::Unreachable])
         .iter()
         .any(|index| state.servers.get_record(&file.get_server(index)).is_up());
-    let is_watched = is_withheld || state.lagging_members.contains_key(&file.placement.file_id);
+    let is_watched = is_withheld
+        || !file.select_fetching().is_empty()
+        || state.lagging_members.contains_key(&file.placement.file_id);
     let planner = Planner::new(roster, &state.servers, file, &[]);
     let is_required = planner.is_move_required();
     if !has_pending_work && !is_watched && !is_required && !planner.can_improve_spread() {

@@ -16,9 +16,10 @@ const MIN_REPAIR_BYTES_PER_SECOND: u64 = 4096;
 /// The state of a grid as of the last probes and the last scan.
 #[derive(Clone, Debug, Serialize)]
 pub struct GridStatus {
-    /// Whether every file keeps its data and stays writable, whichever two racks fail now.
+    /// Whether every file keeps its data and stays writable, whichever two racks fail now, and no
+    /// retained version is unrecoverable.
     pub can_lose_two_racks: bool,
-    /// Whether every file keeps its data, whichever two racks fail now.
+    /// Whether every file keeps its data and its recoverable versions, whichever two racks fail now.
     pub data_survives_two_racks: bool,
     /// Whether a scan has read the listings of more than half of the servers that are not lost.
     /// Otherwise whole files may be uncounted, and both answers above are no.
@@ -101,10 +102,10 @@ pub struct ServerSummary {
     pub free_bytes: u64,
     /// The disk space of the shares that placements assign to it.
     pub assigned_bytes: u64,
-    /// The number of those shares, with those of deleted files and those that it keeps for readers of pinned
-    /// versions. A draining server can be removed when it is 0.
+    /// The number of those shares, with those of deleted files and those that it keeps for pinned or
+    /// retained versions. A draining server can be removed when it is 0.
     pub assigned_shares: u64,
-    /// Those of them that it says are missing, do not vote or are not current yet.
+    /// Those of them that it says are missing, do not vote, are not current or lack a retained version.
     pub lagging_shares: u64,
     /// Why it is quarantined.
     pub evidence: Option<String>,
@@ -179,6 +180,7 @@ impl GridStatus {
     pub fn describe_answer(&self) -> String {
         let FileCounts { total, lost_after_two_racks, unwritable_after_two_racks, .. } = self.files;
         let FileCounts { unreadable, unwritable, unopenable, unconfirmed, .. } = self.files;
+        let versions = &self.files.versions;
         if self.scan_age_seconds.is_none() {
             "Unknown: the first scan has not ended.".into()
         } else if let Some(ForkedFile { file_id, version, .. }) = self.forked_files.first() {
@@ -193,6 +195,11 @@ impl GridStatus {
             format!("No: {} servers did not list their shares.", self.unlisted_server_count)
         } else if lost_after_two_racks > 0 {
             format!("No: {lost_after_two_racks} of {total} files could lose data.")
+        } else if versions.lost_after_two_racks > 0 {
+            format!(
+                "No: {} of {} retained versions could be lost.",
+                versions.lost_after_two_racks, versions.total
+            )
         } else if self.has_unexplained_servers {
             format!(
                 "No: {} servers did not list their shares, and may hold files that no other server has.",
@@ -211,10 +218,15 @@ impl GridStatus {
             format!(
                 "No: all data would survive, but {unwritable_after_two_racks} of {total} files could refuse writes."
             )
-        } else if !self.can_lose_two_racks {
+        } else if self.files.deleted_unrepairable_after_two_racks > 0 {
             format!(
                 "No: all data would survive, but {} deleted files could no longer be repaired.",
                 self.files.deleted_unrepairable_after_two_racks
+            )
+        } else if !self.can_lose_two_racks {
+            format!(
+                "No: {} retained versions are unrecoverable. Two racks would destroy nothing else.",
+                versions.unrecoverable
             )
         } else if unconfirmed > 0 {
             format!(
@@ -281,7 +293,8 @@ impl Manager {
         let has_unexplained_servers = scan.is_some_and(|scan| scan.gap.is_unexplained);
         let data_survives_two_racks = is_inventory_complete
             && !has_unexplained_servers
-            && files.lost_after_two_racks + files.deleted_lost_after_two_racks == 0;
+            && files.lost_after_two_racks + files.deleted_lost_after_two_racks == 0
+            && files.versions.lost_after_two_racks == 0;
         let forked_files = state.servers.list_forked_files(&roster);
         let up_records = (roster.servers.iter().filter(|entry| entry.state != ServerState::Lost))
             .map(|entry| state.servers.get_record(&entry.id))
@@ -301,7 +314,7 @@ impl Manager {
             remaining_repair_seconds: is_repairing.then(|| files.unrepaired_bytes.div_ceil(rate)),
             can_lose_two_racks: data_survives_two_racks
                 && forked_files.is_empty()
-                && files.deleted_unrepairable_after_two_racks == 0
+                && files.deleted_unrepairable_after_two_racks + files.versions.unrecoverable == 0
                 && files.unwritable_after_two_racks + files.unopenable == 0,
             may_have_unlisted_files,
             has_unexplained_servers,

@@ -89,6 +89,8 @@ impl<'a> Reservation<'a> {
             source.assigned_bytes = source.assigned_bytes.saturating_sub(assumed_bytes);
             let target = state.servers.get_record_mut(target.id);
             target.assigned_bytes = target.assigned_bytes.saturating_add(assumed_bytes);
+            target.unfetched_bytes =
+                target.unfetched_bytes.saturating_add(self.file.retained_bytes);
             let copy = decided.get_member(*index).incarnation;
             target.record_copy(copy, stored_bytes, &self.manager.entropy);
             *state.progress.moved_shares.entry(*reason).or_default() += 1;

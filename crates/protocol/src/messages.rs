@@ -471,7 +471,11 @@ pub struct ShareSummary {
     pub size: u64,
     /// The disk space of the share, without writes that are only in the log so far.
     pub stored_bytes: u64,
-    /// Whether that root deletes the file.
+    /// The part of it that only retained versions use.
+    pub retained_bytes: u64,
+    /// Its retained versions.
+    pub retention: crate::RetentionReport,
+    /// Whether its highest root deletes the file.
     pub deleted: bool,
     /// Whether a client's first read of that root needs W voters instead of R.
     pub needs_write_back: bool,

@@ -80,6 +80,9 @@ fn print_status(status: &GridStatus) -> Result<()> {
         let count = files.unopenable;
         print_line(format_args!("          {count} more whose placement has a revoked signer"))?;
     }
+    if files.versions.total > 0 || files.versions.stored_bytes > 0 {
+        print_line(format_args!("Versions: {}", files.versions.describe_totals()))?;
+    }
     if files.total > 0 {
         print_line("")?;
         let rows = files.by_durability.iter().map(|class| {
@@ -104,6 +107,12 @@ fn print_status(status: &GridStatus) -> Result<()> {
     if !rows.is_empty() {
         print_line("")?;
         print_table(["SERVER", "RACK", "HEALTH", "SHARES", "CAUSE"], rows)?;
+    }
+    if files.versions.unrecoverable > 0 {
+        print_line("")?;
+        let versions = files.versions.unrecoverable_examples.iter();
+        let rows = versions.map(|it| [it.file_id.clone(), it.version.to_string()]);
+        print_table(["FILE", "UNRECOVERABLE VERSION"], rows)?;
     }
     if !status.forked_files.is_empty() {
         print_line("")?;

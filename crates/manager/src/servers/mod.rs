@@ -102,6 +102,7 @@ impl ServerTable {
             false => MAX_RESERVED_BYTES.min(capacity_bytes / 8),
         };
         let inbound_bytes = record.inbound_bytes.saturating_mul(self.manager_count);
+        let inbound_bytes = inbound_bytes.saturating_add(record.unfetched_bytes);
         free_bytes >= reserved_bytes.saturating_add(inbound_bytes).saturating_add(stored_bytes)
     }
 

@@ -42,11 +42,13 @@ pub(crate) struct ServerRecord {
     pub(crate) assigned_shares: u64,
     /// Its shares of deleted files, which `assigned_shares` omits.
     pub(crate) deleted_shares: u64,
-    /// Its former shares that readers of pinned versions still need.
+    /// Its former shares that a pinned or retained version still needs.
     pub(crate) pinned_shares: u64,
     pub(crate) lagging_shares: u64,
     pub(crate) inbound_move_count: usize,
     pub(crate) inbound_bytes: u64,
+    /// The most disk space of the retained versions that its shares have yet to fetch.
+    pub(crate) unfetched_bytes: u64,
     pub(crate) outbound_bytes: u64,
     /// The end of this manager's quarantine, and the evidence.
     quarantine: Option<(Instant, String)>,

@@ -66,6 +66,8 @@ fn assert_long_listings_are_read(page_delay: Duration, empty_count: usize) {
                 deleted: false,
                 needs_write_back: false,
                 has_open_proposal: false,
+                retained_bytes: 0,
+                retention: Default::default(),
                 is_uploading: false,
                 pinned_versions: Vec::new(),
             };

@@ -279,6 +279,8 @@ fn endless_listing_of_invented_files_is_cut_off() {
                 deleted: false,
                 needs_write_back: false,
                 has_open_proposal: false,
+                retained_bytes: 0,
+                retention: Default::default(),
                 is_uploading: false,
                 pinned_versions: Vec::new(),
             }

@@ -15,6 +15,7 @@ mod pinned_readers;
 mod rebalancing;
 mod reclamation;
 mod replaced_versions;
+mod retained_versions;
 mod revocation;
 mod rollbacks;
 mod scheduling;

@@ -232,6 +232,8 @@ impl LockedShare<'_> {
             applied_version: self.store.get_applied_version(),
             size: latest_root.map_or(0, |root| root.size),
             stored_bytes: self.store.measure_stored_bytes(),
+            retained_bytes: self.store.get_retained_bytes(),
+            retention: self.build_retention_report(),
             deleted: latest_root.is_some_and(|root| root.deleted)
                 || self.get_control().tombstone.is_some(),
             needs_write_back: latest_root.is_some_and(|root| root.needs_write_back()),

@@ -33,6 +33,7 @@ enum Risk {
     Degraded,
     NeedsRecovery,
     Unopenable,
+    VersionLost,
     NeedsSalvage,
     Unreadable,
 }
@@ -40,6 +41,15 @@ enum Risk {
 impl Risk {
     /// Returns `None` if `file` needs none of `servers`. `active_count` other servers are active.
     fn assess_file(
+        file: &ListedFile,
+        servers: &BTreeSet<ServerId>,
+        active_count: usize,
+    ) -> Option<Self> {
+        let version_risk = file.loses_retained_version(servers).then_some(Self::VersionLost);
+        Self::assess_latest_version(file, servers, active_count).max(version_risk)
+    }
+
+    fn assess_latest_version(
         file: &ListedFile,
         servers: &BTreeSet<ServerId>,
         active_count: usize,
@@ -116,6 +126,9 @@ impl Risk {
             }
             Self::NeedsRecovery => {
                 "files would lack a write quorum until `truckee admin recover` has run"
+            }
+            Self::VersionLost => {
+                "files would have fewer than k shares of a retained version, and could lose it"
             }
             Self::NeedsSalvage => {
                 "files would lack a read quorum; only `truckee salvage` could copy them out, and it may \
