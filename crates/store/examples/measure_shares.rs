@@ -57,6 +57,7 @@ async fn main() -> Result<()> {
             compute_changes(0, &leaves),
             Payload { staging: None, runs: vec![run] },
             None,
+            None,
         )?;
     }
     store.wait_until_checkpointed().await?;

@@ -39,7 +39,7 @@ async fn stage_file(share: &Share, entropy: &Entropy) -> Result<()> {
     println!("stage {SEGMENT_COUNT} records: {elapsed:.1?}, seal: {:.1?}", start.elapsed());
     let node = NodeId { level: FILE_LEVEL, index: 0 };
     let changes = vec![Change { node, hash: compute_subtree_hash(&leaves) }];
-    commit_changes(share, changes, Payload { staging: Some(staging_id), runs: vec![] }, None)
+    commit_changes(share, changes, Payload { staging: Some(staging_id), runs: vec![] }, None, None)
         .map(drop)
 }
 
@@ -69,7 +69,13 @@ async fn main() -> Result<()> {
             let first = entropy.generate_below(SEGMENT_COUNT - count);
             let (run, leaves) = generate_run(&entropy, first, count);
             let payload = Payload { staging: None, runs: vec![run] };
-            edits.push(commit_changes(&share, compute_changes(first, &leaves), payload, None)?);
+            edits.push(commit_changes(
+                &share,
+                compute_changes(first, &leaves),
+                payload,
+                None,
+                None,
+            )?);
             let (start, position) = (Instant::now(), share.lock().get_log_position());
             store.wait_until_durable(position).await?;
             syncs.push(start.elapsed());

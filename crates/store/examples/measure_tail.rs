@@ -26,7 +26,7 @@ const OPERATIONS_PER_EDIT: u32 = 4;
 fn write_run(share: &Share, entropy: &Entropy, first: u64, count: u64) -> Result<LogPosition> {
     let (run, leaves) = generate_run(entropy, first, count);
     let payload = Payload { staging: None, runs: vec![run] };
-    commit_changes(share, compute_changes(first, &leaves), payload, None)?;
+    commit_changes(share, compute_changes(first, &leaves), payload, None, None)?;
     Ok(share.lock().get_log_position())
 }
 

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 
 use truckee_format::{
     Ballot, Change, Encoding, Entropy, Hash, Payload, Proposal, ProposalBody, ProposalKind,
-    RecordRun, ShareIndex, Signature, Signed, View, WriteId, compute_segment_hashes, fold_tree,
-    list_siblings,
+    RecordRun, RetainedList, RetainedUpdate, ShareIndex, Signature, Signed, View, WriteId,
+    compute_segment_hashes, fold_tree, list_siblings,
 };
 use truckee_store::{Result, Share};
 
@@ -28,6 +28,7 @@ pub fn commit_changes(
     changes: Vec<Change>,
     payload: Payload,
     offered_siblings: Option<Vec<Hash>>,
+    retained_list: Option<RetainedList>,
 ) -> Result<Duration> {
     let mut guard = share.lock();
     let applied = guard.get_applied_version();
@@ -43,6 +44,12 @@ pub fn commit_changes(
         size: 0,
         metadata: Default::default(),
         changes,
+        retained: match retained_list {
+            Some(list) => RetainedUpdate::Replaced(Arc::new(list)),
+            None => RetainedUpdate::Unchanged(
+                guard.get_applied_root().map_or(Hash::HOLE, |root| root.retained_digest),
+            ),
+        },
         ..ProposalBody::from_parent(share.get_file_id(), None, WriteId(0), ProposalKind::Fast)
     };
     let root = Signed::from_parts(body.build_root(Encoding::default(), tree_root), SIGNATURE);

@@ -8,6 +8,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod counting_disk;
+mod retention;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -67,6 +68,8 @@ struct Benchmark {
     entropy: Entropy,
     shares: Vec<ModeledShare>,
     checkpoint_count: u64,
+    /// One edit in this many retains its parent.
+    retention_interval: Option<usize>,
 }
 
 impl Benchmark {
@@ -103,15 +106,24 @@ impl Benchmark {
         ranges: &[(usize, SegmentRange)],
         offers_siblings: bool,
     ) -> Result<()> {
-        for (share_number, range) in ranges {
+        for (index, (share_number, range)) in ranges.iter().enumerate() {
             self.store.wait_for_log_space().await?;
             let modeled = &mut self.shares[*share_number];
             let (run, leaves) = generate_run(&self.entropy, range.start, range.count_segments());
             let changes = compute_changes(range.start, &leaves);
             let nodes = list_siblings(changes.iter().map(|change| change.node));
             let siblings: Vec<_> = nodes.into_iter().map(|node| modeled.get_hash(node)).collect();
+            let retains_parent =
+                self.retention_interval.is_some_and(|interval| index % interval == 0);
+            let retained_list = retains_parent.then(|| retention::build_next_list(&modeled.share));
             let payload = Payload { staging: None, runs: vec![run] };
-            commit_changes(&modeled.share, changes, payload, offers_siblings.then_some(siblings))?;
+            commit_changes(
+                &modeled.share,
+                changes,
+                payload,
+                offers_siblings.then_some(siblings),
+                retained_list,
+            )?;
             modeled.set_leaves(range.start, &leaves);
             let position = modeled.share.lock().get_log_position();
             self.store.wait_until_durable(position).await?;
@@ -187,7 +199,8 @@ async fn main() -> Result<()> {
         sequential.extend(ranges.map(|range| (number, range)));
     }
     let entropy = Entropy::from_seed([2; 32]);
-    let mut benchmark = Benchmark { store, disk, entropy, shares, checkpoint_count: 0 };
+    let mut benchmark =
+        Benchmark { store, disk, entropy, shares, checkpoint_count: 0, retention_interval: None };
     let mix: Vec<u64> =
         STUDIO_SIZES.iter().flat_map(|(size, percent)| vec![*size; *percent]).collect();
     let ageing_count =
@@ -221,5 +234,7 @@ async fn main() -> Result<()> {
     benchmark.measure_reads("read, 256 KiB", &benchmark.draw_ranges(&[64], READ_COUNT))?;
     let usage = benchmark.store.get_usage();
     println!("{} of {} MiB used", usage.used_bytes >> 20, usage.capacity_bytes >> 20);
+    benchmark.measure_retention("4 KiB", &[1]).await?;
+    benchmark.measure_retention("studio", &mix).await?;
     Ok(())
 }

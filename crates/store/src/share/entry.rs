@@ -8,6 +8,7 @@ use truckee_format::{
     StagingId, Version,
 };
 
+use super::retained_space::RetainedSpace;
 use super::runs::LoggedRun;
 use super::subtree_sharing::SharingTarget;
 use super::{DirectWrite, StagingBase};
@@ -64,7 +65,7 @@ pub(crate) enum Entry {
         target: SharingTarget,
         nodes: Vec<NodeId>,
     },
-    SetRetainedRecordCount(u64),
+    SetRetainedSpace(RetainedSpace),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -86,7 +87,7 @@ impl Entry {
                 | Self::DiscardStaging(_)
                 | Self::Unpin(_)
                 | Self::OfferRetainedList(_)
-                | Self::SetRetainedRecordCount(_)
+                | Self::SetRetainedSpace(_)
         )
     }
 

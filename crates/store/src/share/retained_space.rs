@@ -31,9 +31,9 @@ const MAX_PASS_PAUSE: Duration = Duration::from_secs(600);
 
 /// The records that only a share's retained versions refer to.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct RetainedSpace {
+pub(crate) struct RetainedSpace {
     pub record_count: u64,
-    /// Whether `record_count` is only an upper bound.
+    /// Whether `record_count` awaits a measurement.
     pub is_estimated: bool,
 }
 
@@ -98,7 +98,11 @@ async fn measure_share(registry: &Registry, file_id: FileId) -> Result<()> {
     }
     let mut guard = share.lock();
     guard.check_intact()?;
-    guard.submit_entry(Entry::SetRetainedRecordCount(total_count))
+    let is_estimated = registry.context.unmeasured_shares.lock().contains(&file_id);
+    guard.submit_entry(Entry::SetRetainedSpace(RetainedSpace {
+        record_count: total_count,
+        is_estimated,
+    }))
 }
 
 pub(crate) async fn run_space_measurements(registry: &Registry) -> Result<Infallible> {

@@ -7,7 +7,6 @@ use std::time::Duration;
 use tokio::time::Instant;
 use truckee_format::{Change, DataEffect, NodeId, RootEffect, SignedRoot, StagingId, Version};
 
-use super::retained_space::RetainedSpace;
 use super::runs::LoggedRun;
 use super::state::{Accepted, Core, ReplacedTree, State};
 use super::{Entry, LoggedEntry, ShareGuard, Status};
@@ -275,10 +274,7 @@ impl ShareGuard<'_> {
             Entry::ShareSubtrees { source, target, nodes } => {
                 next.share_subtrees(*source, *target, nodes)?
             }
-            Entry::SetRetainedRecordCount(count) => {
-                next.state.retained_space =
-                    RetainedSpace { record_count: *count, is_estimated: false };
-            }
+            Entry::SetRetainedSpace(space) => next.state.retained_space = *space,
         }
         Ok(Some(next))
     }
