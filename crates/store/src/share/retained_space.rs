@@ -82,6 +82,8 @@ impl ShareGuard<'_> {
 async fn measure_share(registry: &Registry, file_id: FileId) -> Result<()> {
     let reader = Reader::for_request(&registry.context, IoMode::Async(IoPriority::Background));
     let Some(share) = registry.load_share(file_id, reader).await? else { return Ok(()) };
+    // Loading a share queues it.
+    registry.context.unmeasured_shares.lock().remove(&file_id);
     let (mut total_count, mut start_segment) = (0, 0);
     loop {
         let view = share.lock().get_version_set_view(IoPriority::Background)?;
