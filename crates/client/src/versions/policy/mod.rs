@@ -185,10 +185,14 @@ fn choose_eviction(candidates: &[Candidate]) -> Option<usize> {
     } else if candidates.len() <= MAX_AUTOMATIC_VERSIONS {
         return None;
     }
+    // Another client's stale save may have replaced it.
+    let newest_own_index = candidates.iter().rposition(|it| it.author == Author::ThisClient);
     let get_rank = |index: &usize| {
         let Candidate { size, automatic, .. } = candidates[*index];
         let precedes_halving = size / 2 >= find_max_later_size(candidates, *index);
-        (!automatic.is_incomplete, precedes_halving, index + RECENT_COUNT >= candidates.len())
+        let is_recent =
+            index + RECENT_COUNT >= candidates.len() || newest_own_index == Some(*index);
+        (!automatic.is_incomplete, precedes_halving, is_recent)
     };
     let lowest_rank @ (.., is_recent) = indexes.iter().map(get_rank).min()?;
     indexes.retain(|index| get_rank(index) == lowest_rank);
