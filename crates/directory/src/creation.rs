@@ -16,7 +16,6 @@ use truckee_format::encode_to_vec;
 use crate::directories::write_first_version;
 use crate::entry::{KeySpace, Sealer};
 use crate::purge::delete_file;
-use crate::trash::{TrashId, TrashedEntry};
 use crate::tree::{Tree, TreeResult};
 use crate::{
     Attributes, Directory, Entry, Error, FileKind, NewEntry, Precondition, Result, validate_name,
@@ -274,38 +273,6 @@ impl Directory {
         write: impl AsyncFnOnce(&File) -> Result<WriteReceipt, ClientError>,
     ) -> Result<(File, WriteReceipt)> {
         self.begin_creation(name, kind, precondition).await?.store_and_link(write).await
-    }
-
-    /// Like [`Directory::store_file`], but the regular file goes to the trash as a copy of `name`.
-    /// The present entry is unchanged.
-    pub async fn store_trashed_file(
-        &self,
-        name: &[u8],
-        write: impl AsyncFnOnce(&File) -> Result<WriteReceipt, ClientError>,
-    ) -> Result<TrashId> {
-        let kind = FileKind::File;
-        let mut pending = self.begin_creation(name, kind, Precondition::Any).await?.pending;
-        write(&pending.file).await.map_err(ClientError::into_definite)?;
-        let (sealer, now_ms) = (self.get_sealer()?.clone(), self.fetch_time_ms().await?);
-        let retention = self.directories.get_options().trash_retention;
-        let id = TrashId::generate(now_ms, retention, self.get_entropy());
-        self.schedule_purge(id).await?;
-        let capability = pending.file.get_capability().clone();
-        let stored = NewEntry { kind, capability, is_owner: true }.to_stored(&sealer)?;
-        let entry = Entry::new(name, stored, Some(sealer.clone()))?;
-        let mut trashed = TrashedEntry::new(id, entry, self.directories.describe_client(), now_ms);
-        trashed.mark_as_copy();
-        let take_over_file = move |tree: &mut Tree| {
-            tree.check_active()?;
-            tree.remove_unclaimed_creation(&trashed.entry.name, trashed.entry.file_id, &sealer)?;
-            tree.put_trashed_entry(&trashed, &sealer)
-        };
-        // The change may commit even if this future is dropped. If it fails, a reclaimer frees the file.
-        pending.should_delete_on_drop = false;
-        self.apply_change(take_over_file).await?;
-        // With a short retention, the purge that was scheduled first may already have run.
-        let _ = self.schedule_purge(id).await;
-        Ok(id)
     }
 
     /// Creates an empty subdirectory, unless `name` exists.

@@ -65,7 +65,8 @@ impl Directory {
         }
     }
 
-    async fn get_restorable_entry(&self, id: TrashId, name: &[u8]) -> Result<TrashedEntry> {
+    /// Returns the trash entry `id` unless its purge has begun. `name` is for the error.
+    pub async fn get_restorable_entry(&self, id: TrashId, name: &[u8]) -> Result<TrashedEntry> {
         let sealer = self.get_sealer()?;
         let trashed = self.read_tree(|tree| tree.get_trashed_entry(id, sealer)).await?;
         trashed.filter(|trashed| !trashed.is_purging).ok_or_else(|| Error::NotFound(name.to_vec()))

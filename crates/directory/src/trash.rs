@@ -102,14 +102,6 @@ impl TrashedEntry {
         Self { id, entry, is_purging: false, is_copy: false, remover, removal_time_ms }
     }
 
-    /// Sets [`Self::is_copy`], whose byte counts towards the limit of the remover.
-    pub(crate) fn mark_as_copy(&mut self) {
-        self.is_copy = true;
-        if let Some(text) = &mut self.remover {
-            text.truncate(text.floor_char_boundary(MAX_REMOVER_BYTES - 1));
-        }
-    }
-
     /// Returns when the entry was removed.
     pub fn get_removal_time(&self) -> SystemTime {
         convert_time(self.removal_time_ms)

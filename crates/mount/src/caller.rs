@@ -1,8 +1,5 @@
 //! The only reader of `/proc`: identifies the process of a request, and whether it was killed.
 
-use std::io;
-
-use fuser::INodeNo;
 use procfs::process::StatFlags;
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 
@@ -39,41 +36,6 @@ fn has_terminating_signal(thread_id: u32) -> bool {
 /// Linux turns a signal that ends a process into a pending `SIGKILL` of each of its threads.
 pub(crate) fn has_fatal_signal(ThreadId(thread_id): ThreadId) -> bool {
     read_signal_mask(thread_id, "SigPnd:") & (1 << (libc::SIGKILL - 1)) != 0
-}
-
-/// Counts the writable descriptors of `thread_id` whose `st_ino` is `stat_number`.
-fn count_writable_descriptors(thread_id: u32, stat_number: INodeNo) -> io::Result<usize> {
-    let is_match = |entry: io::Result<std::fs::DirEntry>| {
-        let text = std::fs::read_to_string(entry.ok()?.path()).ok()?;
-        let find_field = |key| Some(text.lines().find_map(|line| line.strip_prefix(key))?.trim());
-        let access = i32::from_str_radix(find_field("flags:")?, 8).ok()? & libc::O_ACCMODE;
-        // Before Linux 5.14 that field is missing, so any descriptor may match.
-        let is_file = find_field("ino:").is_none_or(|field| field.parse() == Ok(stat_number.0));
-        Some(access != libc::O_RDONLY && is_file)
-    };
-    match std::fs::read_dir(format!("/proc/{thread_id}/fdinfo")) {
-        Ok(entries) => Ok(entries.filter_map(is_match).filter(|is_match| *is_match).count()),
-        // Only root can list the descriptors of an exiting thread, which has none left.
-        Err(_) if read_status_field(thread_id, "VmSize:").is_none() => Ok(0),
-        Err(error) => Err(error),
-    }
-}
-
-/// A process whose descriptors are hidden may have a duplicate. Such a child counts as having none.
-pub(crate) fn search_for_duplicate(
-    thread_id: u32,
-    stat_number: INodeNo,
-    other_count: usize,
-) -> bool {
-    let has_duplicate =
-        |id| count_writable_descriptors(id, stat_number).map(|count| count > other_count);
-    has_duplicate(thread_id).unwrap_or(true) || {
-        let children =
-            std::fs::read_to_string(format!("/proc/{thread_id}/task/{thread_id}/children"));
-        let children = children.unwrap_or_default();
-        let mut pids = children.split_whitespace().flat_map(str::parse);
-        pids.any(|pid| has_duplicate(pid).unwrap_or(false))
-    }
 }
 
 /// Returns the parent of process `pid`, if the mount can see it.

@@ -31,15 +31,16 @@ fn report_io_error(error: &dyn std::error::Error) -> Errno {
 impl From<ClientError> for Failure {
     fn from(error: ClientError) -> Self {
         Self(match error {
-            ClientError::Conflict { .. } | ClientError::Deleted | ClientError::Replaced => {
-                Errno::ESTALE
-            }
+            ClientError::Conflict { .. }
+            | ClientError::Deleted
+            | ClientError::Replaced
+            | ClientError::VersionNotRetained { .. } => Errno::ESTALE,
             ClientError::Leased { .. } | ClientError::Contended { .. } => {
                 tracing::warn!("{error}");
                 Errno::EBUSY
             }
             ClientError::DiskFull { .. } => Errno::ENOSPC,
-            ClientError::PermissionDenied { .. } => Errno::EACCES,
+            ClientError::PermissionDenied { .. } | ClientError::HistoryForbidden => Errno::EACCES,
             ClientError::TooLarge { .. } => Errno::EFBIG,
             error => report_io_error(&error),
         })

@@ -115,15 +115,4 @@ pub trait Kernel: Send + Sync {
     fn find_close_cause(&self, _thread_id: ThreadId) -> CloseCause {
         CloseCause::Call
     }
-
-    /// Returns whether the descriptor that `thread_id` is closing may have a duplicate in its process or
-    /// in a child. The process has opened `other_count` other writable descriptors with that `st_ino`.
-    fn may_have_duplicate(
-        &self,
-        _thread_id: ThreadId,
-        _stat_number: INodeNo,
-        _other_count: usize,
-    ) -> BoxFuture<'static, bool> {
-        Box::pin(async { false })
-    }
 }

@@ -6,6 +6,7 @@
 //! - `namespace` serves the requests that name an entry or an inode.
 //! - `file` serves the requests through a descriptor.
 //! - `volume` has the tables of one mount.
+//! - `versions` has the inodes and descriptors in `.versions`.
 //! - `open_file` has the state of one descriptor.
 //! - `session` has what the descriptors of one file share: leases, locks, pages and the commit queue.
 //! - `conflict` decides whether a save is stale.
@@ -33,6 +34,7 @@ mod open_file;
 mod page_cache;
 mod session;
 mod unsaved;
+mod versions;
 mod volume;
 mod write;
 

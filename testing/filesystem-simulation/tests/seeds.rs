@@ -29,7 +29,7 @@ fn backup_renames_of_seed_142_cause_no_conflict() {
 }
 
 #[test]
-fn trash_copies_have_an_owner_and_expire() {
+fn saves_of_seed_62_leave_no_unowned_file() {
     run_seed(62).unwrap();
 }
 

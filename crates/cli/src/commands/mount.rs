@@ -32,6 +32,9 @@ pub struct Arguments {
     /// Gives other local users access, subject to the files' modes
     #[arg(long)]
     allow_other: bool,
+    /// Omits the unlisted .versions of each directory, so that programs can create that name
+    #[arg(long)]
+    hide_versions: bool,
     /// How long a write or a rename waits for another machine to close or unlock the file, before
     /// it fails with EBUSY [default: 5s]
     #[arg(long, value_name = "DURATION", value_parser = parse_timeout)]
@@ -56,6 +59,7 @@ impl Arguments {
             pins_open_files: self.pin,
             is_read_only: self.read_only,
             allows_other_users: self.allow_other,
+            hides_versions: self.hide_versions,
         };
         run_future(Threading::Multiple, async {
             let (client, shutdown) = (connect_client(options)?, listen_for_shutdown()?);

@@ -8,6 +8,7 @@ use rustix::io::Errno;
 use truckee_client::Encoding;
 
 use crate::common::{Grid, generate_data, wait_until};
+use crate::exits::assert_newest_version_is_restorable;
 use crate::harness::{Mount, assert_errno};
 use crate::shell::run_script;
 
@@ -46,7 +47,7 @@ fn full_grid_reports_its_capacity_and_no_free_space() {
 }
 
 #[test]
-fn redirection_empties_a_file_whose_copy_does_not_fit() {
+fn redirection_on_a_full_grid_is_restorable_and_only_ftruncate_frees_space() {
     let grid =
         Grid::start_with_options(&["--servers", "10", "--racks", "10", "--capacity", "90MiB"]);
     let root = grid.run(&["mkdir"]).expect_text();
@@ -61,8 +62,15 @@ fn redirection_empties_a_file_whose_copy_does_not_fit() {
     };
     write_file(0).unwrap();
     assert_errno((1..1000).try_for_each(write_file), Errno::NOSPC);
-    run_script(&mount.get_path(""), "! echo new > 0");
-    grid.assert_contents(&format!("{root}/0"), &data.repeat(4));
-    run_script(&mount.get_path(""), ": > 0");
-    grid.assert_contents(&format!("{root}/0"), b"");
+    let target = format!("{root}/0");
+    // A shell ignores the error of its last `close`.
+    for script in ["echo new > 0 || true", ": > 0"] {
+        run_script(&mount.get_path(""), script);
+        assert!(grid.run(&["get", &target, "-"]).expect_bytes().len() <= "new\n".len());
+        assert_newest_version_is_restorable(&grid, &target, &data.repeat(4));
+    }
+    grid.run(&["version", "delete", &target, "--all"]).expect_text();
+    run_script(&mount.get_path(""), "truncate -s 0 0");
+    grid.assert_contents(&target, b"");
+    wait_until("the space is free", || write_file(1000).is_ok());
 }

@@ -84,21 +84,30 @@ fn crashed_save_of_another_user_keeps_the_old_contents() {
     assert_hidden_signal_keeps_the_old_contents(Signal::ABORT);
 }
 
-/// Runs `script`, which overwrites `file` and is killed, and checks that the trash has the old contents.
+/// Restores the newest retained version of `target`, and checks that it has the `expected` contents.
+#[track_caller]
+pub fn assert_newest_version_is_restorable(grid: &Grid, target: &str, expected: &[u8]) {
+    let listing: serde_json::Value = grid.run(&["version", "list", target, "--json"]).expect_json();
+    let version = listing["versions"][0]["version"].to_string();
+    wait_until("the mount's lease has ended", || {
+        grid.run(&["version", "restore", target, &version]).exit_code == Some(0)
+    });
+    grid.assert_contents(target, expected);
+}
+
+/// Runs `script`, which overwrites `file` and is killed, and checks that the old contents are retained.
 #[track_caller]
 fn assert_killed_save_is_restorable(grid: &Grid, root: &str, mount: &Mount, script: &str) {
-    let (target, restored) = (format!("{root}/file"), format!("{root}/restored"));
     fs::write(mount.get_path("file"), script).unwrap();
     fs::set_permissions(mount.get_path("file"), fs::Permissions::from_mode(0o640)).unwrap();
     assert!(!build_script("bash", &mount.get_path(""), script).status().unwrap().success());
-    grid.run(&["trash", "restore", &target, "--as", "restored"]).expect_text();
-    grid.assert_contents(&restored, script.as_bytes());
-    assert_eq!(fs::metadata(mount.get_path("restored")).unwrap().permissions().mode(), 0o100640);
-    fs::remove_file(mount.get_path("restored")).unwrap();
+    assert_newest_version_is_restorable(grid, &format!("{root}/file"), script.as_bytes());
+    assert_eq!(fs::metadata(mount.get_path("file")).unwrap().permissions().mode(), 0o100640);
+    assert_eq!(fs::read(mount.get_path("file")).unwrap(), script.as_bytes());
 }
 
 #[test]
-fn killed_save_that_a_close_has_published_leaves_the_old_contents_in_the_trash() {
+fn killed_save_that_a_close_has_published_retains_the_old_contents() {
     let (grid, root) = start_grid();
     let mount = Mount::start_in_shared_namespace(&grid, &root);
     assert_killed_save_is_restorable(&grid, &root, &mount, "exec > file; echo partial; kill -9 $$");
@@ -111,7 +120,7 @@ fn killed_save_that_a_close_has_published_leaves_the_old_contents_in_the_trash()
 }
 
 #[test]
-fn restored_tree_has_no_trash_copy() {
+fn restored_tree_keeps_its_retained_versions() {
     let (grid, root) = start_grid();
     let mount = Mount::start(&grid, &root, &[]);
     let script =
@@ -122,12 +131,11 @@ fn restored_tree_has_no_trash_copy() {
             .expect_text();
         assert_eq!(run_script(&mount.get_path("queue"), "ls; cat done"), "done\n2");
     }
-    grid.run(&["trash", "restore", &format!("{root}/queue/job")]).expect_text();
-    grid.assert_contents(&format!("{root}/queue/job"), b"1\n");
+    assert_newest_version_is_restorable(&grid, &format!("{root}/queue/done"), b"1\n");
 }
 
 #[test]
-fn close_waits_for_the_trash_copy_if_its_process_or_a_child_has_a_duplicate() {
+fn close_retains_the_old_contents_if_its_process_or_a_child_has_a_duplicate() {
     let (grid, root) = start_grid();
     for name in ["own", "child"] {
         let mut mount = Mount::start_in_shared_namespace(&grid, &root);
@@ -145,9 +153,7 @@ fn close_waits_for_the_trash_copy_if_its_process_or_a_child_has_a_duplicate() {
         if let Some(mut child) = child {
             child.wait().unwrap();
         }
-        grid.run(&["trash", "restore", &format!("{root}/{name}"), "--as", &format!("{name}.old")])
-            .expect_text();
-        grid.assert_contents(&format!("{root}/{name}.old"), b"saved");
+        assert_newest_version_is_restorable(&grid, &format!("{root}/{name}"), b"saved");
     }
 }
 
@@ -169,8 +175,7 @@ fn assert_signal_keeps_the_old_contents(
     send_signal(child.id(), signal);
     assert_eq!(child.wait().unwrap().signal(), Some(signal.as_raw()));
     if grid.run(&["get", &target, "-"]).expect_bytes() == b"partial" {
-        grid.run(&["trash", "restore", &target, "--as", "restored"]).expect_text();
-        grid.assert_contents(&format!("{root}/restored"), b"saved");
+        assert_newest_version_is_restorable(grid, &target, b"saved");
         panic!("the prefix of a killed save was published");
     }
     grid.assert_contents(&target, b"saved");

@@ -38,4 +38,5 @@ mod sparse;
 mod system_calls;
 mod tombstones;
 mod versions;
+mod versions_directory;
 mod waits;

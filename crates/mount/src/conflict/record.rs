@@ -60,14 +60,6 @@ pub(crate) struct Record {
     /// Whether no read replaces the record before the next check, because the process is copying the
     /// file to a backup.
     pub(crate) is_frozen: bool,
-    /// Whether a read has replaced a whole or mapped base with another client's version, and no refusal has
-    /// preceded it. The process may have read it only to copy it.
-    pub(crate) is_reloaded: bool,
-    /// Whether the process has read pages, and has not been refused since. A program that maps a document
-    /// has loaded it, however little of it was read.
-    pub(crate) is_mapped: bool,
-    /// The contents of the trash copy that the process's last overwrite has made.
-    pub(crate) copied_base: Option<Arc<Base>>,
     /// The table's count when the process opened the file.
     pub(crate) namespace_sequence_number: u64,
 }
@@ -98,13 +90,6 @@ impl SaveBase {
 
     pub(crate) fn is_read(&self) -> bool {
         self.record.origin == Origin::Read
-    }
-
-    /// Returns whether the saver's document may lack another client's changes in `current`, although
-    /// its save is not stale, and whether those changes have no trash copy yet.
-    pub(crate) fn may_lack_changes(&self, current: Contents) -> bool {
-        (self.record.is_reloaded || self.get_contents() != current)
-            && self.record.copied_base.as_ref().is_none_or(|base| base.get_contents() != current)
     }
 
     /// Returns the version of the directory of `entry` from which on a backup is newer than the base.

@@ -160,10 +160,6 @@ impl BaseTable {
         base.state.lock().has_new_reader = true;
         let (contents, origin) = (base.get_contents(), Origin::Read);
         let old = self.find_base(reader, path).map(|old| old.record);
-        let copied_base = old.as_ref().and_then(|old| old.copied_base.clone());
-        let is_mapped = old.as_ref().is_some_and(|old| old.is_mapped);
-        let has_changed =
-            old.as_ref().is_some_and(|old| old.is_reloaded || old.base.get_contents() != contents);
         let is_loaded = |old: &Record| old.is_whole && old.base.get_contents().size > 0;
         let record = match old.filter(|old| is_loaded(old) || old.is_frozen) {
             Some(old) if old.is_frozen => return,
@@ -172,16 +168,12 @@ impl BaseTable {
             }
             old => {
                 let is_whole = is_whole || old.is_some();
-                let is_reloaded = has_changed && (old.is_some() || is_mapped);
                 Record {
                     base,
                     origin,
                     is_whole,
                     partial_base: None,
                     is_frozen: false,
-                    copied_base,
-                    is_mapped,
-                    is_reloaded,
                     namespace_sequence_number,
                 }
             }
@@ -212,35 +204,16 @@ impl BaseTable {
         } else {
             let (base, namespace_sequence_number) =
                 (self.share_base(path, contents), self.namespace_sequence_number);
-            let (is_whole, partial_base, is_frozen, is_reloaded) = (true, None, false, false);
+            let (is_whole, partial_base, is_frozen) = (true, None, false);
             let record = Record {
                 base,
                 origin,
                 is_whole,
                 partial_base,
                 is_frozen,
-                copied_base: None,
-                is_mapped: false,
-                is_reloaded,
                 namespace_sequence_number,
             };
             self.insert_record(saver, path, record);
-        }
-    }
-
-    /// Follows a page read by `reader`.
-    pub(crate) fn record_mapping(&mut self, reader: ProcessId, path: &BasePath) {
-        if let Some(record) = self.find_base(reader, path).and_then(|base| self.find_record(&base))
-        {
-            record.is_mapped = true;
-        }
-    }
-
-    /// Records that the other clients' changes in `contents` have a trash copy for the saves of `saver`.
-    pub(crate) fn record_copy(&mut self, saver: ProcessId, path: &BasePath, contents: Contents) {
-        let copied_base = self.share_base(path, contents);
-        if let Some(record) = self.find_base(saver, path).and_then(|base| self.find_record(&base)) {
-            record.copied_base = Some(copied_base);
         }
     }
 
@@ -283,7 +256,7 @@ impl BaseTable {
     pub(crate) fn refuse_save(&mut self, base: &SaveBase, path: &str, outcome: &str) -> Failure {
         if let Some(record) = self.find_record(base) {
             // Otherwise a program that reloads only the parts that it needs could never save again.
-            (record.is_whole, record.is_frozen, record.is_mapped) = (false, false, false);
+            (record.is_whole, record.is_frozen) = (false, false);
         }
         tracing::error!(
             "conflict: another client has changed or replaced {path} since process {} read or saved it; {outcome}",

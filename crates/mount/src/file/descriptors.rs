@@ -57,8 +57,7 @@ impl Volume {
             base.record_contents(process, Contents::new(node.get_file_id(), &status), true);
         }
         let descriptor = Descriptor::new(node.clone(), (caller, process), access, view);
-        let (handle, copy_state) =
-            (self.open_files.allocate_handle(), descriptor.copy_state.clone());
+        let handle = self.open_files.allocate_handle();
         let session = Session::join_file(&self.write_back, handle, descriptor, status);
         let has_own_pin = matches!(source, ReadSource::Pinned(_)) && node.get_pin().is_none();
         let page_reader = has_own_pin.then(|| {
@@ -79,7 +78,6 @@ impl Volume {
             passes: PassTracker::default(),
             base,
             write_back: self.write_back.clone(),
-            copy_state,
             can_write,
             foreign_namespace_writers: Mutex::default(),
         });
@@ -146,16 +144,8 @@ impl Volume {
                 self.check_unpinned(node)?;
             }
             open_file.session.refresh_pages(node.number).await;
-            let is_truncating = has_flag(flags, OFlags::TRUNC);
-            // A logger would keep an emptied log's space in use.
-            if has_flag(flags, OFlags::APPEND) {
-                open_file.copy_state.mark_appending();
-            } else if open_file.can_write && !(is_truncating && open_file.session.get_size() > 0) {
-                self.write_back
-                    .trash_copies
-                    .continue_save(node.get_file_id(), &open_file.copy_state);
-            }
-            if is_truncating {
+            open_file.record_flags(flags);
+            if has_flag(flags, OFlags::TRUNC) {
                 open_file.begin_rewrite(caller).await?;
             }
             Ok(open_file.handle)
@@ -187,6 +177,9 @@ impl Volume {
         waits: bool,
         interrupt: CancellationToken,
     ) -> Result<()> {
+        if self.is_version_handle(handle) {
+            return Ok(());
+        }
         let open_file = self.open_files.get_handle(handle)?;
         open_file.session.set_lock(handle, request, waits, &interrupt).await?;
         // An unlock names no PID. `flock(1)` locks on behalf of the shell that has opened its descriptor.
@@ -205,6 +198,9 @@ impl Volume {
         handle: FileHandle,
         request: LockRequest,
     ) -> Result<Option<LockRequest>> {
+        if self.is_version_handle(handle) {
+            return Ok(None);
+        }
         self.open_files.get_handle(handle)?.session.find_lock(request).await
     }
 
@@ -232,6 +228,9 @@ impl Volume {
         owner: LockOwner,
         caller: ThreadId,
     ) -> Result<()> {
+        if self.is_version_handle(handle) {
+            return Ok(());
+        }
         let open_file = self.open_files.get_handle(handle)?;
         open_file.session.end_calls(EndedCalls::Thread(caller));
         // An `open` names no lock owner. So until a write, any unmapped process may be the opener.
@@ -246,24 +245,25 @@ impl Volume {
             ThreadId::UNMAPPED => open_file.check_unmapped_caller(Some(owner)).await,
             _ => Ok(()),
         };
-        let preparation = self.prepare_close(&open_file, caller, process.map(|it| it.pid)).await;
-        let process = process.filter(|_| preparation.is_ok());
         let close_result =
             open_file.session.close_descriptor((handle, caller), process, owner).await;
-        result.and(preparation).and(close_result)
+        result.and(close_result)
     }
 
     /// Ends `handle`. Writes from a mapping may follow the last `flush_handle`. They are committed in
     /// the background.
     pub async fn release_file(&self, handle: FileHandle) {
+        self.version_readers.remove_handle(handle);
         if let Some(open_file) = self.open_files.remove_handle(handle) {
-            open_file.copy_state.cancel_unneeded_copies();
             open_file.session.release_descriptor(handle).await;
         }
     }
 
     /// Serves `fsync`, which covers the writes through every descriptor of the file.
     pub async fn sync_file(&self, handle: FileHandle) -> Result<()> {
+        if self.is_version_handle(handle) {
+            return Ok(());
+        }
         self.open_files.get_handle(handle)?.session.sync_descriptor(handle).await
     }
 

@@ -2,4 +2,5 @@
 
 mod descriptors;
 mod reads;
+mod versions;
 mod writes;

@@ -22,6 +22,9 @@ impl Volume {
         length: u32,
         caller: ThreadId,
     ) -> Result<Bytes> {
+        if let Ok(reader) = self.version_readers.get_handle(handle) {
+            return reader.read_bytes(offset, length).await;
+        }
         let open_file = self.open_files.get_handle(handle)?;
         let OpenFile { session, reader, base, .. } = &*open_file;
         let bytes = offset..offset.saturating_add(length.into());
@@ -52,6 +55,9 @@ impl Volume {
         length: u32,
         caller: ThreadId,
     ) -> Result<Bytes> {
+        if let Ok(reader) = self.version_readers.get_handle(handle) {
+            return reader.read_bytes(offset, length).await;
+        }
         let open_file = self.open_files.get_handle(handle)?;
         let reader = open_file.page_reader.as_ref().unwrap_or(&open_file.reader);
         if let ReadSource::Pinned(pin) = reader.get_source() {
@@ -78,7 +84,6 @@ impl Volume {
         session.verify_page_size(node).await?;
         open_file.base.record_read(offset, data.len(), contents, open_file.session.get_size());
         open_file.base.record_rewrite_read(offset.max(1), drop_flag.clone());
-        open_file.base.record_mapping();
         for other in other_readers {
             other.base.record_cached_pages(contents);
             if drop_flag.is_some() && !other.base.has_read_dropped_rewrite() {
@@ -102,6 +107,9 @@ impl Volume {
         offset: u64,
         whence: Whence,
     ) -> Result<u64> {
+        if let Ok(reader) = self.version_readers.get_handle(handle) {
+            return reader.seek_extent(offset, whence).await;
+        }
         let open_file = self.open_files.get_handle(handle)?;
         let OpenFile { session, reader, extents, .. } = &*open_file;
         open_file.check_read_offset(offset)?;

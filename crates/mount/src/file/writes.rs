@@ -49,9 +49,8 @@ impl Volume {
         let OpenFile { handle, ref node, ref session, ref base, .. } = *open_file;
         let (is_append, is_synchronous) =
             (has_flag(flags, OFlags::APPEND), has_flag(flags, OFlags::SYNC));
-        match is_append {
-            true => open_file.check_copy_space().await?,
-            false => open_file.check_edit().await?,
+        if !is_append {
+            open_file.check_edit().await?;
         }
         let end = offset.saturating_add(data.len() as u64);
         node.record_extension(end);
@@ -64,16 +63,6 @@ impl Volume {
         };
         let kind = base.classify_write(offset, end, session.get_size()).filter(|_| !is_append);
         open_file.begin_save(caller, offset..end, kind).await?;
-        if offset == 0
-            && !is_append
-            && !session.inspect_state(|state| state.is_locked_by(base.process.pid))
-            && base.may_begin_unchecked_save(&session.get_base())
-        {
-            open_file.apply_change(caller, Change::Claim(Some(offset..end))).await?;
-            if base.may_lack_changes(&session.get_base()) {
-                Box::pin(open_file.copy_foreign_version()).await?;
-            }
-        }
         if caller == ThreadId::UNMAPPED {
             open_file.check_unmapped_caller(None).await?;
         }

@@ -3,20 +3,15 @@
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use fuser::{INodeNo, Notifier};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::task::spawn_blocking;
-use tokio::time::timeout;
 
 use crate::caller;
 use crate::fuse::size_probe::SizeProbe;
 use crate::kernel::{CloseCause, InodeGuard, Kernel, ProcessId, ThreadId};
-
-/// The limit of a search for duplicates, which could wait for an `exec` that waits for the `close`.
-const DUPLICATE_SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct LinuxKernel {
     /// It is set before the first request is read.
@@ -75,19 +70,5 @@ impl Kernel for LinuxKernel {
 
     fn find_close_cause(&self, thread_id: ThreadId) -> CloseCause {
         caller::find_close_cause(thread_id)
-    }
-
-    fn may_have_duplicate(
-        &self,
-        ThreadId(thread_id): ThreadId,
-        stat_number: INodeNo,
-        other_count: usize,
-    ) -> BoxFuture<'static, bool> {
-        let search = spawn_blocking(move || {
-            caller::search_for_duplicate(thread_id, stat_number, other_count)
-        });
-        timeout(DUPLICATE_SEARCH_TIMEOUT, search)
-            .map(|result| !matches!(result, Ok(Ok(false))))
-            .boxed()
     }
 }

@@ -41,7 +41,7 @@ pub(crate) struct NodeKey {
     is_deleted: bool,
 }
 
-fn compute_hash(value: impl Hash) -> u64 {
+pub(crate) fn compute_hash(value: impl Hash) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
 }
 

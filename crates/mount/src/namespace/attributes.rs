@@ -14,11 +14,11 @@ use crate::inode::Node;
 use crate::inode::attributes::InodeAttributes;
 use crate::kernel::ThreadId;
 use crate::open_file::OpenFile;
-use crate::open_file::trash_copy::CopyTiming;
 use crate::session::{Change, FlushScope, Session, SizeRequest};
 use crate::volume::Volume;
 use crate::write::attribute_change::{AttributeChange, SET_GROUP_ID, TimeChange};
 use crate::write::changes::check_file_size;
+use crate::write::retention::DescriptorKind;
 
 /// `st_blksize`, by which programs size their buffers. Each read request costs a round trip.
 const PREFERRED_IO_BYTES: u32 = 1 << 20;
@@ -55,6 +55,32 @@ impl Volume {
         }
     }
 
+    /// Returns the attributes of a linked inode without holes.
+    pub(super) fn convert_attributes(
+        &self,
+        number: INodeNo,
+        kind: FileKind,
+        InodeAttributes { size, attributes, .. }: InodeAttributes,
+    ) -> FileAttr {
+        FileAttr {
+            ino: number,
+            size,
+            blocks: size.div_ceil(512),
+            atime: attributes.access_time,
+            mtime: attributes.modification_time,
+            ctime: attributes.change_time,
+            crtime: attributes.change_time,
+            kind: to_file_type(kind),
+            perm: attributes.mode,
+            nlink: 1,
+            uid: attributes.user_id.unwrap_or(self.user_id),
+            gid: attributes.group_id.unwrap_or(self.group_id),
+            rdev: 0,
+            blksize: PREFERRED_IO_BYTES,
+            flags: 0,
+        }
+    }
+
     pub(crate) fn build_file_attr(&self, node: &Node, snapshot: InodeAttributes) -> FileAttr {
         let (InodeAttributes { size, attributes, .. }, mut state) = (snapshot, node.state.lock());
         state.attributes = attributes;
@@ -63,21 +89,9 @@ impl Volume {
         // An older count could make a dense file look sparse, which `cp` reads in several steps.
         let data_bytes = snapshot.version.and_then(|version| node.file.get_data_bytes(version));
         let file_attr = FileAttr {
-            ino: node.stat_number,
-            size,
             blocks: data_bytes.unwrap_or(size).div_ceil(512),
-            atime: attributes.access_time,
-            mtime: attributes.modification_time,
-            ctime: attributes.change_time,
-            crtime: attributes.change_time,
-            kind: to_file_type(node.kind),
-            perm: attributes.mode,
             nlink: u32::from(!state.is_unlinked),
-            uid: attributes.user_id.unwrap_or(self.user_id),
-            gid: attributes.group_id.unwrap_or(self.group_id),
-            rdev: 0,
-            blksize: PREFERRED_IO_BYTES,
-            flags: 0,
+            ..self.convert_attributes(node.stat_number, node.kind, snapshot)
         };
         let Some(target) = node.find_virtual_target() else { return file_attr };
         let size = target.len() as u64;
@@ -114,6 +128,10 @@ impl Volume {
         handle: Option<FileHandle>,
         caller: ThreadId,
     ) -> Result<FileAttr> {
+        if let Some(node) = self.find_version_node(number) {
+            let attributes = Box::pin(node.fetch_attributes()).await?;
+            return Ok(self.convert_attributes(number, node.get_kind(), attributes));
+        }
         let node = self.get_node(number)?;
         let follows_lookup = self.recent_paths.lock().take_lookup(caller, number);
         let epoch = self.write_back.barriers.get_epoch();
@@ -250,15 +268,12 @@ impl Volume {
     ) -> Result<Arc<Session>> {
         let open_file =
             self.register_open_file(node.clone(), OpenAccMode::O_WRONLY, caller, None).await?;
+        open_file.session.set_descriptor_kind(open_file.handle, DescriptorKind::PathTruncation);
         let truncate = async {
             self.check_unpinned(node)?;
-            // It may be the first step of a save. Without the lease, other clients' appends go on.
-            if size == 0 && !open_file.base.is_database_journal() {
-                Box::pin(open_file.copy_before_save(CopyTiming::BeforeTruncation)).await?;
-            }
             open_file.apply_change(caller, Change::Claim(None)).await?;
             let session = open_file.truncate_file(caller, size, change).await?;
-            session.flush_changes(FlushScope::AllThrough(open_file.handle)).await.map(|()| session)
+            session.flush_changes(FlushScope::All).await.map(|()| session)
         };
         let result = truncate.await;
         self.release_file(open_file.handle).await;

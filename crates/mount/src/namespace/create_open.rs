@@ -54,6 +54,7 @@ impl Volume {
                         .await?;
                     open_file.session.record_creation(lease);
                     open_file.base.record_creation();
+                    open_file.record_flags(flags);
                     if open_file.node.state.lock().attributes.is_blind_write {
                         open_file.session.mark_blind_writer(open_file.handle);
                     }

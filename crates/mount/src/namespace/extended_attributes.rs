@@ -26,6 +26,9 @@ fn check_name(name: &[u8]) -> Result<()> {
 
 impl Volume {
     async fn read_extended_attributes(&self, number: INodeNo) -> Result<ExtendedAttributes> {
+        if self.find_version_node(number).is_some() {
+            return Ok(ExtendedAttributes::default());
+        }
         let node = self.get_node(number)?;
         Ok(match node.get_pin() {
             Some(pin) => pin.to_view().read_extended_attributes().await?,

@@ -11,6 +11,7 @@ use crate::inode::attributes::InodeAttributes;
 use crate::inode::directory_link::{is_directory_link, parse_target_name};
 use crate::inode::{Content, Location, Node};
 use crate::kernel::ThreadId;
+use crate::versions::table::is_version_number;
 use crate::volume::Volume;
 
 /// The longest target of a symbolic link that the kernel accepts.
@@ -151,6 +152,24 @@ impl Volume {
         name: &[u8],
         caller: ThreadId,
     ) -> Result<FileAttr> {
+        let node = match self.find_version_node(parent) {
+            Some(parent) => Box::pin(parent.find_child(name)).await?,
+            None => match self.look_up_stored_entry(parent, name, caller).await {
+                Err(Failure(Errno::ENOENT)) => {
+                    Box::pin(self.find_versions_root(parent, name)).await?.ok_or(Errno::ENOENT)?
+                }
+                result => return result,
+            },
+        };
+        Box::pin(self.register_version_node(parent, name, node)).await
+    }
+
+    async fn look_up_stored_entry(
+        &self,
+        parent: INodeNo,
+        name: &[u8],
+        caller: ThreadId,
+    ) -> Result<FileAttr> {
         let parent = self.get_node(parent)?;
         let directory = parent.get_directory()?;
         let unleased_entry = (directory.find_last_seen_entry(name))
@@ -222,7 +241,10 @@ impl Volume {
 
     /// Drops `count` of the kernel's references to inode `number`.
     pub fn forget_lookups(&self, number: INodeNo, count: u64) {
-        self.nodes.lock().forget_lookups(number, count);
+        match is_version_number(number) {
+            true => self.version_nodes.lock().forget_lookups(number, count),
+            false => self.nodes.lock().forget_lookups(number, count),
+        }
     }
 
     /// Returns the target of the symbolic link `number`.

@@ -11,3 +11,4 @@ mod lookup;
 mod missing_save;
 mod open_retry;
 mod rename;
+mod versions;

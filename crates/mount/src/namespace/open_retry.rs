@@ -103,6 +103,9 @@ impl Volume {
         flags: OpenFlags,
         caller: ThreadId,
     ) -> Result<FileHandle> {
+        if let Some(node) = self.find_version_node(number) {
+            return Box::pin(self.open_version(&node, flags)).await;
+        }
         let node = self.get_node(number)?;
         let (location, file_id) = (self.find_opened_location(&node, caller), node.get_file_id());
         let can_repeat = self.can_repeat_open(caller, location.parent, file_id);

@@ -52,9 +52,6 @@ struct TrackerState {
 pub(crate) struct SaveVerdict {
     /// Whether it replaces contents that its process has not read.
     pub(crate) is_blind: bool,
-    /// Whether it overwrites another client's version that its process may not have merged. The check
-    /// has then recorded nothing, and must be repeated after the trash copy.
-    pub(crate) needs_copy: bool,
 }
 
 pub(crate) struct BaseTracker {
@@ -147,11 +144,6 @@ impl BaseTracker {
         Err(Errno::ESTALE.into())
     }
 
-    /// Follows a page read.
-    pub(crate) fn record_mapping(&self) {
-        self.write_back.bases.lock().record_mapping(self.process, &self.path);
-    }
-
     /// Returns what this mount's commits have made of `contents` since a read has returned them.
     fn follow_own_commits(&self, table: &BaseTable, contents: Contents) -> Contents {
         // Another client may have restored those contents, as by a truncation to 0.
@@ -202,39 +194,6 @@ impl BaseTracker {
         kind
     }
 
-    /// Returns whether a write at offset 0 may begin a save that no check can refuse. After a read
-    /// or an edit through the descriptor, it equals an edit of the first record. `status` is the session's base.
-    pub(crate) fn may_begin_unchecked_save(&self, status: &FileStatus) -> bool {
-        let state = self.state.lock();
-        let has_reloaded = || {
-            let base = self.write_back.bases.lock().find_base(self.process, &self.path);
-            base.is_some_and(|it| {
-                it.is_read() && it.may_lack_changes(Contents::new(self.file_id, status))
-            })
-        };
-        (state.read_pass.is_some() || (state.is_saving && has_reloaded()))
-            && !self.write_back.is_ordered_by_lock(
-                self.process,
-                &self.display_path,
-                SaveKind::Edit(0),
-            )
-    }
-
-    /// Returns whether such a save over the version `status` needs a trash copy.
-    pub(crate) fn may_lack_changes(&self, status: &FileStatus) -> bool {
-        let table = &mut self.write_back.bases.lock();
-        !table.is_reassigned(&self.path.entry, self.file_id, self.namespace_sequence_number)
-            && (table.find_base(self.process, &self.path))
-                .is_some_and(|base| base.may_lack_changes(Contents::new(self.file_id, status)))
-    }
-
-    /// Follows a trash copy, after which only this mount's changes have led to the version `status`.
-    pub(crate) fn record_copy(&self, status: &FileStatus) {
-        let table = &mut self.write_back.bases.lock();
-        let contents = self.follow_own_commits(table, Contents::new(self.file_id, status));
-        table.record_copy(self.process, &self.path, contents);
-    }
-
     /// Returns the kind of save that a change of the size from `size` to `new_size` begins.
     pub(crate) fn classify_resize(
         &self,
@@ -253,12 +212,7 @@ impl BaseTracker {
     }
 
     /// Fails with `ESTALE` unless the process may begin a save of `kind` over the version `status`.
-    pub(crate) fn check_save(
-        &self,
-        kind: SaveKind,
-        status: &FileStatus,
-        has_copy: bool,
-    ) -> Result<SaveVerdict> {
+    pub(crate) fn check_save(&self, kind: SaveKind, status: &FileStatus) -> Result<SaveVerdict> {
         let (state, table) = (&mut *self.state.lock(), &mut self.write_back.bases.lock());
         if kind == SaveKind::Replacement {
             table.rewrite_reads.remove_read(self.process, self.file_id);
@@ -270,17 +224,10 @@ impl BaseTracker {
         }
         let (path, contents) = (&self.display_path, Contents::new(self.file_id, status));
         let mut verdict = SaveVerdict::default();
-        if let Some(base) = table.find_base(self.process, &self.path) {
-            if self.write_back.is_save_stale((&base, path), kind, (self.file_id, status)) {
-                return Err(table.refuse_save(&base, path, "nothing was written"));
-            }
-            verdict.needs_copy = !has_copy
-                && !matches!(kind, SaveKind::Edit(_))
-                && base.may_lack_changes(contents)
-                && !self.write_back.is_ordered_by_lock(self.process, path, SaveKind::Edit(0));
-        }
-        if verdict.needs_copy {
-            return Ok(verdict);
+        if let Some(base) = table.find_base(self.process, &self.path)
+            && self.write_back.is_save_stale((&base, path), kind, (self.file_id, status))
+        {
+            return Err(table.refuse_save(&base, path, "nothing was written"));
         }
         if kind == EXTENSION {
             state.has_extended = true;

@@ -3,7 +3,6 @@
 pub(crate) mod base_tracker;
 pub(crate) mod read_pass;
 pub(crate) mod read_run;
-pub(crate) mod trash_copy;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -23,10 +22,10 @@ use crate::kernel::ThreadId;
 use crate::open_file::base_tracker::BaseTracker;
 use crate::open_file::read_pass::PassTracker;
 use crate::open_file::read_run::RunTracker;
-use crate::open_file::trash_copy::CopyState;
 use crate::session::write_back::WriteBack;
 use crate::session::{Change, FlushScope, Session};
 use crate::write::attribute_change::AttributeChange;
+use crate::write::retention::DescriptorKind;
 
 pub(crate) struct OpenFile {
     pub(crate) handle: FileHandle,
@@ -40,7 +39,6 @@ pub(crate) struct OpenFile {
     pub(crate) runs: RunTracker,
     pub(crate) passes: PassTracker,
     pub(crate) base: BaseTracker,
-    pub(crate) copy_state: Arc<CopyState>,
     pub(crate) can_write: bool,
     /// The lock owners of the unmapped processes that have written it since their last `close`.
     pub(crate) foreign_namespace_writers: Mutex<BTreeSet<LockOwner>>,
@@ -48,13 +46,17 @@ pub(crate) struct OpenFile {
 }
 
 impl OpenFile {
+    /// Records the `flags` of the `open` or the creation.
+    pub(crate) fn record_flags(&self, flags: OpenFlags) {
+        if has_flag(flags, OFlags::APPEND) {
+            self.session.set_descriptor_kind(self.handle, DescriptorKind::Appending);
+        }
+    }
+
     pub(crate) async fn apply_change(&self, caller: ThreadId, change: Change) -> Result<()> {
         let is_barrier =
             matches!(change, Change::Truncate(_) | Change::Rewrite | Change::Allocate { .. });
         let is_emptied = matches!(change, Change::Truncate(0));
-        if is_emptied {
-            self.session.record_truncation(self.handle, false);
-        }
         self.session.apply_change((self.handle, caller), change).await?;
         if is_barrier {
             self.session.add_write_barrier(caller);
@@ -63,7 +65,7 @@ impl OpenFile {
         // SQLite commits by emptying its journal. Held back as a rewrite, the old journal would make the
         // next holder of the database's lock undo that commit.
         if is_emptied && self.base.is_database_journal() {
-            Box::pin(self.session.flush_changes(FlushScope::AllThrough(self.handle))).await?;
+            Box::pin(self.session.flush_changes(FlushScope::All)).await?;
         }
         Ok(())
     }
@@ -73,12 +75,7 @@ impl OpenFile {
         self.node
             .check_name(&self.write_back.entry_changes, &self.session.get_base(), false)
             .await?;
-        let mut verdict = self.base.check_save(kind, &self.session.get_base(), false)?;
-        if verdict.needs_copy {
-            Box::pin(self.copy_foreign_version()).await?;
-            verdict = self.base.check_save(kind, &self.session.get_base(), true)?;
-        }
-        if verdict.is_blind {
+        if self.base.check_save(kind, &self.session.get_base())?.is_blind {
             self.session.mark_blind_writer(self.handle);
         }
         Ok(())
@@ -104,7 +101,6 @@ impl OpenFile {
 
     /// Precedes a change at an offset, or of the size to more than 0.
     pub(crate) async fn check_edit(&self) -> Result<()> {
-        self.check_copy_space().await?;
         // A descriptor that has failed reports its own error.
         match self.session.inspect_state(|state| state.has_failed(self.handle)) {
             true => Ok(()),
@@ -144,7 +140,6 @@ impl OpenFile {
             self.apply_change(caller, Change::Claim(None)).await?;
             Change::Rewrite
         };
-        self.session.record_truncation(self.handle, true);
         self.check_save(SaveKind::Replacement).await?;
         self.apply_change(caller, change).await
     }

@@ -353,8 +353,7 @@ impl State {
         if starts_rewrite {
             // The rewrite would have replaced the data of an earlier drop.
             self.write_back.unreported_drops.remove_file(self.file.get_capability().get_file_id());
-            (batch.kind, batch.rewriter) = (BatchKind::Replacement, Some(handle));
-            batch.pattern = WritePattern::Consecutive(0..0, None);
+            batch.begin_rewrite(handle, !matches!(change, Change::Truncate(0)));
         }
         match change {
             // Without the lease, an append may still move.
@@ -367,6 +366,7 @@ impl State {
             Change::Truncate(0) | Change::Rewrite if starts_rewrite => {}
             _ => batch.pattern = WritePattern::Other,
         }
+        self.require_retention(handle, change, size);
         if has_lease && let Change::Write(request) = change {
             self.track_split_call((handle, inode, waiting.caller), request, size);
         }
@@ -418,11 +418,11 @@ impl State {
     /// usually about to end, so it moves only if memory is low and it is large, or `min_bytes` is 1.
     pub(super) fn start_spill(&mut self, min_bytes: usize) -> bool {
         let last = self.queue.batches.back().filter(|batch| batch.is_incomplete());
-        let Some(Batch { changes, rewriter, .. }) = last else { return false };
+        let Some(Batch { changes, rewrite, .. }) = last else { return false };
         let is_under_pressure =
             changes.get_byte_count() >= min_bytes && self.write_back.is_memory_low();
         let is_due = !self.is_preparing
-            && match rewriter {
+            && match rewrite {
                 Some(_) => changes.is_memory_full() || is_under_pressure,
                 None => is_under_pressure && (changes.is_memory_full() || min_bytes == 1),
             };

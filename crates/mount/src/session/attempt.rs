@@ -22,9 +22,9 @@ use super::upload::WritePattern;
 use super::write_back::WriteBack;
 use crate::inode::Node;
 use crate::lock::locked_files::{LockError, Renewal};
-use crate::open_file::trash_copy::{CopyError, CopyRequest};
 use crate::write::attribute_change::AttributeChange;
 use crate::write::changes::{ChangeSet, Chunk};
+use crate::write::retention::ParentRetention;
 
 /// A contiguous batch of this size is streamed, which codes it on several threads.
 pub(super) const MIN_STREAMED_BYTES: usize = 4 << 20;
@@ -43,8 +43,6 @@ pub(super) enum AttemptError {
     Client(Error),
     /// Nothing was sent, because of a lock on another file.
     Lock(LockError),
-    /// Nothing was sent, because the old version has no trash copy.
-    Copy(CopyError),
 }
 
 impl From<Error> for AttemptError {
@@ -63,7 +61,7 @@ pub(super) struct Attempt {
     attributes: AttributeChange,
     base_time: SystemTime,
     pattern: WritePattern,
-    copy_request: Option<CopyRequest>,
+    retention: ParentRetention,
     /// Whether the commit requires the contents of `base`.
     pub(super) is_conditional: bool,
     pub(super) pending: Option<PendingAttempt>,
@@ -102,7 +100,7 @@ impl Attempt {
             attributes: batch.attributes,
             base_time: state.base_time,
             pattern,
-            copy_request: batch.copy_request.clone(),
+            retention: batch.retention,
             protection: state
                 .find_protection(&batch.pids)
                 .filter(|_| batch.kind != BatchKind::Attributes),
@@ -175,7 +173,7 @@ impl Attempt {
     /// Commits the batch, unless the pending attempt proves to be applied.
     pub(super) async fn commit_batch(
         &mut self,
-        write_back: &Arc<WriteBack>,
+        write_back: &WriteBack,
     ) -> Result<Commit, AttemptError> {
         let mut receipt = None;
         if let Some((pending, was_conditional)) = self.pending {
@@ -186,38 +184,21 @@ impl Attempt {
         }
         let WriteReceipt { version, size, content_id, .. } = match receipt {
             Some(receipt) => receipt,
-            None => self.copy_and_send_edit(write_back).await?,
+            None => self.send_edit(write_back).await?,
         };
         let status = FileStatus { version, size, content_id, ..self.base.clone() };
         Ok(Commit { parent: self.find_parent_contents(&status).await, status })
     }
 
-    async fn copy_and_send_edit(
-        &mut self,
-        write_back: &Arc<WriteBack>,
-    ) -> Result<WriteReceipt, AttemptError> {
-        self.pending = None;
-        let mut deferred_copy = None;
-        if let Some(request) = &self.copy_request {
-            let copy = Box::pin(request.preserve_version(write_back, &self.file, &self.base));
-            deferred_copy = copy.await.map_err(AttemptError::Copy)?;
-        }
-        let result = self.send_edit(write_back).await;
-        // A later attempt may find this one applied, and can then no longer pin the old version.
-        if let Some(copy) = deferred_copy {
-            copy.run_unless_released();
-        }
-        result
-    }
-
     async fn send_edit(&mut self, write_back: &WriteBack) -> Result<WriteReceipt, AttemptError> {
+        self.pending = None;
         let file = match self.is_conditional {
             true => self.file.to_content_exclusive(&self.base),
             false => self.file.clone(),
         };
         let edit = self.build_edit().await?;
         let result = loop {
-            let mut edit = edit.clone();
+            let mut edit = self.retention.extend_edit(edit.clone());
             if let Some(protection) = &self.protection {
                 let result = protection.verify_locks(Renewal::Always).await;
                 self.has_verified_locks = result.is_ok();
@@ -231,8 +212,12 @@ impl Attempt {
                     commit_through_nodes(write_back, &file, edit, &self.nodes).await
                 }
             };
-            if !matches!(result, Err(Error::Rejected { reason: INVALID_LOCK_REASON })) {
-                break result;
+            match result {
+                Err(Error::Rejected { reason: INVALID_LOCK_REASON }) => {}
+                Err(Error::DiskFull { .. }) if self.retention == ParentRetention::UnlessRefused => {
+                    self.retention = ParentRetention::UnlessFull;
+                }
+                result => break result,
             }
         };
         if let Err(Error::Indeterminate { pending, .. }) = &result {

@@ -8,13 +8,14 @@ use fuser::FileHandle;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::event::Reply;
+use super::rewrite::RewriteState;
 use super::split_calls::PartialWrite;
 use super::upload::WritePattern;
 use crate::errno::Result;
 use crate::inode::Node;
-use crate::open_file::trash_copy::CopyRequest;
 use crate::write::attribute_change::AttributeChange;
 use crate::write::changes::ChangeSet;
+use crate::write::retention::ParentRetention;
 
 /// The batches that wait for the grid, past which a write waits too.
 const MAX_READY_COUNT: usize = 2;
@@ -50,12 +51,11 @@ pub(super) struct Batch {
     pub(super) is_sealed: bool,
     /// Whether the batches up to this one are to be committed now.
     pub(super) is_requested: bool,
-    /// The descriptor that has truncated the file to 0 bytes, until that is acknowledged.
-    pub(super) rewriter: Option<FileHandle>,
+    /// It is set from a truncation to 0 bytes until the acknowledgement.
+    pub(super) rewrite: Option<RewriteState>,
     /// Whether the batch has left the queue without a commit. The readers of a rewrite share it.
     pub(super) is_dropped: Arc<AtomicBool>,
-    /// It is set at the end of a rewrite.
-    pub(super) copy_request: Option<CopyRequest>,
+    pub(super) retention: ParentRetention,
     pub(super) partial_write: Option<PartialWrite>,
     pub(super) memory: Option<OwnedSemaphorePermit>,
     pub(super) waiters: Vec<Reply<Result<()>>>,
@@ -68,12 +68,12 @@ impl Batch {
 
     /// Returns whether committing the batch now would publish part of a rewrite or of a call.
     pub(super) fn is_incomplete(&self) -> bool {
-        self.rewriter.is_some() || self.partial_write.is_some()
+        self.rewrite.is_some() || self.partial_write.is_some()
     }
 
     /// Returns whether only the end of its calls is missing.
     pub(super) fn is_waiting_for_calls(&self) -> bool {
-        self.rewriter.is_none() && self.partial_write.is_some()
+        self.rewrite.is_none() && self.partial_write.is_some()
     }
 
     fn can_grow(&self) -> bool {
@@ -97,12 +97,6 @@ impl Batch {
         self.waiters.drain(..).for_each(|waiter| waiter.send(outcome));
     }
 
-    /// Keeps the stricter of `request` and the present request.
-    pub(super) fn add_copy_request(&mut self, request: Option<CopyRequest>) {
-        let requests = request.into_iter().chain(self.copy_request.take());
-        self.copy_request = requests.max_by_key(|request| request.timing);
-    }
-
     /// Returns the batch, followed by those that take its deferred pages. The last has its waiters.
     pub(super) fn split_off_pages(mut self) -> Vec<Self> {
         let mut batches = Vec::new();
@@ -110,6 +104,8 @@ impl Batch {
             for changes in self.edit_changes().split_off_pages() {
                 let later = Self {
                     kind: BatchKind::Positional,
+                    // Any of the parts may have the first page that overwrites bytes.
+                    retention: self.retention,
                     attributes: self.attributes,
                     writers: self.writers.clone(),
                     pids: self.pids.clone(),
@@ -126,7 +122,7 @@ impl Batch {
     }
 
     fn merge_batch(&mut self, mut later: Self) {
-        self.add_copy_request(later.copy_request);
+        self.retention = self.retention.max(later.retention);
         self.kind = self.kind.max(later.kind);
         self.edit_changes().merge_changes(Arc::unwrap_or_clone(later.changes));
         self.attributes.merge_change(later.attributes);
@@ -158,7 +154,12 @@ impl BatchQueue {
     }
 
     pub(super) fn find_rewrite(&self) -> Option<&Batch> {
-        self.batches.back().filter(|batch| batch.rewriter.is_some())
+        self.batches.back().filter(|batch| batch.rewrite.is_some())
+    }
+
+    /// Returns the size before the last batch. `base_size` is the size before the first.
+    pub(super) fn get_last_parent_size(&self, base_size: u64) -> u64 {
+        self.batches.iter().rev().nth(1).map_or(base_size, |batch| batch.changes.get_size())
     }
 
     /// Requests the commit of all ready batches, and returns the last.

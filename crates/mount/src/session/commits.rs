@@ -1,7 +1,6 @@
 //! Decides when a batch is committed, and applies the outcome.
 
 use std::collections::VecDeque;
-use std::io;
 use std::mem::take;
 use std::sync::atomic::Ordering;
 
@@ -9,7 +8,7 @@ use fuser::{Errno, FileHandle};
 use truckee_client::{Error, Version};
 
 use super::admission::WaitingChange;
-use super::attempt::{Attempt, AttemptError, Commit, PendingAttempt, to_source_error};
+use super::attempt::{Attempt, AttemptError, Commit, PendingAttempt};
 use super::batch::{Batch, BatchKind};
 use super::descriptor::{Descriptor, Revision};
 use super::event::{Change, ChangeOutcome, FlushScope, Reply};
@@ -20,7 +19,6 @@ use super::write_back::STALL_TIMEOUT;
 use crate::errno::{Failure, Result};
 use crate::inode::contents::Contents;
 use crate::lock::locked_files::LockError;
-use crate::open_file::trash_copy::{CopyError, CopyTiming};
 use crate::unsaved::writer::RecoveryOrigin;
 use crate::write::attribute_change::TimeChange;
 
@@ -62,7 +60,7 @@ impl State {
     pub(super) fn begin_flush(&mut self, scope: FlushScope, reply: Reply<Result<()>>) {
         let is_in_scope = |handle: &FileHandle, descriptor: &Descriptor| match scope {
             FlushScope::Ready => false,
-            FlushScope::All | FlushScope::AllThrough(_) => true,
+            FlushScope::All => true,
             FlushScope::Process(pid) => descriptor.is_used_by(pid),
             FlushScope::Descriptor { handle: flushed, pid } => {
                 *handle == flushed && pid.is_some_and(|pid| descriptor.is_used_by(pid))
@@ -75,15 +73,7 @@ impl State {
                 handles.push(*handle);
             }
         }
-        let pid = match scope {
-            FlushScope::Ready | FlushScope::All => None,
-            FlushScope::AllThrough(handle) => {
-                self.descriptors.get(&handle).map(|it| it.process.pid)
-            }
-            FlushScope::Process(pid) => Some(pid),
-            FlushScope::Descriptor { pid, .. } => pid,
-        };
-        self.end_rewrite(|batch| handles.iter().any(|it| batch.writers.contains_key(it)), pid);
+        self.end_rewrite(|batch| handles.iter().any(|it| batch.writers.contains_key(it)));
         if !(handles.is_empty() && matches!(scope, FlushScope::Descriptor { .. }))
             && let Some(last) = self.queue.batches.back_mut().filter(|it| it.is_waiting_for_calls())
         {
@@ -95,39 +85,6 @@ impl State {
             Some(batch) => batch.waiters.push(reply),
             None => reply.send(Ok(())),
         }
-    }
-
-    /// Declares the rewrite complete if `predicate` holds for its batch. During an unmount it is dropped
-    /// instead, because its program may be closing the file after a failure of any other call.
-    ///
-    /// Unless process `pid` has used the rewriter's descriptor, the commit waits for a trash copy.
-    pub(super) fn end_rewrite(&mut self, predicate: impl FnOnce(&Batch) -> bool, pid: Option<u32>) {
-        if !self.queue.find_rewrite().is_some_and(predicate) {
-            return;
-        }
-        if self.write_back.unmounting.is_cancelled() {
-            self.drop_rewrite(Errno::ENOTCONN.into(), "the mount was stopped");
-        } else if let Some(batch) = self.queue.batches.back_mut()
-            && let Some(rewriter) = batch.rewriter.take().and_then(|it| self.descriptors.get(&it))
-        {
-            let timing = match pid.is_some_and(|pid| rewriter.is_used_by(pid)) {
-                true => rewriter.has_truncating_open.then(|| {
-                    CopyTiming::choose_for_save(self.base.size, batch.changes.count_data_bytes())
-                }),
-                false => Some(CopyTiming::BeforeCommit),
-            };
-            let (state, size) = (&rewriter.copy_state, batch.changes.get_size());
-            batch.add_copy_request(state.request_copy(&rewriter.node, size, timing));
-            self.descriptors.values_mut().for_each(|it| it.has_read_rewrite = false);
-        }
-    }
-
-    /// Fails the rewrite, so that the file keeps its old contents.
-    pub(super) fn drop_rewrite(&mut self, failure: Failure, reason: &str) {
-        for descriptor in self.descriptors.values_mut() {
-            descriptor.is_refused |= take(&mut descriptor.has_read_rewrite);
-        }
-        self.drop_batches(self.queue.batches.len() - 1, failure, reason);
     }
 
     /// Starts an attempt at the first batch, if one is due or `is_forced`.
@@ -159,7 +116,6 @@ impl State {
         let is_transient = match &result {
             Err(AttemptError::Client(error)) => error.is_transient(),
             Err(AttemptError::Lock(error)) => matches!(error, LockError::Unverified(_)),
-            Err(AttemptError::Copy(error)) => error.is_transient,
             Ok(_) => false,
         };
         if let Some((batch, WaitingChange { change, reply, .. })) = commits.unqueued_append.take() {
@@ -172,7 +128,6 @@ impl State {
                 Err(AttemptError::Client(error)) => {
                     return reply.send(Ok(ChangeOutcome::Refused(error)));
                 }
-                Err(AttemptError::Copy(_)) => unreachable!("an append has no copy request"),
                 Err(AttemptError::Lock(error)) => {
                     return reply.send(Err(error.report_refusal(&self.path)));
                 }
@@ -187,13 +142,6 @@ impl State {
             Ok(commit) => return self.record_commit(attempt, commit),
             Err(AttemptError::Lock(LockError::Lost(reason))) => {
                 return self.drop_batches(0, Errno::ESTALE.into(), &reason);
-            }
-            Err(AttemptError::Copy(CopyError { cause, .. })) => {
-                let reason = format!("cannot copy the old version to the trash: {cause}");
-                if !is_transient {
-                    return self.drop_batches(0, cause.into(), &reason);
-                }
-                to_source_error(io::Error::other(reason))
             }
             Err(AttemptError::Client(error) | AttemptError::Lock(LockError::Unverified(error))) => {
                 error
@@ -241,6 +189,7 @@ impl State {
             self.mark_leases_lost("conflict: another client has changed the file");
         }
         self.base = status;
+        self.record_saved_version(&batch);
         if has_own_parent {
             self.advance_pages(attempt.base.content_id, &batch);
         } else {

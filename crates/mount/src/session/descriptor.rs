@@ -11,14 +11,12 @@ use rangemap::RangeSet;
 use tokio::time::Instant;
 use truckee_client::{ContentId, FileStatus, PinnedReader, Version, VersionView};
 
-use super::Session;
 use super::batch::BatchKind;
-use super::event::FlushScope;
 use super::state::State;
 use crate::errno::{Failure, Result};
 use crate::inode::Node;
-use crate::kernel::{Kernel, ProcessId, ThreadId, list_ancestor_pids};
-use crate::open_file::trash_copy::CopyState;
+use crate::kernel::{Kernel, ProcessId, ThreadId};
+use crate::write::retention::RetentionTracker;
 
 /// The separate ranges that a descriptor remembers. A further one is joined to its nearest neighbour.
 const MAX_RANGE_COUNT: usize = 4096;
@@ -76,17 +74,14 @@ pub(crate) struct Descriptor {
     /// Whether it has written outside any lock, and keeps the exclusive lease until it is closed.
     pub(super) holds_lease: bool,
     pub(super) has_locked: bool,
-    /// Whether it has read the unfinished rewrite, whose drop would make it stale.
-    pub(super) has_read_rewrite: bool,
     /// A process that was killed during a rewrite, while it had a lock through this descriptor.
-    killed_holder_pid: Option<u32>,
-    pub(crate) copy_state: Arc<CopyState>,
+    pub(super) killed_holder_pid: Option<u32>,
+    pub(super) retention: RetentionTracker,
+    /// The last version that has its changes, other than appends without a lease.
+    pub(super) saved_version: Option<Revision>,
     /// Whether its `O_TRUNC` found the file empty and is not acknowledged yet. Its first change then
     /// starts the rewrite.
     pub(super) has_deferred_rewrite: bool,
-    /// Whether its last rewrite began with its `O_TRUNC`. A database empties its log with `ftruncate`,
-    /// and relies on that at once.
-    pub(super) has_truncating_open: bool,
     /// Whether it has created or replaced the contents, and this mount had not read the old ones.
     pub(super) is_blind_writer: bool,
     pub(super) is_closed_by_opener: bool,
@@ -124,11 +119,10 @@ impl Descriptor {
             failure: None,
             holds_lease: false,
             has_locked: false,
-            has_read_rewrite: false,
             killed_holder_pid: None,
-            copy_state: Arc::new(CopyState::new(process.pid)),
+            retention: RetentionTracker::default(),
+            saved_version: None,
             has_deferred_rewrite: false,
-            has_truncating_open: false,
             is_blind_writer: false,
             is_closed_by_opener: false,
             close_time: None,
@@ -267,95 +261,15 @@ impl State {
         self.get_descriptor(handle).is_ok_and(|descriptor| descriptor.is_used_by(pid))
     }
 
-    /// Returns whether process `pid` has set a lock on the file, or has opened the descriptor of one.
-    pub(crate) fn is_locked_by(&self, pid: u32) -> bool {
-        self.locks.list_locks().any(|held| {
-            held.lock.pid == pid
-                || self.get_descriptor(held.handle).is_ok_and(|it| it.process.pid == pid)
-        })
-    }
-
     /// Returns whether writes through `handle` were dropped.
     pub(crate) fn has_failed(&self, handle: FileHandle) -> bool {
         self.get_descriptor(handle).is_ok_and(|descriptor| descriptor.failure.is_some())
-    }
-
-    /// Returns whether a process other than its opener has written `handle`.
-    pub(crate) fn is_descriptor_shared(&self, handle: FileHandle) -> bool {
-        self.get_descriptor(handle)
-            .is_ok_and(|it| it.writer_pids.values().any(|pid| *pid != it.process.pid))
-    }
-
-    /// Counts the writable descriptors besides `handle` that process `pid` has opened and not closed.
-    pub(crate) fn count_other_writers(&self, handle: FileHandle, pid: u32) -> usize {
-        let others = self.descriptors.iter().filter(|(other, _)| **other != handle);
-        others
-            .filter(|(_, it)| it.can_write && it.process.pid == pid && !it.is_closed_by_opener)
-            .count()
     }
 
     /// Returns the flag that a drop of the last uncommitted rewrite sets.
     pub(crate) fn find_rewrite_drop_flag(&self) -> Option<Arc<AtomicBool>> {
         let mut batches = self.queue.batches.iter();
         Some(batches.rfind(|batch| batch.kind == BatchKind::Replacement)?.is_dropped.clone())
-    }
-
-    /// Returns the descriptor that has begun the unfinished rewrite.
-    pub(crate) fn find_rewriter(&self) -> Option<FileHandle> {
-        self.queue.find_rewrite()?.rewriter
-    }
-
-    /// Returns whether an `O_TRUNC` has begun the unfinished rewrite.
-    pub(crate) fn has_rewrite_from_open(&self) -> bool {
-        let rewriter = self.find_rewriter().and_then(|handle| self.descriptors.get(&handle));
-        rewriter.is_some_and(|rewriter| rewriter.has_truncating_open)
-    }
-
-    /// Returns what the unlock of `holders` commits, each the descriptor and the PID of a lock. That
-    /// includes a rewrite only if a holder takes part in it, or a descendant of one that was not killed.
-    pub(super) fn choose_unlock_scope(&self, holders: &[(FileHandle, u32)]) -> FlushScope {
-        let Some(batch) = self.queue.find_rewrite() else { return FlushScope::All };
-        let kernel = &*self.write_back.kernel;
-        let mut writers = self.descriptors.iter().filter(|it| batch.writers.contains_key(it.0));
-        let own_writer =
-            writers.clone().find(|(_, it)| holders.iter().any(|(_, pid)| it.is_used_by(*pid)));
-        if let Some((handle, _)) = own_writer {
-            return FlushScope::AllThrough(*handle);
-        }
-        let is_related = writers.any(|(handle, writer)| {
-            let ancestors: Vec<_> = list_ancestor_pids(kernel, writer.process.pid).collect();
-            holders.iter().any(|(lock_handle, pid)| {
-                let locked = self.get_descriptor(*lock_handle);
-                let is_killed = locked.is_ok_and(|it| it.killed_holder_pid == Some(*pid));
-                lock_handle == handle || (ancestors.contains(pid) && !is_killed)
-            })
-        });
-        if is_related { FlushScope::All } else { FlushScope::Ready }
-    }
-
-    /// Returns whether `handle` takes part in an unfinished rewrite.
-    pub(crate) fn is_rewritten_through(&self, handle: FileHandle) -> bool {
-        self.queue.find_rewrite().is_some_and(|batch| batch.writers.contains_key(&handle))
-    }
-}
-
-impl Session {
-    /// Precedes a `close` by the killed process `pid`, whose unlocks then end no descendant's rewrite.
-    pub(crate) fn record_killed_holder(&self, pid: u32) {
-        let state = &mut *self.state.lock();
-        for held in state.locks.list_locks().filter(|held| held.lock.pid == pid) {
-            state.descriptors.entry(held.handle).and_modify(|it| it.killed_holder_pid = Some(pid));
-        }
-    }
-
-    /// Precedes a truncation to 0 through `handle`, by its `O_TRUNC` if `is_open`.
-    pub(crate) fn record_truncation(&self, handle: FileHandle, is_open: bool) {
-        let state = &mut *self.state.lock();
-        if (is_open || !state.has_rewrite())
-            && let Ok(descriptor) = state.edit_descriptor(handle)
-        {
-            descriptor.has_truncating_open = is_open;
-        }
     }
 }
 

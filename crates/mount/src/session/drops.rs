@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
-use fuser::{Errno, FileHandle, LockOwner, LockType};
+use fuser::{FileHandle, LockOwner, LockType};
 
 use super::Session;
 use super::descriptor::Descriptor;
-use super::event::{Event, FlushScope};
+use super::event::FlushScope;
 use super::job::Job;
 use super::state::State;
 use crate::errno::{Failure, Result};
@@ -86,23 +86,6 @@ impl State {
         Err(failure)
     }
 
-    /// Drops a rewrite that process `pid` has taken part in through `handle`, unless the file was empty or
-    /// an `ftruncate` has begun it.
-    pub(super) fn drop_killed_rewrite(&mut self, handle: FileHandle, pid: u32) {
-        let previous = self.queue.batches.iter().rev().nth(1);
-        if previous.map_or(self.base.size, |batch| batch.changes.get_size()) > 0
-            && self.has_rewrite_from_open()
-            && self.is_rewritten_through(handle)
-            && self.is_descriptor_used_by(handle, pid)
-        {
-            let reason =
-                format!("process {pid} was killed before it had finished the new contents");
-            self.drop_rewrite(Errno::EIO.into(), &reason);
-            // The file is whole, so a later rename of it loses nothing.
-            self.write_back.unreported_drops.remove_file(self.get_file_id());
-        }
-    }
-
     /// Fails if writes through `handle` were dropped.
     pub(super) fn report_writer_failure(&self, handle: FileHandle) -> Result<()> {
         self.report_drop(self.get_descriptor(handle)?.failure)
@@ -113,7 +96,7 @@ impl Session {
     /// Serves `fsync`, which covers the writes through every descriptor of the file. As in Linux, it
     /// reports a drop once through each descriptor that was open, and through a later one if no call has.
     pub(crate) async fn sync_descriptor(self: &Arc<Self>, handle: FileHandle) -> Result<()> {
-        let result = self.flush_under_inode_lock(handle, FlushScope::AllThrough(handle)).await;
+        let result = self.flush_under_inode_lock(handle, FlushScope::All).await;
         self.wait_for_unsaved_data().await;
         let state = &mut *self.state.lock();
         let count = state.drops.count;
@@ -122,20 +105,6 @@ impl Session {
         let unreported = self.write_back.unreported_drops.remove_file(self.file_id);
         let failure = state.drops.find_failure(reported_count).or(unreported);
         state.report_drop(failure).and(result).and(state.check_writer(handle))
-    }
-
-    /// Records that process `pid`, which may have written `handle`, was killed. Returns `false` if an opener
-    /// still has the descriptor, and so decides what its child has left.
-    pub(crate) fn record_kill(self: &Arc<Self>, handle: FileHandle, pid: u32) -> bool {
-        let has_other_opener = self.inspect_state(|state| {
-            state.get_descriptor(handle).is_ok_and(|descriptor| {
-                descriptor.process.pid != pid && !descriptor.is_closed_by_opener
-            })
-        });
-        if !has_other_opener {
-            self.send_event(Event::Killed(handle, pid));
-        }
-        !has_other_opener
     }
 
     /// Commits what a `close` of `handle` by `caller` acknowledges. `pid` is that of a process that may
@@ -157,6 +126,12 @@ impl Session {
         self.wait_for_unsaved_data().await;
         let failure =
             self.inspect_state(|state| state.get_descriptor(handle).map(|it| it.failure))?;
+        if let Some(receipt) = self.inspect_state(|state| state.find_current_save(handle))
+            && result.is_ok()
+            && *cause == CloseCause::Signal
+        {
+            Box::pin(self.record_failed_save(handle, receipt)).await;
+        }
         // No program gets the result of a `close` at its exit.
         if failure.is_some() && matches!(*cause, CloseCause::Call | CloseCause::Unknown) {
             self.write_back.unreported_drops.remove_file(self.file_id);
@@ -192,13 +167,5 @@ impl Session {
                 .filter(|descriptor| descriptor.is_used_by(pid) && !descriptor.is_closed_by_opener);
             state.report_drop(descriptors.find_map(|descriptor| descriptor.failure)).and(result)
         })
-    }
-
-    /// Follows a change through `handle` that has failed. A rewrite would lack it, and is dropped.
-    pub(crate) async fn abandon_rewrite(self: &Arc<Self>, handle: FileHandle, failure: Failure) {
-        // A program repeats a call after `EINTR`, and the descriptor's failure is final.
-        let failure = if failure.0 == Errno::EINTR { Errno::EIO.into() } else { failure };
-        self.send_event(Event::ChangeRefused(handle, failure));
-        self.wait_for_unsaved_data().await;
     }
 }

@@ -77,10 +77,8 @@ pub(super) enum ChangeOutcome {
 pub(crate) enum FlushScope {
     /// All but an unfinished rewrite.
     Ready,
-    /// A rewrite that it ends counts as unfinished.
+    /// It ends any rewrite.
     All,
-    /// Like `All`, for a call through this descriptor, whose process may finish its own rewrite.
-    AllThrough(FileHandle),
     /// All but a rewrite in which the process with this PID takes no part.
     Process(u32),
     /// All that is complete, and what process `pid` may have begun through `handle`.

@@ -330,6 +330,7 @@ impl Session {
             let is_opener = !closed.can_write && closed.thread == caller;
             Result::<_>::Ok((closed.can_write, is_opener.then_some(closed.process)))
         })?;
+        self.detect_killed_holder(caller);
         let mut result = Ok(());
         if can_write {
             let pid = process.map(|process| process.pid);

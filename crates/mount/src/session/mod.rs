@@ -28,6 +28,8 @@ mod pages;
 pub(crate) mod pass_pins;
 mod protection;
 mod reading;
+mod retention;
+mod rewrite;
 mod save_checks;
 mod split_calls;
 mod state;

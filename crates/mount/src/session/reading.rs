@@ -119,9 +119,6 @@ impl Session {
         view: VersionView,
     ) {
         self.send_event(Event::Read { handle, bytes, view, is_explicit: true });
-        let state = &mut *self.state.lock();
-        if state.has_rewrite() {
-            state.descriptors.entry(handle).and_modify(|it| it.has_read_rewrite = true);
-        }
+        self.state.lock().set_rewrite_reader(handle, true);
     }
 }

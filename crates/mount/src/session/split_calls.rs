@@ -183,7 +183,7 @@ impl State {
         // A rewrite stays whole anyway.
         let Some(Batch {
             partial_write: Some(partial_write),
-            rewriter: None,
+            rewrite: None,
             kind,
             changes,
             waiters,

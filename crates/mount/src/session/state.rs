@@ -216,11 +216,7 @@ impl State {
 
             Event::Change(change) => self.waiting_changes.push_back(change),
             Event::ChangeRefused(handle, failure) => {
-                if self
-                    .queue
-                    .find_rewrite()
-                    .is_some_and(|batch| batch.writers.contains_key(&handle))
-                {
+                if self.is_rewritten_through(handle) {
                     self.drop_rewrite(failure, "a write of the new contents has failed");
                 }
             }
@@ -311,7 +307,8 @@ impl State {
     }
 
     fn remove_descriptor(&mut self, handle: FileHandle) {
-        self.end_rewrite(|batch| batch.rewriter == Some(handle), None);
+        self.end_rewrite(|batch| batch.rewrite.as_ref().is_some_and(|it| it.handle == handle));
+        self.set_rewrite_reader(handle, false);
         let Some(Descriptor { inode, .. }) = self.descriptors.remove(&handle) else { return };
         // The kernel drops the pages at the next open.
         if self.list_descriptors(inode).next().is_none() {

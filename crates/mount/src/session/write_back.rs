@@ -25,7 +25,6 @@ use crate::interrupt::Arrival;
 use crate::kernel::{Kernel, ProcessId};
 use crate::lock::locked_files::{ChangeScope, LockedFiles, Renewal, verify_locks};
 use crate::lock::waits::LockWaits;
-use crate::open_file::trash_copy::TrashCopies;
 use crate::unsaved::unreported_drops::UnreportedDrops;
 use crate::unsaved::writer::create_directories;
 
@@ -52,7 +51,6 @@ pub(crate) struct WriteBack {
     pub(crate) entry_changes: EntryChanges,
     pub(crate) mapping_write_backs: Semaphore,
     pub(crate) recovery_directory: PathBuf,
-    pub(crate) trash_copies: TrashCopies,
     pub(crate) unreported_drops: UnreportedDrops,
     pub(crate) prefetch_budget: PrefetchBudget,
     /// Once it is cancelled, no rewrite is completed, and mapped pages may exceed the budget.
@@ -81,7 +79,6 @@ impl WriteBack {
             locked_files: LockedFiles::default(),
             mapping_write_backs: Semaphore::new(MAX_MAPPING_WRITE_BACK_COUNT),
             recovery_directory,
-            trash_copies: TrashCopies::new(),
             unreported_drops: UnreportedDrops::new(),
             prefetch_budget: PrefetchBudget::default(),
             unmounting: CancellationToken::new(),
@@ -212,7 +209,6 @@ impl WriteBack {
         // Each lock is kept until the files that it may protect are committed.
         _ = self.flush_sessions().await;
         join_all(self.list_sessions().iter().map(Session::shut_down)).await;
-        self.trash_copies.wait_for_copies().await;
         self.unreported_drops.count_files()
     }
 }

@@ -246,7 +246,7 @@ impl Session {
             }
         }
         if !self.apply_change((handle, caller), Change::Write(request)).await? && is_durable {
-            let result = self.flush_under_inode_lock(handle, FlushScope::AllThrough(handle)).await;
+            let result = self.flush_under_inode_lock(handle, FlushScope::All).await;
             self.wait_for_unsaved_data().await;
             self.inspect_state(|state| {
                 state.report_writer_failure(handle).and(result).and(state.check_writer(handle))

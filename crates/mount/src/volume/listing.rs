@@ -6,8 +6,9 @@ use fuser::{FileType, INodeNo};
 use tokio::sync::Mutex;
 
 use crate::inode::Node;
+use crate::versions::node::VersionNode;
 
-/// One result of [`Volume::read_listing`].
+/// One result of [`Volume::read_listing`](super::Volume::read_listing).
 #[derive(Clone, Debug)]
 pub struct ListedEntry {
     /// The inode number.
@@ -25,7 +26,12 @@ pub(crate) struct Entries {
     pub(crate) is_complete: bool,
 }
 
+pub(crate) enum ListedDirectory {
+    Stored(Arc<Node>),
+    Versions(INodeNo, Arc<VersionNode>),
+}
+
 pub(crate) struct Listing {
-    pub(crate) node: Arc<Node>,
+    pub(crate) directory: ListedDirectory,
     pub(crate) entries: Mutex<Entries>,
 }

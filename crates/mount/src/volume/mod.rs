@@ -20,6 +20,9 @@ use crate::inode::{EntryKey, Location, Node, NodeKey, NodeTable};
 use crate::kernel::{Kernel, ProcessId};
 use crate::open_file::OpenFile;
 use crate::session::write_back::WriteBack;
+use crate::versions::node::VersionNode;
+use crate::versions::reader::VersionReader;
+use crate::versions::table::{VersionNodeTable, is_version_number};
 use crate::volume::listing::Listing;
 use crate::volume::recent_paths::{MAX_THREAD_COUNT, RecentPaths, RefusedOpen};
 
@@ -34,6 +37,8 @@ pub struct MountOptions {
     pub is_read_only: bool,
     /// Whether other users get access, subject to the files' modes.
     pub allows_other_users: bool,
+    /// Whether directories lack `.versions`, so that programs can create an entry of that name.
+    pub hides_versions: bool,
 }
 
 /// The open descriptors of one type.
@@ -81,6 +86,9 @@ pub struct Volume {
     pub(crate) directories: Directories,
     pub(crate) nodes: Mutex<NodeTable>,
     pub(crate) open_files: HandleTable<OpenFile>,
+    pub(crate) version_nodes: Mutex<VersionNodeTable>,
+    /// `open_files` allocates their handles.
+    pub(crate) version_readers: HandleTable<VersionReader>,
     pub(crate) listings: HandleTable<Listing>,
     /// The process and the source of each recent backup rename that has not succeeded. vim and Python's
     /// `shutil.move` then copy the file and `unlink` it, which would remove the other client's version.
@@ -125,6 +133,8 @@ impl Volume {
             directories,
             nodes: Mutex::new(nodes),
             open_files: HandleTable::new(),
+            version_nodes: Mutex::default(),
+            version_readers: HandleTable::new(),
             listings: HandleTable::new(),
             backup_renames: Mutex::new(LruCache::new(MAX_PENDING_SAVE_COUNT)),
             write_back: Arc::new(write_back),
@@ -154,7 +164,15 @@ impl Volume {
         }
     }
 
+    pub(crate) fn find_version_node(&self, number: INodeNo) -> Option<Arc<VersionNode>> {
+        is_version_number(number).then(|| self.version_nodes.lock().find_node(number))?
+    }
+
+    /// Returns the node of a stored entry. It fails with `EROFS` in `.versions`, and so does every change there.
     pub(crate) fn get_node(&self, number: INodeNo) -> Result<Arc<Node>> {
+        if is_version_number(number) {
+            return Err(Errno::EROFS.into());
+        }
         self.nodes.lock().get_node(number)
     }
 

@@ -121,12 +121,6 @@ impl ChangeSet {
         self.byte_count
     }
 
-    /// Returns the length of all replaced ranges that have data.
-    pub(crate) fn count_data_bytes(&self) -> u64 {
-        let extents = self.extents.iter().filter(|(_, data)| !matches!(data, Data::Zeros));
-        extents.map(|(range, _)| range.end - range.start).sum()
-    }
-
     pub(crate) fn count_extents(&self) -> usize {
         self.extents.len()
     }

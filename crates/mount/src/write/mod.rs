@@ -2,3 +2,4 @@
 
 pub(crate) mod attribute_change;
 pub(crate) mod changes;
+pub(crate) mod retention;

@@ -5,11 +5,9 @@ use libc::{O_APPEND, O_CREAT, O_RDONLY, O_TRUNC, O_WRONLY};
 use truckee_mount::ThreadId;
 
 use crate::links::link_and_look_up_as;
-use crate::lost_locks::isolate_local_mount;
 use crate::moved_directories::{create_shot, look_up_shot, open_file, replace_shot};
 use crate::page_cache::run_with_page_cache;
 use crate::process::{Process, run_on_two_mounts};
-use crate::trash::read_trash;
 
 /// The last `close` must commit.
 #[test]
@@ -36,19 +34,6 @@ fn child_outside_the_pid_namespace_keeps_the_old_contents_in_place() {
         let contents = mounts.read_remotely("file").await;
         assert!(!contents.is_empty(), "the truncation is published by a child");
         assert_eq!(contents, "old");
-    });
-}
-
-/// `cp` must overwrite.
-#[test]
-#[should_panic(expected = "the remote version is lost")]
-fn save_by_a_process_that_never_opened_the_file_keeps_a_remote_version() {
-    run_with_page_cache(async |mounts| {
-        _ = Process::new(&mounts.local, 1).write_file("file", "new").await;
-        let (contents, copies) =
-            (mounts.read_remotely("file").await, read_trash(mounts, "file").await);
-        assert!(contents != "new" || !copies.is_empty(), "the remote version is lost");
-        assert!(contents == "old" || copies == ["old"]);
     });
 }
 
@@ -142,21 +127,5 @@ fn another_processs_removal_of_a_numbered_backup_keeps_remote_appends() {
         let append = log.write_bytes(0, "record").await;
         let removal = Process::new(remote.volume, 3).remove_file("f.1").await;
         assert!(append.is_err() || removal.is_err(), "the append has gone to the trash");
-    });
-}
-
-/// The last `close` of a complete overwrite must need no room for a copy. The mount searches only the
-/// closing process and its children for a duplicate.
-#[test]
-#[should_panic(expected = "the old version has no copy yet")]
-fn close_with_a_duplicate_in_an_unrelated_process_waits_for_the_trash_copy() {
-    run_with_page_cache(async |mounts| {
-        let file = mounts.open_file("file", O_WRONLY | O_TRUNC).await;
-        file.write_bytes(0, "first").await.unwrap();
-        file.close_file().await;
-        isolate_local_mount(mounts);
-        let copies = read_trash(mounts, "file").await;
-        assert!(!copies.is_empty(), "the old version has no copy yet");
-        assert_eq!(copies, ["old"]);
     });
 }

@@ -9,16 +9,14 @@ use libc::{O_CREAT, O_RDWR, O_TRUNC, O_WRONLY};
 use tokio::time::sleep;
 use truckee_mount::{CloseCause, Kernel, LockKind, LockRequest, ProcessId, ThreadId};
 
+use crate::history::read_versions;
 use crate::page_cache::{SECOND, run_with_page_cache};
 use crate::process::Process;
 use crate::support::EmptyKernel;
-use crate::trash::read_trash;
 
 pub const SURVIVOR_PID: u32 = 100;
-/// A process that is not killed, and has a duplicate of each descriptor that it closes.
-pub const DUPLICATING_PID: u32 = 101;
 
-/// A kernel in which each `close` is that of a killed process, unless that has one of those PIDs.
+/// A kernel in which each `close` is that of a killed process, unless it is unmapped or has that PID.
 /// The parent of each process has the next lower PID.
 pub struct KillingKernel;
 
@@ -54,18 +52,10 @@ impl Kernel for KillingKernel {
 
     fn find_close_cause(&self, ThreadId(pid): ThreadId) -> CloseCause {
         match pid {
-            SURVIVOR_PID | DUPLICATING_PID => CloseCause::Call,
+            0 => CloseCause::Unknown,
+            SURVIVOR_PID => CloseCause::Call,
             _ => CloseCause::Signal,
         }
-    }
-
-    fn may_have_duplicate(
-        &self,
-        ThreadId(pid): ThreadId,
-        _: INodeNo,
-        _: usize,
-    ) -> BoxFuture<'static, bool> {
-        Box::pin(async move { pid == DUPLICATING_PID })
     }
 }
 
@@ -77,7 +67,7 @@ fn kill_does_not_undo_an_ftruncate() {
         log.set_size(0).await.and(log.write_bytes(0, "record").await).unwrap();
         log.close_file().await.unwrap();
         assert_eq!(mounts.read_remotely("file").await, "record");
-        assert_eq!(read_trash(mounts, "file").await, ["old"]);
+        assert_eq!(read_versions(mounts, "file").await, ["old"]);
     });
 }
 
@@ -138,6 +128,6 @@ fn repeated_killed_redirections_keep_the_complete_version() {
             output.close_file().await.unwrap();
         }
         sleep(SECOND).await;
-        assert_eq!(read_trash(mounts, "file").await.last().unwrap(), "old");
+        assert_eq!(read_versions(mounts, "file").await.last().unwrap(), "old");
     });
 }

@@ -1,5 +1,5 @@
 //! Each call that ends a rewrite before its opener's last `close` keeps the old version in place or
-//! in the trash.
+//! retains it.
 
 use std::sync::Arc;
 
@@ -8,13 +8,13 @@ use libc::{O_APPEND, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
 use tokio::time::sleep;
 use truckee_mount::{LockKind, LockRequest, ThreadId, Volume};
 
-use crate::killed_writers::{DUPLICATING_PID, KillingKernel, SURVIVOR_PID};
+use crate::history::read_versions;
+use crate::killed_writers::{KillingKernel, SURVIVOR_PID};
 use crate::lost_locks::isolate_local_mount;
 use crate::page_cache::{SECOND, TwoMounts, run_with_page_cache};
 use crate::process::{File, Process};
 use crate::round_trips::count_round_trips;
 use crate::support::ROUND_TRIP;
-use crate::trash::{count_trash_entries, read_trash};
 
 async fn begin_rewrite(volume: &Volume, pid: u32) -> File<'_> {
     let output = Process::new(volume, pid).open_file("file", O_WRONLY | O_TRUNC).await.unwrap();
@@ -50,7 +50,7 @@ fn killed_lock_holder_does_not_publish_its_childs_rewrite() {
 }
 
 #[test]
-fn unlock_copies_the_old_version_before_it_publishes_a_childs_rewrite() {
+fn unlock_that_publishes_a_childs_rewrite_retains_the_old_version() {
     for kind in [LockKind::Posix, LockKind::Flock] {
         run_with_page_cache(async |mounts| {
             let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
@@ -59,13 +59,13 @@ fn unlock_copies_the_old_version_before_it_publishes_a_childs_rewrite() {
             locked.close_file().await.unwrap();
             volume.shut_down().await;
             assert_eq!(mounts.read_remotely("file").await, "prefix");
-            assert_eq!(read_trash(mounts, "file").await, ["old"]);
+            assert_eq!(read_versions(mounts, "file").await, ["old"]);
         });
     }
 }
 
 #[test]
-fn another_processs_acknowledgement_copies_the_old_version() {
+fn another_processs_acknowledgement_retains_the_old_version() {
     for flags in [O_RDONLY, O_WRONLY, O_WRONLY | O_APPEND] {
         run_with_page_cache(async |mounts| {
             let output = begin_rewrite(&mounts.local, 1).await;
@@ -75,35 +75,35 @@ fn another_processs_acknowledgement_copies_the_old_version() {
                 _ => other.write_bytes(6, "!").await.unwrap(),
             }
             other.close_file().await.and(output.close_file().await).unwrap();
-            assert_eq!(read_trash(mounts, "file").await, ["old"], "flags {flags:#o}");
+            assert_eq!(read_versions(mounts, "file").await, ["old"], "flags {flags:#o}");
         });
     }
 }
 
 #[test]
-fn close_of_a_descriptor_that_a_child_has_written_waits_for_the_copy() {
+fn close_of_a_descriptor_that_a_child_has_written_retains_the_old_version() {
     run_with_page_cache(async |mounts| {
         let output = begin_rewrite(&mounts.local, 1).await;
         output.to_inherited(2).write_bytes(6, "!").await.unwrap();
         output.flush_file().await.unwrap();
-        assert_eq!(count_trash_entries(mounts).await, 1);
+        assert_eq!(read_versions(mounts, "file").await, ["old"]);
     });
 }
 
 #[test]
-fn kill_after_the_rewriters_fsync_leaves_the_old_version_in_the_trash() {
+fn kill_after_the_rewriters_fsync_retains_the_old_version() {
     run_with_page_cache(async |mounts| {
         let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
         let output = begin_rewrite(&volume, 1).await;
         volume.sync_file(output.handle).await.unwrap();
         output.close_file().await.unwrap();
         sleep(SECOND).await;
-        assert_eq!(read_trash(mounts, "file").await, ["old"]);
+        assert_eq!(read_versions(mounts, "file").await, ["old"]);
     });
 }
 
 #[test]
-fn synced_rewrites_make_no_copy() {
+fn each_synced_rewrite_of_one_descriptor_retains_the_previous_one() {
     run_with_page_cache(async |mounts| {
         let output = begin_rewrite(&mounts.local, 1).await;
         mounts.local.sync_file(output.handle).await.unwrap();
@@ -115,32 +115,32 @@ fn synced_rewrites_make_no_copy() {
             mounts.local.sync_file(file.handle).await.unwrap();
             sleep(SECOND).await;
         }
-        assert_eq!(count_trash_entries(mounts).await, 0);
+        assert_eq!(read_versions(mounts, "file").await, ["2", "1", "prefix", "old"]);
     });
 }
 
 #[test]
-fn full_servers_refuse_a_redirection_and_keep_the_old_version() {
+fn redirection_that_fails_on_full_servers_retains_the_old_version() {
     run_with_page_cache(async |mounts| {
         let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
         fill_disks(mounts);
-        let shell = Process::new(&volume, DUPLICATING_PID);
+        let shell = Process::new(&volume, SURVIVOR_PID);
         let output = shell.open_file("file", O_WRONLY | O_TRUNC).await.unwrap();
-        assert_eq!(output.flush_file().await, Err(Errno::ENOSPC));
-        assert_eq!(output.write_bytes(0, "new").await, Err(Errno::ENOSPC));
-        assert_eq!(output.close_file().await, Err(Errno::ENOSPC));
+        output.flush_file().await.unwrap();
+        assert_eq!(
+            output.write_bytes(0, "new").await.and(output.close_file().await),
+            Err(Errno::ENOSPC)
+        );
         sleep(5 * SECOND).await;
-        assert_eq!(mounts.read_remotely("file").await, "old");
+        assert_eq!(read_versions(mounts, "file").await, ["old"]);
     });
 }
 
 #[test]
-fn redirection_without_a_write_empties_a_file_on_full_servers_unless_it_is_killed() {
-    for (pid, is_child_killed, expected) in [
-        (DUPLICATING_PID, false, ""),
-        (ThreadId::UNMAPPED.0, false, ""),
-        (DUPLICATING_PID, true, "old"),
-    ] {
+fn redirection_without_a_write_retains_the_old_version_on_full_servers() {
+    for (pid, is_child_killed) in
+        [(SURVIVOR_PID, false), (ThreadId::UNMAPPED.0, false), (SURVIVOR_PID, true)]
+    {
         run_with_page_cache(async |mounts| {
             let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
             fill_disks(mounts);
@@ -153,7 +153,8 @@ fn redirection_without_a_write_empties_a_file_on_full_servers_unless_it_is_kille
             }
             _ = output.close_file().await;
             sleep(SECOND).await;
-            assert_eq!(mounts.read_remotely("file").await, expected, "pid {pid}");
+            assert_eq!(mounts.read_remotely("file").await, "", "pid {pid}");
+            assert_eq!(read_versions(mounts, "file").await, ["old"], "pid {pid}");
         });
     }
 }
@@ -168,50 +169,56 @@ fn truncation_by_path_empties_a_file_on_full_servers() {
 }
 
 #[test]
-fn repeated_save_does_not_skip_a_copy_that_has_failed() {
-    run_with_page_cache(async |mounts| {
-        let (editor, grid) = (Process::new(&mounts.local, 1), &mounts.fixture.grid);
-        editor.read_file("file").await;
-        mounts.write_remotely("file", 0, "remote").await;
-        editor.read_file("file").await;
-        fill_disks(mounts);
-        assert_eq!(editor.write_file("file", "stale").await, Err(Errno::ENOSPC));
-        grid.list_servers()
-            .into_iter()
-            .for_each(|server| grid.get_disk(server).set_capacity(1 << 40));
-        sleep(60 * SECOND).await;
-        editor.write_file("file", "stale").await.unwrap();
-        assert_eq!(read_trash(mounts, "file").await, ["remote"]);
-    });
+fn repeated_save_retains_the_remote_version_after_a_failure() {
+    // A save that shrinks the file may use the reserve, so it is sent, and stays buffered.
+    for (contents, errno, expected) in [
+        ("longer save", Errno::ENOSPC, &["remote", "old"][..]),
+        ("stale", Errno::EIO, &["stale", "remote", "old"]),
+    ] {
+        run_with_page_cache(async |mounts| {
+            let (editor, grid) = (Process::new(&mounts.local, 1), &mounts.fixture.grid);
+            editor.read_file("file").await;
+            mounts.write_remotely("file", 0, "remote").await;
+            editor.read_file("file").await;
+            fill_disks(mounts);
+            assert_eq!(editor.write_file("file", contents).await, Err(errno));
+            grid.list_servers()
+                .into_iter()
+                .for_each(|server| grid.get_disk(server).set_capacity(1 << 40));
+            sleep(60 * SECOND).await;
+            editor.write_file("file", "stale").await.unwrap();
+            assert_eq!(read_versions(mounts, "file").await, expected);
+        });
+    }
 }
 
 #[test]
-fn copy_before_a_save_is_repeated_after_an_outage() {
+fn save_retains_the_remote_version_through_an_outage() {
     run_with_page_cache(async |mounts| {
         let editor = Process::new(&mounts.local, 1);
         editor.read_file("file").await;
         mounts.write_remotely("file", 0, "remote").await;
         editor.read_file("file").await;
-        let interrupt_copy = async {
-            sleep(6 * ROUND_TRIP).await;
+        let interrupt_save = async {
+            sleep(3 * ROUND_TRIP).await;
             mounts.fixture.inject_outage(8 * SECOND).await;
         };
-        assert_eq!(tokio::join!(editor.write_file("file", "stale"), interrupt_copy).0, Ok(()));
-        assert_eq!(read_trash(mounts, "file").await, ["remote"]);
+        assert_eq!(tokio::join!(editor.write_file("file", "stale"), interrupt_save).0, Ok(()));
+        assert_eq!(read_versions(mounts, "file").await, ["remote", "old"]);
     });
 }
 
 #[test]
-fn close_of_a_duplicate_descriptor_waits_for_the_trash_copy() {
+fn close_of_a_duplicate_descriptor_retains_the_old_version_at_once() {
     run_with_page_cache(async |mounts| {
         let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
-        begin_rewrite(&volume, DUPLICATING_PID).await.flush_file().await.unwrap();
-        assert_eq!(count_trash_entries(mounts).await, 1);
+        begin_rewrite(&volume, SURVIVOR_PID).await.flush_file().await.unwrap();
+        assert_eq!(read_versions(mounts, "file").await, ["old"]);
     });
 }
 
 #[test]
-fn first_step_of_a_save_waits_for_the_trash_copy() {
+fn first_step_of_a_save_retains_the_old_version() {
     for first_step in ["truncation", "header", "sparse file", "synced header"] {
         run_with_page_cache(async |mounts| {
             let (saver, contents) = (Process::new(&mounts.local, 1), "o".repeat(8192));
@@ -229,7 +236,7 @@ fn first_step_of_a_save_waits_for_the_trash_copy() {
                 output.close_file().await.unwrap();
             }
             isolate_local_mount(mounts);
-            assert!(read_trash(mounts, "array").await == [&contents[..4096]], "{first_step}");
+            assert!(read_versions(mounts, "array").await == [&contents[..4096]], "{first_step}");
         });
     }
 }
@@ -243,12 +250,12 @@ fn repeated_killed_second_steps_keep_the_complete_version() {
             saver.write_at("file", O_RDWR, 0, &saver.caller.0.to_string()).await.unwrap();
         }
         sleep(SECOND).await;
-        assert_eq!(read_trash(mounts, "file").await, ["4", "3", "2", "1", "old"]);
+        assert_eq!(read_versions(mounts, "file").await, ["4", "3", "2", "old"]);
     });
 }
 
 #[test]
-fn complete_save_and_edit_make_no_copy() {
+fn complete_save_and_edit_each_retain_one_version() {
     run_with_page_cache(async |mounts| {
         let saver = Process::new(&mounts.local, 1);
         for size in [8192, 4097, 8192] {
@@ -257,12 +264,14 @@ fn complete_save_and_edit_make_no_copy() {
         }
         sleep(10 * SECOND).await;
         mounts.local.shut_down().await;
-        assert_eq!(count_trash_entries(mounts).await, 0);
+        let versions = read_versions(mounts, "file").await;
+        let prefixes = Vec::from_iter(versions.iter().map(|contents| &contents[..3]));
+        assert_eq!(prefixes, ["nnn", "nXn", "nnn", "nXn", "nnn", "old"]);
     });
 }
 
 #[test]
-fn refused_truncations_do_not_displace_an_earlier_copy() {
+fn refused_truncations_do_not_displace_an_earlier_version() {
     run_with_page_cache(async |mounts| {
         let saver = Process::new(&mounts.local, 1);
         saver.read_file("file").await;
@@ -272,7 +281,8 @@ fn refused_truncations_do_not_displace_an_earlier_copy() {
             assert_eq!(saver.truncate_path("file").await, Err(Errno::ESTALE));
         }
         sleep(SECOND).await;
-        assert_eq!(read_trash(mounts, "file").await, ["remote", "remote", "old"]);
+        assert_eq!(read_versions(mounts, "file").await, ["old"]);
+        assert_eq!(mounts.read_remotely("file").await, "remote");
     });
 }
 
@@ -290,29 +300,29 @@ fn ftruncate_empties_a_file_on_full_servers() {
 }
 
 #[test]
-fn redirection_waits_for_a_copy_that_outlasts_the_busy_timeout() {
+fn redirection_retains_the_old_version_through_an_outage() {
     run_with_page_cache(async |mounts| {
         let shell = Process::new(&mounts.local, 1);
         let output = shell.open_file("file", O_WRONLY | O_TRUNC).await.unwrap();
-        let close_and_count = async {
+        let close_and_list = async {
             output.close_file().await.unwrap();
-            count_trash_entries(mounts).await
+            read_versions(mounts, "file").await
         };
         let outage = mounts.fixture.inject_outage(SECOND * 11 / 2);
-        assert_eq!(tokio::join!(outage, close_and_count).1, 1);
+        assert_eq!(tokio::join!(outage, close_and_list).1, ["old"]);
     });
 }
 
 #[test]
-fn trash_copy_of_a_small_file_has_bounded_round_trips() {
+fn retaining_commit_takes_one_round_trip() {
     run_with_page_cache(async |mounts| {
         let shell = Process::new(&mounts.local, 1);
-        // The first copy locates the trash, and the fourth and fifth purge an earlier one.
-        for max_count in [14, 8, 8, 8, 8] {
+        // The last commits also evict a version.
+        for _ in 0..6 {
             let output = shell.open_file("file", O_WRONLY | O_TRUNC).await.unwrap();
             let (count, result) = count_round_trips(output.flush_file()).await;
             result.unwrap();
-            assert!(count <= max_count, "{count} round trips, expected at most {max_count}");
+            assert_eq!(count, 1);
             output.write_bytes(0, "new").await.and(output.close_file().await).unwrap();
             sleep(SECOND).await;
         }
@@ -320,14 +330,14 @@ fn trash_copy_of_a_small_file_has_bounded_round_trips() {
 }
 
 #[test]
-fn kill_after_a_durable_write_leaves_the_old_version_in_the_trash() {
+fn kill_after_a_durable_write_retains_the_old_version() {
     for flag in [O_APPEND, libc::O_SYNC] {
         run_with_page_cache(async |mounts| {
             let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
             let flags = O_WRONLY | O_TRUNC | flag;
             Process::new(&volume, 1).write_at("file", flags, 0, "prefix").await.unwrap();
             sleep(SECOND).await;
-            assert_eq!(read_trash(mounts, "file").await, ["old"]);
+            assert_eq!(read_versions(mounts, "file").await, ["old"]);
         });
     }
 }
@@ -391,7 +401,7 @@ fn store_into_a_mapping_of_a_dropped_rewrite_is_refused() {
 }
 
 #[test]
-fn overwrite_after_a_header_read_copies_the_remote_version() {
+fn overwrite_after_a_header_read_retains_the_remote_version() {
     run_with_page_cache(async |mounts| {
         let editor = Process::new(&mounts.local, 1);
         editor.read_file("file").await;
@@ -399,7 +409,7 @@ fn overwrite_after_a_header_read_copies_the_remote_version() {
         let file = editor.open_file("file", O_RDWR).await.unwrap();
         file.read_bytes(0, 1).await.unwrap();
         file.write_bytes(0, "stale!").await.and(file.close_file().await).unwrap();
-        assert_eq!(read_trash(mounts, "file").await, ["remote"]);
+        assert_eq!(read_versions(mounts, "file").await, ["remote", "old"]);
     });
 }
 
@@ -433,13 +443,13 @@ fn process_that_has_read_a_dropped_rewrite_cannot_edit_through_a_new_descriptor(
 }
 
 #[test]
-fn killed_save_that_has_reopened_its_file_leaves_the_old_version_in_the_trash() {
+fn killed_save_that_has_reopened_its_file_retains_the_old_version() {
     run_with_page_cache(async |mounts| {
         let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
         Process::new(&volume, SURVIVOR_PID).write_file("file", "header").await.unwrap();
         Process::new(&volume, 1).write_at("file", O_RDWR, 6, "prefix").await.unwrap();
         sleep(SECOND).await;
-        assert!(read_trash(mounts, "file").await == ["old"], "the old version is lost");
+        assert!(read_versions(mounts, "file").await == ["old"], "the old version is lost");
     });
 }
 
@@ -458,61 +468,54 @@ fn killed_save_that_begins_with_ftruncate_keeps_the_old_contents_in_place() {
     });
 }
 
-/// A known bug: the first step sends the requests of a complete save, and has the size of one.
 #[test]
-#[should_panic(expected = "the old version is lost")]
-fn killed_save_that_reopens_a_small_file_late_leaves_the_old_version_in_the_trash() {
+fn killed_save_that_reopens_a_small_file_late_retains_the_old_version() {
     run_with_page_cache(async |mounts| {
         let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
         Process::new(&volume, SURVIVOR_PID).write_file("file", "header").await.unwrap();
         sleep(6 * SECOND).await;
         Process::new(&volume, 1).write_at("file", O_RDWR, 6, "prefix").await.unwrap();
         sleep(SECOND).await;
-        let copies = read_trash(mounts, "file").await;
-        assert!(!copies.is_empty(), "the old version is lost");
-        assert_eq!(copies, ["old"]);
+        assert_eq!(read_versions(mounts, "file").await, ["old"]);
     });
 }
 
-/// A known bug: the `open` has taken the lease, and the copy must precede the commit.
 #[test]
-#[should_panic(expected = "the copy has made an append fail")]
-fn remote_append_succeeds_during_the_slow_copy_of_a_redirection() {
+fn remote_append_waits_for_no_copy_of_a_redirection() {
     run_with_page_cache(async |mounts| {
         let log =
             Process::new(&mounts.remote, 2).open_file("file", O_WRONLY | O_APPEND).await.unwrap();
         let output =
             Process::new(&mounts.local, 1).open_file("file", O_WRONLY | O_TRUNC).await.unwrap();
-        // The partition stands in for the transfer of a large file.
-        let delay_copy = async {
+        // A redirection that still had the lease at this time would make the append fail with `EBUSY`.
+        let isolate_later = async {
             sleep(2 * ROUND_TRIP).await;
             isolate_local_mount(mounts);
             sleep(SECOND * 11 / 2).await;
             mounts.fixture.grid.get_network().heal_partitions();
         };
         let (close, (), append) =
-            tokio::join!(output.close_file(), delay_copy, log.write_bytes(0, "!"));
-        close.unwrap();
-        assert!(append != Err(Errno::EBUSY), "the copy has made an append fail");
-        append.unwrap();
+            tokio::join!(output.close_file(), isolate_later, log.write_bytes(0, "!"));
+        close.and(append).unwrap();
+        assert_eq!(read_versions(mounts, "file").await, ["old"]);
     });
 }
 
 #[test]
-fn full_servers_keep_the_old_version_under_two_redirections() {
+fn full_servers_retain_the_old_version_under_two_redirections() {
     run_with_page_cache(async |mounts| {
         let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
         fill_disks(mounts);
         for _ in 0..2 {
-            let shell = Process::new(&volume, DUPLICATING_PID);
+            let shell = Process::new(&volume, SURVIVOR_PID);
             _ = shell.open_file("file", O_WRONLY | O_TRUNC).await.unwrap().flush_file().await;
         }
-        assert_eq!(mounts.read_remotely("file").await, "old");
+        assert_eq!(read_versions(mounts, "file").await, ["old"]);
     });
 }
 
 #[test]
-fn kill_after_a_synced_ftruncate_leaves_the_old_version_in_the_trash() {
+fn kill_after_a_synced_ftruncate_retains_the_old_version() {
     run_with_page_cache(async |mounts| {
         let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
         let file = Process::new(&volume, 1).open_file("file", O_RDWR).await.unwrap();
@@ -520,19 +523,19 @@ fn kill_after_a_synced_ftruncate_leaves_the_old_version_in_the_trash() {
         volume.sync_file(file.handle).await.unwrap();
         file.close_file().await.unwrap();
         sleep(SECOND).await;
-        assert_eq!(read_trash(mounts, "file").await, ["old"]);
+        assert_eq!(read_versions(mounts, "file").await, ["old"]);
     });
 }
 
 #[test]
-fn next_save_does_not_cancel_the_copy_for_a_killed_second_step() {
+fn next_save_keeps_the_version_before_a_killed_second_step() {
     run_with_page_cache(async |mounts| {
         let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
         Process::new(&volume, SURVIVOR_PID).write_file("file", "header").await.unwrap();
         Process::new(&volume, 1).write_at("file", O_RDWR, 6, "prefix").await.unwrap();
         Process::new(&volume, SURVIVOR_PID).write_file("file", "header").await.unwrap();
         sleep(SECOND).await;
-        assert_eq!(read_trash(mounts, "file").await, ["old"]);
+        assert_eq!(read_versions(mounts, "file").await, ["headerprefix", "old"]);
     });
 }
 
@@ -570,19 +573,19 @@ fn process_that_has_read_a_dropped_rewrite_cannot_edit_through_a_new_mapping() {
 }
 
 #[test]
-fn killed_appender_of_an_emptied_log_makes_no_copy() {
+fn killed_appender_of_an_emptied_log_retains_no_further_version() {
     run_with_page_cache(async |mounts| {
         let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
         let file = Process::new(&volume, SURVIVOR_PID).open_file("file", O_WRONLY).await.unwrap();
         file.set_size(0).await.and(file.close_file().await).unwrap();
         Process::new(&volume, 1).write_at("file", O_WRONLY | O_APPEND, 0, "line").await.unwrap();
         sleep(SECOND).await;
-        assert_eq!(count_trash_entries(mounts).await, 0);
+        assert_eq!(read_versions(mounts, "file").await, ["old"]);
     });
 }
 
 #[test]
-fn synced_ftruncate_with_o_append_does_not_pin_the_old_version() {
+fn synced_ftruncate_with_o_append_retains_nothing() {
     run_with_page_cache(async |mounts| {
         let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
         let log = Process::new(&volume, 1).open_file("file", O_WRONLY | O_APPEND).await.unwrap();
@@ -591,12 +594,12 @@ fn synced_ftruncate_with_o_append_does_not_pin_the_old_version() {
         log.write_bytes(0, "line").await.and(log.close_file().await).unwrap();
         sleep(SECOND).await;
         assert_eq!(mounts.read_remotely("file").await, "line");
-        assert_eq!(count_trash_entries(mounts).await, 0);
+        assert_eq!(read_versions(mounts, "file").await, Vec::<String>::new());
     });
 }
 
 #[test]
-fn sparse_file_that_is_larger_than_the_free_space_gets_a_trash_copy() {
+fn sparse_file_that_is_larger_than_the_free_space_is_retained() {
     run_with_page_cache(async |mounts| {
         let (saver, grid) = (Process::new(&mounts.local, 1), &mounts.fixture.grid);
         for disk in grid.list_servers().into_iter().map(|server| grid.get_disk(server)) {
@@ -609,8 +612,8 @@ fn sparse_file_that_is_larger_than_the_free_space_gets_a_trash_copy() {
         let mut request = SetAttr::default();
         request.size = Some(0);
         Box::pin(mounts.local.set_attributes(inode, request, None, saver.caller)).await.unwrap();
-        assert_eq!(count_trash_entries(mounts).await, 1);
-        assert_eq!(read_trash(mounts, "file").await[0].trim_end_matches('\0'), "old");
+        assert_eq!(read_versions(mounts, "file").await.len(), 1);
+        assert_eq!(read_versions(mounts, "file").await[0].trim_end_matches('\0'), "old");
     });
 }
 
@@ -632,25 +635,5 @@ fn new_mapping_of_a_descriptor_that_has_mapped_a_dropped_rewrite_reads_the_old_c
         let result = read_mapping().await;
         assert!(result != Err(Errno::ESTALE), "the new mapping raises SIGBUS");
         assert_eq!(result.unwrap(), "old");
-    });
-}
-
-/// A known bug: `: > file` sends the same requests, and must free space on full servers.
-#[test]
-#[should_panic(expected = "the file is emptied without a trash copy")]
-fn redirected_command_without_output_keeps_the_old_version_on_full_servers() {
-    run_with_page_cache(async |mounts| {
-        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
-        fill_disks(mounts);
-        let shell = Process::new(&volume, DUPLICATING_PID);
-        let output = shell.open_file("file", O_WRONLY | O_TRUNC).await.unwrap();
-        // A shell ignores the result of each `close`.
-        _ = (output.flush_file().await, output.close_file().await);
-        sleep(SECOND).await;
-        let (contents, copies) =
-            (mounts.read_remotely("file").await, read_trash(mounts, "file").await);
-        let is_lost = contents.is_empty() && copies.is_empty();
-        assert!(!is_lost, "the file is emptied without a trash copy");
-        assert!(contents == "old" || copies == ["old"], "{contents:?}, trash {copies:?}");
     });
 }

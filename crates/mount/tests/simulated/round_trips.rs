@@ -32,7 +32,6 @@ fn lease_adds_no_round_trip_to_an_edit() {
         // The first lookup locates the file.
         Descriptor::open_file(&volumes[1], "file", O_RDWR).await.release_file().await;
 
-        // A process that saves again over another client's version first copies that to the trash.
         for (pid, flags) in (2..).zip([O_RDWR, O_WRONLY | O_TRUNC, O_WRONLY | O_APPEND]) {
             // These are the lookup, the promise and the proposal. After another writer,
             // a first promise is refused, which reveals that writer's ballot.

@@ -83,6 +83,7 @@ impl Fixture {
             pins_open_files: false,
             is_read_only: false,
             allows_other_users: false,
+            hides_versions: false,
         };
         Volume::new(root, "/mount".into(), options, kernel)
     }

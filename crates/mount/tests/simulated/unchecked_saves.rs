@@ -1,16 +1,17 @@
 //! Saves whose requests are those of a legitimate save, so that the mount cannot refuse them. The
-//! other client's version goes to the trash.
+//! other client's version is retained.
 
 use fuser::{Errno, LockType};
 use libc::{O_CREAT, O_RDONLY, O_RDWR};
 use tokio::time::sleep;
+use truckee_client::MAX_WHOLE_REPLACEMENTS;
 
+use crate::history::read_versions;
 use crate::page_cache::{SECOND, run_with_page_cache};
 use crate::process::{Process, run_on_two_mounts};
-use crate::trash::{count_trash_entries, read_trash};
 
 #[test]
-fn save_after_a_second_read_keeps_the_remote_version_in_the_trash() {
+fn save_after_a_second_read_retains_the_remote_version() {
     run_with_page_cache(async |mounts| {
         let (local, remote) = (Process::new(&mounts.local, 2), Process::new(&mounts.remote, 3));
         assert_eq!(local.read_file("file").await, "old");
@@ -18,28 +19,32 @@ fn save_after_a_second_read_keeps_the_remote_version_in_the_trash() {
         remote.write_file("file", "remote").await.unwrap();
         // A reload, or the read for a backup copy.
         local.read_file("file").await;
+        let mut expected = vec!["remote", "old"];
         for contents in ["first", "second"] {
             local.write_file("file", contents).await.unwrap();
-            assert_eq!(read_trash(mounts, "file").await, ["remote"]);
+            assert_eq!(read_versions(mounts, "file").await, expected);
+            expected.insert(0, contents);
         }
     });
 }
 
 #[test]
-fn save_by_the_creator_keeps_a_blind_write_in_the_trash() {
+fn save_by_the_creator_retains_a_blind_write() {
     run_with_page_cache(async |mounts| {
         let (local, remote) = (Process::new(&mounts.local, 2), Process::new(&mounts.remote, 3));
         local.write_file("f", "base").await.unwrap();
         remote.write_file("f", "remote").await.unwrap();
+        let mut expected = vec!["remote", "base"];
         for contents in ["first", "second"] {
             local.write_file("f", contents).await.unwrap();
-            assert_eq!(read_trash(mounts, "f").await, ["remote"]);
+            assert_eq!(read_versions(mounts, "f").await, expected);
+            expected.insert(0, contents);
         }
     });
 }
 
 #[test]
-fn updates_under_a_lock_leave_no_trash() {
+fn updates_under_a_lock_retain_their_parents() {
     run_with_page_cache(async |mounts| {
         let (local, remote) = (Process::new(&mounts.local, 2), Process::new(&mounts.remote, 3));
         for (updater, contents) in [(local, "1"), (remote, "2"), (local, "3"), (remote, "4")] {
@@ -50,7 +55,7 @@ fn updates_under_a_lock_leave_no_trash() {
             lock.unlock_file().await;
             lock.close_file().await.unwrap();
         }
-        assert_eq!(count_trash_entries(mounts).await, 0);
+        assert_eq!(read_versions(mounts, "file").await, ["3", "2", "1", "old"]);
     });
 }
 
@@ -67,26 +72,31 @@ fn export_succeeds_after_an_unrelated_read() {
 }
 
 #[test]
-fn repeated_saves_after_reads_through_their_descriptors_copy_only_the_remote_version() {
+fn repeated_saves_after_reads_through_their_descriptors_retain_the_remote_version() {
     run_with_page_cache(async |mounts| {
         let editor = Process::new(&mounts.local, 2);
         editor.read_file("file").await;
         mounts.write_remotely("file", 0, "remote").await;
+        let mut expected = vec!["remote", "old"];
         for contents in ["save 1", "save 2", "save 3", "save 4"] {
             let file = editor.open_file("file", O_RDWR).await.unwrap();
             file.read_bytes(0, 100).await.unwrap();
             file.write_bytes(0, contents).await.and(file.close_file().await).unwrap();
-            assert_eq!(read_trash(mounts, "file").await, ["remote"]);
+            assert_eq!(read_versions(mounts, "file").await, expected);
+            expected.insert(0, contents);
+            if expected.len() > MAX_WHOLE_REPLACEMENTS {
+                expected.remove(2);
+            }
         }
         Process::new(&mounts.remote, 3).write_file("file", "second").await.unwrap();
         editor.read_file("file").await;
         editor.write_file("file", "save 5").await.unwrap();
-        assert_eq!(read_trash(mounts, "file").await, ["second", "remote"]);
+        assert_eq!(read_versions(mounts, "file").await, ["second", "save 4", "save 3", "remote"]);
     });
 }
 
 #[test]
-fn another_processs_lock_does_not_prevent_the_copy() {
+fn another_processs_lock_does_not_prevent_the_retention() {
     run_with_page_cache(async |mounts| {
         let editor = Process::new(&mounts.local, 2);
         editor.read_file("file").await;
@@ -95,13 +105,11 @@ fn another_processs_lock_does_not_prevent_the_copy() {
         let file = editor.open_file("file", O_RDWR).await.unwrap();
         file.read_bytes(0, 100).await.unwrap();
         file.write_bytes(0, "stale!").await.and(file.close_file().await).unwrap();
-        assert_eq!(read_trash(mounts, "file").await, ["remote"]);
+        assert_eq!(read_versions(mounts, "file").await, ["remote", "old"]);
     });
 }
 
-/// A known bug: a stale save begins with the same requests, and its copy must precede them.
 #[test]
-#[should_panic(expected = "the header edit needs room for a copy")]
 fn header_edit_after_a_remote_edit_of_another_range_makes_no_copy() {
     run_with_page_cache(async |mounts| {
         let editor = Process::new(&mounts.local, 2);
@@ -110,12 +118,13 @@ fn header_edit_after_a_remote_edit_of_another_range_makes_no_copy() {
         let file = editor.open_file("f", O_RDWR).await.unwrap();
         file.read_bytes(0, 6).await.unwrap();
         file.write_bytes(0, "header").await.and(file.close_file().await).unwrap();
-        assert!(count_trash_entries(mounts).await == 0, "the header edit needs room for a copy");
+        let remote_contents = "o".repeat(500) + "remote" + &"o".repeat(494);
+        assert_eq!(read_versions(mounts, "f").await, [remote_contents, "o".repeat(1000)]);
     });
 }
 
 #[test]
-fn save_whose_body_has_its_own_descriptor_copies_the_remote_version() {
+fn save_whose_body_has_its_own_descriptor_retains_the_remote_version() {
     run_with_page_cache(async |mounts| {
         let editor = Process::new(&mounts.local, 2);
         editor.write_file("f", &"o".repeat(1000)).await.unwrap();
@@ -124,12 +133,19 @@ fn save_whose_body_has_its_own_descriptor_copies_the_remote_version() {
         file.read_bytes(0, 1000).await.unwrap();
         file.write_bytes(0, "header").await.and(file.close_file().await).unwrap();
         editor.write_at("f", O_RDWR, 6, &"n".repeat(994)).await.unwrap();
-        assert_eq!(read_trash(mounts, "f").await, ["o".repeat(994) + "remote"]);
+        assert_eq!(
+            read_versions(mounts, "f").await,
+            [
+                "header".to_owned() + &"o".repeat(988) + "remote",
+                "o".repeat(994) + "remote",
+                "o".repeat(1000)
+            ]
+        );
     });
 }
 
 #[test]
-fn copies_of_own_versions_do_not_purge_the_remote_version() {
+fn own_versions_do_not_evict_the_remote_version() {
     run_with_page_cache(async |mounts| {
         let editor = Process::new(&mounts.local, 2);
         editor.read_file("file").await;
@@ -140,39 +156,41 @@ fn copies_of_own_versions_do_not_purge_the_remote_version() {
             editor.write_at("file", O_RDWR, 0, contents).await.unwrap();
         }
         sleep(SECOND).await;
-        assert_eq!(read_trash(mounts, "file").await, ["4", "3", "2", "remote"]);
+        assert_eq!(read_versions(mounts, "file").await, ["4", "3", "remote", "old"]);
     });
 }
 
 #[test]
-fn full_servers_refuse_a_truncation_by_path_that_may_lose_a_remote_version() {
+fn truncation_by_path_retains_the_remote_version_on_full_servers() {
     run_with_page_cache(async |mounts| {
         let editor = Process::new(&mounts.local, 2);
         editor.read_file("file").await;
         mounts.write_remotely("file", 0, "remote").await;
         editor.read_file("file").await;
         crate::rewrite_ends::fill_disks(mounts);
-        assert_eq!(editor.truncate_path("file").await, Err(Errno::ENOSPC));
-        assert_eq!(mounts.read_remotely("file").await, "remote");
+        editor.truncate_path("file").await.unwrap();
+        assert_eq!(read_versions(mounts, "file").await, ["remote", "old"]);
     });
 }
 
 #[test]
-fn repeated_partial_overwrites_copy_only_the_remote_version() {
+fn repeated_partial_overwrites_retain_each_version() {
     run_with_page_cache(async |mounts| {
         let editor = Process::new(&mounts.local, 2);
         editor.read_file("file").await;
         mounts.write_remotely("file", 0, "remote").await;
         editor.read_file("file").await;
+        let mut expected = vec!["remote".to_owned(), "old".into()];
         for contents in ["1", "2", "3", "4"] {
             editor.write_at("file", O_RDWR, 0, contents).await.unwrap();
-            assert_eq!(read_trash(mounts, "file").await, ["remote"]);
+            assert_eq!(read_versions(mounts, "file").await, expected);
+            expected.insert(0, format!("{contents}emote"));
         }
     });
 }
 
 #[test]
-fn one_descriptor_copies_each_remote_version_that_it_overwrites() {
+fn one_descriptor_retains_each_remote_version_that_it_overwrites() {
     run_with_page_cache(async |mounts| {
         let editor = Process::new(&mounts.local, 2);
         editor.read_file("file").await;
@@ -190,12 +208,12 @@ fn one_descriptor_copies_each_remote_version_that_it_overwrites() {
             file.write_bytes(0, "stale!").await.unwrap();
             holder.close_file().await.unwrap();
         }
-        assert_eq!(read_trash(mounts, "file").await, ["second", "first"]);
+        assert_eq!(read_versions(mounts, "file").await, ["second", "stale!", "first", "old"]);
     });
 }
 
 /// Overwrites the end of a remote version after a header read, and its start after `delay`.
-fn assert_late_header_write_copies_the_remote_version(delay: std::time::Duration) {
+fn assert_late_header_write_retains_the_remote_version(delay: std::time::Duration) {
     run_with_page_cache(async |mounts| {
         let editor = Process::new(&mounts.local, 2);
         editor.read_file("file").await;
@@ -205,25 +223,21 @@ fn assert_late_header_write_copies_the_remote_version(delay: std::time::Duration
         file.write_bytes(3, "END").await.unwrap();
         sleep(delay).await;
         file.write_bytes(0, "TOP").await.and(file.close_file().await).unwrap();
-        let copies = read_trash(mounts, "file").await;
-        assert!(copies != ["remEND"], "the copy has the save's earlier edits");
-        assert_eq!(copies, ["remote"]);
+        assert_eq!(read_versions(mounts, "file").await, ["remote", "old"]);
     });
 }
 
 #[test]
-fn save_that_writes_its_header_last_copies_the_remote_version() {
-    assert_late_header_write_copies_the_remote_version(SECOND / 10);
+fn save_that_writes_its_header_last_retains_the_remote_version() {
+    assert_late_header_write_retains_the_remote_version(SECOND / 10);
 }
 
-/// A known bug: until the header, the save equals an edit of one record.
 #[test]
-#[should_panic(expected = "the copy has the save's earlier edits")]
-fn slow_save_that_writes_its_header_last_copies_the_remote_version() {
-    assert_late_header_write_copies_the_remote_version(3 * SECOND);
+fn slow_save_that_writes_its_header_last_retains_the_remote_version() {
+    assert_late_header_write_retains_the_remote_version(3 * SECOND);
 }
 
-fn assert_save_after_a_partial_load_copies_the_remote_version(is_mapped: bool) {
+fn assert_save_after_a_partial_load_retains_the_remote_version(is_mapped: bool) {
     run_with_page_cache(async |mounts| {
         let editor = Process::new(&mounts.local, 2);
         let file = editor.open_file("file", O_RDONLY).await.unwrap();
@@ -234,20 +248,24 @@ fn assert_save_after_a_partial_load_copies_the_remote_version(is_mapped: bool) {
         mounts.write_remotely("file", 0, "remote").await;
         editor.read_file("file").await;
         editor.write_file("file", "stale").await.unwrap();
-        let copies = read_trash(mounts, "file").await;
-        assert!(!copies.is_empty(), "the remote version is lost");
-        assert_eq!(copies, ["remote"]);
+        assert_eq!(read_versions(mounts, "file").await, ["remote", "old"]);
     });
 }
 
 #[test]
-fn save_of_a_mapped_document_after_a_second_read_copies_the_remote_version() {
-    assert_save_after_a_partial_load_copies_the_remote_version(true);
+fn save_of_a_mapped_document_after_a_second_read_retains_the_remote_version() {
+    assert_save_after_a_partial_load_retains_the_remote_version(true);
 }
 
-/// A known bug: a program that checks a header, and later loads the file, sends the same requests.
 #[test]
-#[should_panic(expected = "the remote version is lost")]
-fn save_of_a_partly_read_document_after_a_second_read_copies_the_remote_version() {
-    assert_save_after_a_partial_load_copies_the_remote_version(false);
+fn save_of_a_partly_read_document_after_a_second_read_retains_the_remote_version() {
+    assert_save_after_a_partial_load_retains_the_remote_version(false);
+}
+
+#[test]
+fn save_by_a_process_that_never_opened_the_file_keeps_a_remote_version() {
+    run_with_page_cache(async |mounts| {
+        Process::new(&mounts.local, 1).write_file("file", "new").await.unwrap();
+        assert_eq!(read_versions(mounts, "file").await, ["old"]);
+    });
 }

@@ -91,7 +91,7 @@ pub(super) async fn record_trash(client: &CommandClient) -> anyhow::Result<()> {
         let id = client.recorder.begin_operation(client.id, Call::ListTrash(*descriptor));
         let mut objects = Vec::new();
         for trashed in directory.list_trash().await? {
-            if !(trashed.entry.is_link() || trashed.is_copy) {
+            if !trashed.entry.is_link() {
                 objects.push(fetch_object_id(directory, &trashed.entry).await?);
             }
         }

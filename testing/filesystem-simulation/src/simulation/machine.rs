@@ -42,6 +42,7 @@ impl Machine {
             pins_open_files: false,
             is_read_only: false,
             allows_other_users: false,
+            hides_versions: false,
         };
         let volume = Volume::new(root.clone(), "/mount".into(), options, Arc::new(SimulatedKernel));
         let (process, killed) = (grid_client.process, CancellationToken::new());

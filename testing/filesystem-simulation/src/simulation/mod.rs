@@ -6,10 +6,12 @@ mod faults;
 mod kernel;
 mod machine;
 mod runner;
+mod saves;
 mod scenario;
 mod system_calls;
 
 pub use runner::{Report, Summary, run_seed, run_seeds};
+pub use saves::run_save_seed;
 
 use crate::checker::Id;
 

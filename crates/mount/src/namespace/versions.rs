@@ -1,0 +1,55 @@
+//! Serves lookups, attributes and listings in `.versions`.
+
+use fuser::{FileAttr, INodeNo};
+
+use super::attributes::to_file_type;
+use crate::errno::Result;
+use crate::versions::VERSIONS_NAME;
+use crate::versions::node::VersionNode;
+use crate::versions::table::compute_version_number;
+use crate::volume::Volume;
+use crate::volume::listing::ListedEntry;
+
+impl Volume {
+    /// Returns the `.versions` of `parent`, if that is `name`. `parent` has no stored entry `name`.
+    pub(super) async fn find_versions_root(
+        &self,
+        parent: INodeNo,
+        name: &[u8],
+    ) -> Result<Option<VersionNode>> {
+        if name != VERSIONS_NAME || self.options.hides_versions {
+            return Ok(None);
+        }
+        let directory = self.get_node(parent)?.get_directory()?.clone();
+        directory.to_cached().check_active().await?;
+        Ok(directory.is_writable().then_some(VersionNode::Root(directory)))
+    }
+
+    /// Counts one lookup of `name` in `parent`, which has found `node`.
+    pub(super) async fn register_version_node(
+        &self,
+        parent: INodeNo,
+        name: &[u8],
+        node: VersionNode,
+    ) -> Result<FileAttr> {
+        let (kind, attributes) = (node.get_kind(), node.fetch_attributes().await?);
+        let number = self.version_nodes.lock().register_lookup(parent, name, node);
+        Ok(self.convert_attributes(number, kind, attributes))
+    }
+
+    /// Returns entries of `node`, which is inode `number`, that follow `after`, and whether they are the last.
+    pub(super) async fn list_version_page(
+        &self,
+        (number, node): (INodeNo, &VersionNode),
+        after: &[u8],
+    ) -> Result<(Vec<ListedEntry>, bool)> {
+        let page = node.list_names(after).await?;
+        let file_type = to_file_type(page.kind);
+        let to_entry = |name: Vec<u8>| ListedEntry {
+            number: compute_version_number(number, &name),
+            file_type,
+            name,
+        };
+        Ok((page.names.into_iter().map(to_entry).collect(), page.is_last))
+    }
+}

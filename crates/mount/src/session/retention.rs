@@ -1,0 +1,93 @@
+//! Applies [the rule for retained versions](crate::write::retention) to the queue, and records killed
+//! saves, so that thinning evicts their versions first.
+
+use std::sync::Arc;
+
+use fuser::FileHandle;
+use truckee_client::WriteReceipt;
+
+use super::Session;
+use super::batch::{Batch, BatchKind};
+use super::descriptor::Revision;
+use super::event::Change;
+use super::state::State;
+use crate::write::retention::{DescriptorKind, DestructiveChange};
+
+impl Change {
+    /// Returns how it removes bytes from a file of `size` bytes, of which the first `inherited_size` may
+    /// be those of its batch's parent.
+    fn classify_destruction(&self, size: u64, inherited_size: u64) -> Option<DestructiveChange> {
+        let start = match self {
+            Self::Truncate(0) => return (size > 0).then_some(DestructiveChange::TruncateToZero),
+            Self::Truncate(new_size) => {
+                return (*new_size < inherited_size).then_some(DestructiveChange::Shrink);
+            }
+            Self::Rewrite => return Some(DestructiveChange::Shrink),
+            Self::Write(request) if !request.is_append => request.offset,
+            Self::Pages { offset, .. } => *offset,
+            Self::Allocate { zeros, .. } if !zeros.is_empty() => zeros.start,
+            Self::Write(_) | Self::Allocate { .. } | Self::Claim(_) | Self::Attributes(_) => {
+                return None;
+            }
+        };
+        (start < inherited_size).then_some(DestructiveChange::Overwrite)
+    }
+}
+
+impl State {
+    /// Follows the addition to the last batch of `change`, through `handle` to a file of `size` bytes.
+    pub(super) fn require_retention(&mut self, handle: FileHandle, change: &Change, size: u64) {
+        let parent_size = self.queue.get_last_parent_size(self.base.size);
+        let batch = self.queue.batches.back_mut().expect("the change is in a batch");
+        let inherited_size =
+            if batch.kind == BatchKind::Replacement { 0 } else { size.min(parent_size) };
+        if let Some(change) = change.classify_destruction(size, inherited_size)
+            && let Some(descriptor) = self.descriptors.get_mut(&handle)
+        {
+            batch.retention = batch.retention.max(descriptor.retention.record_change(change));
+        }
+    }
+
+    /// Follows the commit of `batch`, whose result is the base.
+    pub(super) fn record_saved_version(&mut self, batch: &Batch) {
+        let saved_version = Some(Revision::from(&self.base));
+        for handle in batch.writers.keys().filter(|_| batch.kind >= BatchKind::Positional) {
+            self.descriptors.entry(*handle).and_modify(|it| it.saved_version = saved_version);
+        }
+    }
+
+    /// Returns the last save through `handle`, if the file still has those contents.
+    pub(super) fn find_current_save(&self, handle: FileHandle) -> Option<WriteReceipt> {
+        let saved = self.descriptors.get(&handle)?.saved_version?;
+        let Revision { version, size, content_id } = (&self.base).into();
+        (saved.content_id == content_id && size > 0).then_some(WriteReceipt {
+            version,
+            size,
+            content_id,
+            retained_version: None,
+        })
+    }
+}
+
+impl Session {
+    pub(crate) fn set_descriptor_kind(&self, handle: FileHandle, kind: DescriptorKind) {
+        self.state.lock().descriptors.entry(handle).and_modify(|it| it.retention.kind = kind);
+    }
+
+    /// Records in the file that a process was killed whose save through `handle` has `receipt`.
+    pub(super) async fn record_failed_save(
+        self: &Arc<Self>,
+        handle: FileHandle,
+        receipt: WriteReceipt,
+    ) {
+        self.state.lock().descriptors.entry(handle).and_modify(|it| it.saved_version = None);
+        let commit_record = async {
+            let _pause = self.pause_commits().await?;
+            self.get_file().record_failed_save(&receipt).await
+        };
+        if let Err(error) = commit_record.await {
+            let path = self.inspect_state(|state| state.path.clone());
+            tracing::warn!("cannot record that the writer of {path} was killed: {error}");
+        }
+    }
+}

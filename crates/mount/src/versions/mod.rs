@@ -1,0 +1,12 @@
+//! The unlisted, read-only directory `.versions`, in which `NAME/` has the earlier contents of the file
+//! `NAME`: its retained versions, and the files of that name in the trash.
+//!
+//! Its inodes and descriptors join no session, so they take no lease and set no base of a save.
+
+mod history;
+mod names;
+pub(crate) mod node;
+pub(crate) mod reader;
+pub(crate) mod table;
+
+pub(crate) const VERSIONS_NAME: &[u8] = b".versions";

@@ -1,0 +1,77 @@
+//! Rule 4 of `docs/mount-rules.md`: which commits retain the version that they replace.
+//!
+//! It depends only on the descriptor and the change, so it holds for every caller.
+
+use truckee_client::{Edit, Retention};
+
+/// When a batch retains its parent. A batch has the highest value of its changes.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum ParentRetention {
+    #[default]
+    Never,
+    /// If the parent has another client's change that this mount has not retained.
+    AfterOtherClient,
+    /// Unless the batch leaves the file empty, and over f of its servers are nearly full.
+    UnlessFull,
+    /// Unless the batch leaves the file empty, and full servers have refused to retain the parent.
+    UnlessRefused,
+    Always,
+}
+
+impl ParentRetention {
+    pub(crate) fn extend_edit(self, edit: Edit) -> Edit {
+        match self {
+            Self::Never => edit,
+            Self::AfterOtherClient => edit.retain_parent(Retention::AfterOtherClient),
+            Self::UnlessFull => edit.retain_parent(Retention::Always).free_space_if_full(),
+            Self::UnlessRefused | Self::Always => edit.retain_parent(Retention::Always),
+        }
+    }
+}
+
+/// How a change removes bytes of its batch's parent.
+#[derive(Clone, Copy)]
+pub(crate) enum DestructiveChange {
+    Overwrite,
+    /// `O_TRUNC`, or a truncation to a size above 0.
+    Shrink,
+    /// `ftruncate` or `truncate` to 0.
+    TruncateToZero,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) enum DescriptorKind {
+    #[default]
+    Plain,
+    /// It was opened with `O_APPEND`. Emptying a log must free its space.
+    Appending,
+    /// It serves one `truncate` by path, as which an NFS server passes on `O_TRUNC`.
+    PathTruncation,
+}
+
+/// What the rule needs to know of one descriptor.
+#[derive(Default)]
+pub(crate) struct RetentionTracker {
+    pub(crate) kind: DescriptorKind,
+    has_overwritten: bool,
+}
+
+impl RetentionTracker {
+    /// Records `change` through the descriptor, and returns what it requires of its batch.
+    pub(crate) fn record_change(&mut self, change: DestructiveChange) -> ParentRetention {
+        match change {
+            DestructiveChange::Overwrite => {
+                match std::mem::replace(&mut self.has_overwritten, true) {
+                    true => ParentRetention::AfterOtherClient,
+                    false => ParentRetention::Always,
+                }
+            }
+            DestructiveChange::Shrink => ParentRetention::Always,
+            DestructiveChange::TruncateToZero => match self.kind {
+                DescriptorKind::Plain => ParentRetention::UnlessFull,
+                DescriptorKind::Appending => ParentRetention::Never,
+                DescriptorKind::PathTruncation => ParentRetention::UnlessRefused,
+            },
+        }
+    }
+}

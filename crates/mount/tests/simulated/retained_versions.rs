@@ -1,0 +1,138 @@
+//! Which commits retain the version that they replace.
+
+use std::sync::Arc;
+
+use fuser::{FallocateFlags, OpenFlags, WriteFlags};
+use libc::{O_APPEND, O_CREAT, O_RDWR, O_SYNC, O_TRUNC, O_WRONLY};
+use tokio::time::sleep;
+use truckee_client::Edit;
+use truckee_directory::{Attributes, FileKind, Precondition};
+use truckee_mount::ThreadId;
+
+use crate::history::{open_root, read_versions};
+use crate::killed_writers::{KillingKernel, SURVIVOR_PID};
+use crate::page_cache::{SECOND, run_with_page_cache};
+use crate::process::Process;
+
+#[test]
+fn only_the_first_overwrite_of_a_descriptor_retains_for_any_caller() {
+    for pid in [1, ThreadId::UNMAPPED.0] {
+        run_with_page_cache(async |mounts| {
+            let editor = Process::new(&mounts.local, pid);
+            editor.write_file("f", "abc").await.unwrap();
+            let file = editor.open_file("f", O_RDWR | O_SYNC).await.unwrap();
+            for (offset, data) in [(3, "d"), (0, "X"), (1, "Y")] {
+                file.write_bytes(offset, data).await.unwrap();
+            }
+            assert_eq!(read_versions(mounts, "f").await, ["abcd"]);
+            editor.write_at("f", O_WRONLY, 2, "Z").await.unwrap();
+            assert_eq!(read_versions(mounts, "f").await, ["XYcd", "abcd"]);
+        });
+    }
+}
+
+#[test]
+fn overwrite_of_buffered_bytes_is_not_the_first_overwrite() {
+    run_with_page_cache(async |mounts| {
+        let editor = Process::new(&mounts.local, 1);
+        editor.write_file("f", "abc").await.unwrap();
+        let file = editor.open_file("f", O_RDWR).await.unwrap();
+        file.write_bytes(3, "d").await.and(file.write_bytes(3, "D").await).unwrap();
+        mounts.local.sync_file(file.handle).await.unwrap();
+        file.write_bytes(0, "X").await.and(file.close_file().await).unwrap();
+        assert_eq!(read_versions(mounts, "f").await, ["abcD"]);
+    });
+}
+
+#[test]
+fn shrink_hole_and_mapped_store_retain_their_parents() {
+    run_with_page_cache(async |mounts| {
+        let (volume, editor) = (&mounts.local, Process::new(&mounts.local, 1));
+        editor.write_file("f", "abcd").await.unwrap();
+        let file = editor.open_file("f", O_RDWR).await.unwrap();
+        for size in [3, 2] {
+            file.set_size(size).await.and(file.flush_file().await).unwrap();
+        }
+        volume.read_pages(file.handle, 0, 2, editor.caller).await.unwrap();
+        let flags = (OpenFlags(0), WriteFlags::FUSE_WRITE_CACHE);
+        volume.write_file(file.handle, 0, "XY".into(), flags, ThreadId::UNMAPPED).await.unwrap();
+        file.close_file().await.unwrap();
+        let (file, mode) =
+            (editor.open_file("f", O_RDWR).await.unwrap(), FallocateFlags::FALLOC_FL_ZERO_RANGE);
+        volume.allocate_range(file.handle, 0, 1, mode, editor.caller).await.unwrap();
+        file.close_file().await.unwrap();
+        assert_eq!(read_versions(mounts, "f").await, ["XY", "ab", "abc", "abcd"]);
+    });
+}
+
+#[test]
+fn logger_that_has_created_its_log_retains_nothing() {
+    run_with_page_cache(async |mounts| {
+        let logger = Process::new(&mounts.local, 1);
+        let log = logger.open_file("log", O_WRONLY | O_CREAT | O_APPEND).await.unwrap();
+        for _ in 0..2 {
+            log.write_bytes(0, "line").await.and(log.set_size(0).await).unwrap();
+        }
+        log.close_file().await.unwrap();
+        assert_eq!(read_versions(mounts, "log").await, Vec::<String>::new());
+    });
+}
+
+#[test]
+fn killed_saves_that_are_larger_never_evict_the_last_complete_version() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        for contents in ["1", "2", "3", "complete"] {
+            Process::new(&volume, SURVIVOR_PID).write_file("f", contents).await.unwrap();
+        }
+        for pid in 1..20 {
+            let (saver, prefix) = (Process::new(&volume, pid), format!("long prefix {pid}"));
+            saver.write_at("f", O_WRONLY | O_TRUNC | O_SYNC, 0, &prefix).await.unwrap();
+            let versions = read_versions(mounts, "f").await;
+            assert!(versions.contains(&"complete".into()), "pid {pid}: {versions:?}");
+        }
+    });
+}
+
+#[test]
+fn file_that_another_client_has_moved_retains_its_old_version() {
+    run_with_page_cache(async |mounts| {
+        let file = Process::new(&mounts.local, 1).open_file("file", O_RDWR).await.unwrap();
+        let root = open_root(mounts).await;
+        let (_, other) =
+            root.create_directory(b"other", Attributes::new(FileKind::Directory)).await.unwrap();
+        root.rename_entry(b"file", &other, b"moved", Precondition::Absent).await.unwrap();
+        file.set_size(0).await.and(file.write_bytes(0, "new").await).unwrap();
+        file.close_file().await.unwrap();
+        other.rename_entry(b"moved", &root, b"moved", Precondition::Absent).await.unwrap();
+        assert_eq!(read_versions(mounts, "moved").await, ["old"]);
+    });
+}
+
+#[test]
+fn small_save_sends_bytes_in_proportion_to_its_payload() {
+    run_with_page_cache(async |mounts| {
+        let (editor, network) = (Process::new(&mounts.local, 1), mounts.fixture.grid.get_network());
+        let (stored, payload) = (mounts.open_with_library("file").await, "n".repeat(5000));
+        editor.read_file("file").await;
+        for flags in [O_RDWR, O_WRONLY | O_TRUNC] {
+            stored
+                .commit(Edit::new().write(0, vec![b'r'; 2 << 20]).retry_on_conflict())
+                .await
+                .unwrap();
+            editor.read_file("file").await;
+            let reader = editor.open_file("file", O_RDWR).await.unwrap();
+            reader.read_bytes(0, 2 << 20).await.and(reader.close_file().await).unwrap();
+            sleep(SECOND).await;
+            let start_bytes = network.count_sent_bytes();
+            editor.write_at("file", flags, 0, &payload).await.unwrap();
+            sleep(SECOND).await;
+            let sent_bytes = network.count_sent_bytes() - start_bytes;
+            assert!(
+                sent_bytes <= 5 * payload.len() as u64 + (256 << 10),
+                "sent_bytes is {sent_bytes}"
+            );
+            assert!(read_versions(mounts, "file").await[0] == "r".repeat(4096));
+        }
+    });
+}

@@ -1,0 +1,115 @@
+//! The unlisted directory `.versions`.
+
+use fuser::{Errno, FileAttr, FileType, INodeNo, OpenFlags};
+use libc::{O_RDONLY, O_RDWR, O_TRUNC};
+use tokio::time::sleep;
+use truckee_directory::{Attributes, FileKind};
+use truckee_mount::{ThreadId, Volume};
+use truckee_testkit::run_simulation;
+
+use crate::history::open_root;
+use crate::page_cache::{SECOND, run_with_page_cache};
+use crate::process::Process;
+use crate::support::Fixture;
+
+const CALLER: ThreadId = ThreadId(1);
+
+async fn look_up_path(volume: &Volume, path: &str) -> Result<FileAttr, Errno> {
+    let mut attributes = volume.get_attributes(INodeNo::ROOT, None, CALLER).await.unwrap();
+    for name in path.split_terminator('/') {
+        let lookup = Box::pin(volume.look_up_entry(attributes.ino, name.as_bytes(), CALLER));
+        attributes = lookup.await.map_err(|failure| failure.0)?;
+    }
+    Ok(attributes)
+}
+
+async fn list_names(volume: &Volume, path: &str) -> Vec<String> {
+    let handle = volume.open_listing(look_up_path(volume, path).await.unwrap().ino).unwrap();
+    let mut names = Vec::new();
+    let listing = volume.read_listing(handle, 0, |entry| {
+        names.push(String::from_utf8(entry.name.clone()).unwrap());
+        false
+    });
+    listing.await.unwrap();
+    names.split_off(2)
+}
+
+#[test]
+fn deleted_version_fails_and_returns_no_other_bytes() {
+    run_with_page_cache(async |mounts| {
+        let volume = &mounts.local;
+        Process::new(&mounts.remote, 2).write_file("file", "new").await.unwrap();
+        let path = format!(".versions/file/{}", list_names(volume, ".versions/file").await[0]);
+        let number = look_up_path(volume, &path).await.unwrap().ino;
+        let open_file = async |flags| {
+            volume.open_file(number, OpenFlags(flags), CALLER).await.map_err(|it| it.0)
+        };
+        for flags in [O_RDWR, O_RDONLY | O_TRUNC] {
+            assert_eq!(open_file(flags).await, Err(Errno::EROFS));
+        }
+        let handle = open_file(O_RDONLY).await.unwrap();
+
+        let root = open_root(mounts).await;
+        let file = root.open_file(&root.get_entry(b"file").await.unwrap()).await.unwrap();
+        file.delete_all_versions().await.unwrap();
+        assert_eq!(look_up_path(volume, &path).await.err(), Some(Errno::ENOENT));
+        // Servers keep any replaced version readable for a short time.
+        sleep(60 * SECOND).await;
+        let result = volume.read_file(handle, 0, 9, CALLER).await;
+        assert_eq!(result.map_err(|failure| failure.0), Err(Errno::ESTALE));
+    });
+}
+
+#[test]
+fn only_listed_names_exist() {
+    run_with_page_cache(async |mounts| {
+        let (volume, saver) = (&mounts.local, Process::new(&mounts.local, 1));
+        saver.write_file("file", "new").await.unwrap();
+        saver.write_file("other", "1").await.and(saver.write_file("new", "2").await).unwrap();
+        saver.rename_file("new", "other").await.unwrap();
+        assert_eq!(list_names(volume, "").await, ["file", "other"]);
+        assert_eq!(list_names(volume, ".versions").await, ["file", "other"]);
+        let retained_name = &list_names(volume, ".versions/file").await[0];
+        let trashed_name = &list_names(volume, ".versions/other").await[0];
+        for path in [
+            "missing".into(),
+            ".versions".into(),
+            "file/x".into(),
+            format!("file/{retained_name}.swp"),
+            format!("file/{trashed_name}"),
+            format!("other/{retained_name}"),
+        ] {
+            let result = look_up_path(volume, &format!(".versions/{path}")).await;
+            assert_eq!(result.err(), Some(Errno::ENOENT), "{path}");
+        }
+    });
+}
+
+#[test]
+fn stored_entry_of_that_name_is_not_hidden() {
+    run_with_page_cache(async |mounts| {
+        assert_eq!(
+            look_up_path(&mounts.local, ".versions").await.unwrap().kind,
+            FileType::Directory
+        );
+        let root = open_root(mounts).await;
+        root.create_file(b".versions", Attributes::new(FileKind::File), "stored").await.unwrap();
+        assert_eq!(Process::new(&mounts.local, 1).read_file(".versions").await, "stored");
+        assert_eq!(list_names(&mounts.local, "").await, [".versions", "file"]);
+    });
+}
+
+#[test]
+fn read_capability_has_no_versions_directory() {
+    run_simulation(async {
+        let mut fixture = Fixture::start().await;
+        let volume = fixture.start_volume().await;
+        for contents in ["secret", "public"] {
+            Process::new(&volume, 1).write_file("file", contents).await.unwrap();
+        }
+        fixture.root = fixture.root.to_read().unwrap();
+        let reader = fixture.start_volume().await;
+        assert_eq!(Process::new(&reader, 1).read_file("file").await, "public");
+        assert_eq!(look_up_path(&reader, ".versions").await.err(), Some(Errno::ENOENT));
+    });
+}
