@@ -63,6 +63,7 @@ mod stopped_processes;
 mod streaming_reader;
 mod support;
 mod tolerable_races;
+mod upload_errors;
 mod uploads;
 mod version_library;
 mod voting_rules;
