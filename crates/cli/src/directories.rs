@@ -88,3 +88,8 @@ pub async fn ensure_directory(
     }
     Ok(parent.open_directory(&parent.get_entry(name).await?).await?)
 }
+
+/// Fails if `directory` is deleted or is a regular file. Opening it does not read it.
+pub async fn check_directory(directory: &Directory) -> Result<()> {
+    Ok(directory.list_entries(&[], 1).await.map(drop)?)
+}

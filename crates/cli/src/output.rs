@@ -13,11 +13,11 @@ use truckee_directory::escape_name;
 pub use truckee_directory::format_time;
 
 use crate::redact::redact_capabilities;
-use crate::standard_streams::duplicate_standard_output;
+use crate::standard_streams::{duplicate_standard_output, get_standard_output};
 
 /// Prints a result.
 pub fn print_line(line: impl Display) -> Result<()> {
-    writeln!(io::stdout(), "{line}").context("cannot write to standard output")
+    writeln!(get_standard_output()?, "{line}").context("cannot write to standard output")
 }
 
 /// Prints a result as one line of JSON.
@@ -36,13 +36,18 @@ pub fn escape_path(path: &Path) -> String {
     escape_name(path.as_os_str().as_bytes())
 }
 
-/// Prints an acknowledged write's version. It cannot fail, because exit code 0 means acknowledged.
-pub fn print_version(version: Version) {
-    if let Err(error) = writeln!(io::stdout(), "{version}")
+/// Prints the result of a change that is applied. It cannot fail, because the exit code must say so.
+pub fn print_applied_result(description: &str, value: impl Display) {
+    if let Err(error) = writeln!(io::stdout(), "{value}")
         && error.kind() != io::ErrorKind::BrokenPipe
     {
-        print_message(format_args!("warning: cannot print the new version {version}: {error}"));
+        print_message(format_args!("warning: cannot print {description} {value}: {error}"));
     }
+}
+
+/// Prints an acknowledged write's version.
+pub fn print_version(version: Version) {
+    print_applied_result("the new version", version);
 }
 
 /// Prints the only copy of a new capability, durably if standard output is a file. Even a closed

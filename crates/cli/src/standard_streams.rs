@@ -3,14 +3,16 @@
 //! Rust's runtime opens `/dev/null` on them before `main`. An upload would take that for an empty
 //! input, and a download would succeed without an output.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::net::UnixDatagram;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-static IS_INPUT_CLOSED: AtomicBool = AtomicBool::new(false);
-static IS_OUTPUT_CLOSED: AtomicBool = AtomicBool::new(false);
+/// The index of both arrays is the descriptor's number.
+const STREAM_NAMES: [&str; 3] = ["standard input", "standard output", "standard error"];
+static IS_CLOSED: [AtomicBool; 3] = [const { AtomicBool::new(false) }; 3];
 
 #[expect(unsafe_code, reason = "only a constructor runs before Rust's runtime")]
 // SAFETY: The section holds pointers to C functions. This one needs no state of the runtime.
@@ -23,23 +25,47 @@ static CONSTRUCTOR: extern "C" fn() = record_closed_streams;
 extern "C" fn record_closed_streams() {
     let occupy =
         |number| UnixDatagram::unbound().ok().filter(|socket| socket.as_raw_fd() == number);
-    IS_INPUT_CLOSED.store(occupy(0).map(std::mem::forget).is_some(), Ordering::Relaxed);
-    IS_OUTPUT_CLOSED.store(occupy(1).is_some(), Ordering::Relaxed);
+    let sockets = [0, 1, 2].map(occupy);
+    for (is_closed, socket) in IS_CLOSED.iter().zip(&sockets) {
+        is_closed.store(socket.is_some(), Ordering::Relaxed);
+    }
+    let [input_socket, ..] = sockets;
+    std::mem::forget(input_socket);
 }
 
-fn duplicate_stream(stream: BorrowedFd, is_closed: &AtomicBool, name: &str) -> io::Result<File> {
-    if is_closed.load(Ordering::Relaxed) {
-        return Err(io::Error::other(format!("{name} is closed")));
+fn check_descriptor(number: usize) -> io::Result<()> {
+    if IS_CLOSED.get(number).is_some_and(|is_closed| is_closed.load(Ordering::Relaxed)) {
+        return Err(io::Error::other(format!("{} is closed", STREAM_NAMES[number])));
     }
+    Ok(())
+}
+
+/// Fails if `path`, a link in procfs, names a stream without which this process started.
+pub fn check_descriptor_link(path: &Path) -> io::Result<()> {
+    let number = path.file_name().and_then(|name| name.to_str()?.parse().ok());
+    let (Some(Err(error)), Some(parent)) = (number.map(check_descriptor), path.parent()) else {
+        return Ok(());
+    };
+    let is_own = fs::canonicalize(parent)?.starts_with(fs::canonicalize("/proc/self")?);
+    if is_own { Err(error) } else { Ok(()) }
+}
+
+/// Returns standard output, or fails if the process started without it.
+pub fn get_standard_output() -> io::Result<io::Stdout> {
+    check_descriptor(1).map(|()| io::stdout())
+}
+
+fn duplicate_stream(stream: BorrowedFd) -> io::Result<File> {
+    check_descriptor(stream.as_raw_fd() as usize)?;
     Ok(stream.try_clone_to_owned()?.into())
 }
 
 /// Duplicates standard input, or fails if the process started without it.
 pub fn duplicate_standard_input() -> io::Result<File> {
-    duplicate_stream(io::stdin().as_fd(), &IS_INPUT_CLOSED, "standard input")
+    duplicate_stream(io::stdin().as_fd())
 }
 
 /// Duplicates standard output, or fails if the process started without it.
 pub fn duplicate_standard_output() -> io::Result<File> {
-    duplicate_stream(io::stdout().as_fd(), &IS_OUTPUT_CLOSED, "standard output")
+    duplicate_stream(io::stdout().as_fd())
 }

@@ -4,9 +4,11 @@ mod common;
 
 use std::fs;
 use std::io::Write;
+use std::os::unix::fs::{PermissionsExt, chown};
 use std::process::Stdio;
 
 use common::{Grid, Outcome, build_command, generate_data, run_command, send_signal, wait_until};
+use rustix::fs::{XattrFlags, setxattr};
 use rustix::process::Signal;
 use serde_json::Value;
 use truckee_client::LeaseMode;
@@ -233,10 +235,93 @@ fn closed_standard_input_commits_nothing() {
 fn closed_standard_output_fails_a_command_whose_result_it_would_discard() {
     let grid = start_grid();
     run_line(&grid, "put - main:scene").expect_text();
-    for line in
-        ["get main:scene -", "read main:scene --offset 0 --length 1", "put -", "alias remove main"]
-    {
+    for line in [
+        "get main:scene -",
+        "get main:scene /dev/stdout",
+        "get main:scene /dev/fd/1",
+        "get main:scene /proc/thread-self/fd/1",
+        "cp main:scene /dev/stdout",
+        "salvage main:scene /dev/stdout",
+        "read main:scene --offset 0 --length 1",
+        "put -",
+        "alias remove main",
+        "alias show main",
+        "cap main:scene --read",
+        "ls main:",
+        "stat main:scene --json",
+    ] {
         run_in_shell(&grid, &format!("{line} >&-")).expect_failure(1, "standard output is closed");
     }
     grid.assert_contents("main:scene", b"input");
+}
+
+#[test]
+fn download_fails_only_if_its_own_descriptor_is_closed() {
+    let grid = start_grid();
+    run_line(&grid, "put - main:scene").expect_text();
+    run_in_shell(&grid, "get main:scene /dev/stderr 2>&-").expect_failure(1, "");
+    run_in_shell(&grid, "get main:scene /dev/null >&-").expect_text();
+    assert_eq!(run_in_shell(&grid, "get main:scene /dev/stdout 2>&-").expect_text(), "input");
+    assert_eq!(run_in_shell(&grid, "get main:scene /dev/fd/3 3>&1 >&-").expect_text(), "input");
+}
+
+#[test]
+fn command_without_a_change_still_requires_a_live_directory() {
+    let grid = start_grid();
+    fs::create_dir(grid.get_path("empty")).unwrap();
+    let (file, deleted_root) = (grid.put_data(b"data"), run_line(&grid, "mkdir").expect_text());
+    let empty_file = run_line(&grid, "create").expect_text();
+    run_line(&grid, &format!("alias add file {file}")).expect_text();
+    run_line(&grid, &format!("ln {deleted_root} main:link")).expect_text();
+    run_line(&grid, &format!("delete {deleted_root}")).expect_text();
+    for command in ["mkdir -p", "cp -r empty/."] {
+        for target in [&file, &format!("{file}/"), &empty_file, "file:", "file:/"] {
+            run_line(&grid, &format!("{command} {target}")).expect_failure(1, "directory");
+        }
+        for target in [&deleted_root, "main:link"] {
+            run_line(&grid, &format!("{command} {target}")).expect_failure(1, "");
+        }
+        run_line(&grid, &format!("{command} main:")).expect_text();
+    }
+    grid.assert_contents(&file, b"data");
+}
+
+#[test]
+fn copy_warns_of_each_property_that_it_drops() {
+    let grid = start_grid();
+    fs::create_dir(grid.get_path("tree")).unwrap();
+    let get_path = |name: &str| grid.get_path("tree").join(name);
+    for name in ["acl", "first", "owned", "program", "tagged"] {
+        fs::write(get_path(name), name).unwrap();
+    }
+    assert_eq!(run_line(&grid, "cp -r tree main:plain").expect_failure(0, ""), "");
+
+    // Each entry has a tag, permissions and an identifier: the owner, user 7, the group, the mask, others.
+    let entries = [1, 2, 4, 0x10, 0x20].map(|tag| [tag, 0, 6, 0, 7, 0, 0, 0]);
+    let acl = [&[2, 0, 0, 0], entries.as_flattened()].concat();
+    setxattr(get_path("acl"), "system.posix_acl_access", &acl, XattrFlags::empty()).unwrap();
+    setxattr(get_path("program"), "user.color", b"red", XattrFlags::empty()).unwrap();
+    fs::hard_link(get_path("first"), get_path("second")).unwrap();
+    fs::set_permissions(get_path("program"), fs::Permissions::from_mode(0o4755)).unwrap();
+    // These two need privileges.
+    let has_other_owner = chown(get_path("owned"), Some(7), None).is_ok();
+    let is_tagged = setxattr(get_path("tagged"), "trusted.tag", b"1", XattrFlags::empty()).is_ok();
+    let expected = [
+        has_other_owner.then_some("warning: the owner or group was not copied: 'tree/owned'"),
+        Some("warning: ACLs were not copied: 'tree/acl'"),
+        is_tagged.then_some(
+            "warning: extended attributes other than user.* were not copied: 'tree/tagged'",
+        ),
+        Some("warning: hard links became separate copies: 'tree/first' and 1 more"),
+    ];
+    let warnings = run_line(&grid, "cp -r tree main:").expect_failure(0, "");
+    assert_eq!(Vec::from_iter(warnings.lines()), Vec::from_iter(expected.into_iter().flatten()));
+
+    run_line(&grid, "ln main:plain/first main:tree/link").expect_text();
+    let expected = [
+        "warning: links became separate copies: 'link'",
+        "warning: set-ID bits were not copied: 'download/program'",
+    ];
+    let warnings = run_line(&grid, "cp -r main:tree download").expect_failure(0, "");
+    assert_eq!(Vec::from_iter(warnings.lines()), expected);
 }

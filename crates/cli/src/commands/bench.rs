@@ -1,7 +1,7 @@
 //! `truckee bench`.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, BufWriter, Write};
+use std::io::{BufWriter, Write};
 use std::num::NonZeroUsize;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -25,6 +25,7 @@ use crate::options::{EncodingOptions, GlobalOptions};
 use crate::output::{print_line, print_message};
 use crate::runtime::{Threading, run_future};
 use crate::signals::cancel_on_signal;
+use crate::standard_streams::get_standard_output;
 use crate::units::{
     format_size, parse_cache_size, parse_duration, parse_size, parse_thread_count, parse_timeout,
 };
@@ -272,7 +273,7 @@ impl OutputOptions {
         let summary = report.to_string();
         let printed = if self.json {
             print_message(summary.trim_end());
-            report.write_json(BufWriter::new(io::stdout()))
+            report.write_json(BufWriter::new(get_standard_output()?))
         } else {
             print_line(summary.trim_end())
         };

@@ -1,6 +1,6 @@
 //! `truckee ls`.
 
-use std::io::{self, BufWriter, Write};
+use std::io::{BufWriter, Write};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -12,6 +12,7 @@ use crate::directories::{build_directories, purge_expired_trash};
 use crate::options::GlobalOptions;
 use crate::output::format_time;
 use crate::session::{Workload, run_client};
+use crate::standard_streams::get_standard_output;
 use crate::target::Target;
 
 const MAX_CONCURRENT_STATUSES: usize = 64;
@@ -103,7 +104,7 @@ impl Arguments {
                 true => ["{\"entries\":[", ",", "]}\n"],
                 false => ["", "\n", "\n"],
             };
-            let (mut output, mut row_count) = (BufWriter::new(io::stdout()), 0);
+            let (mut output, mut row_count) = (BufWriter::new(get_standard_output()?), 0);
             let context = "cannot write to standard output";
             while let Some(row) = rows.try_next().await? {
                 let prefix = if row_count == 0 { opening } else { separator };

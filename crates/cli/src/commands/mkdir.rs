@@ -3,7 +3,7 @@
 use anyhow::Result;
 use truckee_directory::{Attributes, Directories, DirectoryOptions, FileKind};
 
-use crate::directories::{ensure_directory, purge_expired_trash};
+use crate::directories::{check_directory, ensure_directory, purge_expired_trash};
 use crate::exit::AppliedSteps;
 use crate::options::{EncodingOptions, GlobalOptions};
 use crate::output::print_new_capability;
@@ -41,6 +41,9 @@ impl Arguments {
                     let result = ensure_directory(&directory, name, &steps).await;
                     directory = result
                         .map_err(|error| steps.convert_error(error, index + 1 < names.len()))?;
+                }
+                if !steps.has_step() {
+                    check_directory(&directory).await?;
                 }
                 directory
             } else {

@@ -13,7 +13,7 @@ use xattr::FileExt;
 
 use crate::output::{escape_path, print_message};
 
-const USER_PREFIX: &[u8] = b"user.";
+pub(super) const USER_PREFIX: &[u8] = b"user.";
 
 /// Returns the extended attributes of the local file or directory `path`.
 pub(super) fn read_local_attributes(path: &Path) -> io::Result<ExtendedAttributes> {

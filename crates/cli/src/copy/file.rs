@@ -112,6 +112,7 @@ impl Copier {
             };
             return self.upload_file(contents, attributes, extended_attributes, slot).await;
         };
+        self.omissions.record_download(&path, &attributes, &extended_attributes);
         if attributes.kind == FileKind::Symlink {
             ensure!(
                 size <= MAX_SYMLINK_BYTES,

@@ -2,6 +2,7 @@
 
 mod extended_attributes;
 mod file;
+mod omissions;
 
 use std::ffi::OsStr;
 use std::fs::{self, Permissions};
@@ -20,7 +21,8 @@ use truckee_directory::{Attributes, Directories, Directory, Entry, FileKind, esc
 use self::extended_attributes::{
     add_extended_attributes, read_local_attributes, write_local_attributes,
 };
-use crate::directories::ensure_directory;
+use self::omissions::{Omissions, Property};
+use crate::directories::{check_directory, ensure_directory};
 use crate::exit::AppliedSteps;
 use crate::output::escape_path;
 use crate::target::Target;
@@ -168,6 +170,7 @@ pub struct Copier {
     directory_permits: Semaphore,
     /// The changes on the grid of a copy of a tree.
     steps: AppliedSteps,
+    omissions: Omissions,
 }
 
 impl Copier {
@@ -179,6 +182,7 @@ impl Copier {
             large_file_permits: Semaphore::new(MAX_CONCURRENT_LARGE_FILES),
             directory_permits: Semaphore::new(MAX_EXTRA_DIRECTORIES),
             steps: AppliedSteps::default(),
+            omissions: Omissions::default(),
         }
     }
 
@@ -186,6 +190,7 @@ impl Copier {
     pub async fn copy_node(&self, source: Node, slot: Slot) -> Result<()> {
         let is_tree = source.get_kind() == FileKind::Directory;
         let result = self.copy_at_depth(source, slot, 0, &[]).await;
+        self.omissions.print_warnings();
         result.map_err(|error| self.steps.convert_error(error, is_tree))
     }
 
@@ -203,6 +208,10 @@ impl Copier {
             Slot::Local(path) if depth > 0 && path.is_symlink() => Slot::LocalLink(path),
             slot => slot,
         };
+        if let Node::Local(path, metadata) = &source {
+            let result = self.omissions.record_upload(path, metadata);
+            result.context("cannot list its extended attributes")?;
+        }
         match source.get_kind() {
             FileKind::Directory => {
                 Box::pin(self.copy_directory(source, slot, depth, ancestors)).await
@@ -240,6 +249,10 @@ impl Copier {
                 let directory = self.directories.open_root(capability).await?;
                 let mut entries = directory.stream_entries();
                 while let Some(entry) = entries.try_next().await? {
+                    if entry.is_link() {
+                        let name = Path::new(OsStr::from_bytes(&entry.name));
+                        self.omissions.record_omission(Property::GridLink, name);
+                    }
                     children.push((
                         entry.name.clone(),
                         Node::Grid(entry.get_capability()?, entry.kind),
@@ -284,6 +297,9 @@ impl Copier {
             }
             slot => slot,
         };
+        if let Some(directory) = target.get_directory().filter(|_| is_merge) {
+            check_directory(directory).await?;
+        }
         let mut ancestors = ancestors.to_vec();
         ancestors.extend(target.get_directory().filter(|_| depth == 0).map(Directory::get_file_id));
         if let Node::Grid(capability, _) = &source {
@@ -328,6 +344,7 @@ impl Copier {
         match target {
             _ if is_merge => {}
             Slot::Local(path) | Slot::LocalLink(path) | Slot::LocalRoot(path) => {
+                self.omissions.record_download(&path, &attributes, &extended_attributes);
                 spawn_blocking(move || {
                     finish_local_directory(&path, &attributes, &extended_attributes)
                 })

@@ -17,7 +17,7 @@ use super::replacement::Replacement;
 use super::{AttributePolicy, OpenVersion, STANDARD_STREAM_PATH};
 use crate::output::escape_path;
 use crate::progress::Progress;
-use crate::standard_streams::duplicate_standard_output;
+use crate::standard_streams::{check_descriptor_link, duplicate_standard_output};
 
 /// The kernel's limit for one path.
 const MAX_SYMLINK_COUNT: usize = 40;
@@ -57,6 +57,7 @@ fn follow_links(path: &Path) -> io::Result<(PathBuf, bool)> {
             return Ok((path, false));
         };
         if statfs(parent)?.f_type == PROC_SUPER_MAGIC {
+            check_descriptor_link(&path)?;
             return Ok((path, true));
         }
         path = parent.join(fs::read_link(&path)?);

@@ -12,7 +12,7 @@ use truckee_protocol::{Credential, Role, Roster, ServerId, VerifiedRoster};
 
 use super::placements::{resign_placements, restore_placements};
 use super::session::AdminSession;
-use crate::output::{print_json, print_line, print_message, print_table};
+use crate::output::{print_applied_result, print_json, print_message, print_table};
 
 const MAX_NAME_BYTES: usize = 64;
 /// A credential can be issued while no server runs.
@@ -124,7 +124,8 @@ fn issue_credential(
     issued.push(config.credential.content.clone());
     save_credentials(&session.layout.get_credentials_path(), &issued)?;
     config.save(&path)?;
-    print_line(path.display())
+    print_applied_result("the credential's path", path.display());
+    Ok(())
 }
 
 fn print_credentials(session: &AdminSession, issued: &[Credential], is_json: bool) -> Result<()> {
