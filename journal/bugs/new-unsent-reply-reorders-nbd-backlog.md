@@ -10,6 +10,6 @@
 
 **What failed.** Nothing was tried and undone. Closing the connection would break a client that is merely paused.
 
-**Cost.** Up to 262,144 records of about 100 bytes. Past that, the suspended writes get `EIO`. The other bytes of such a write appear after the newer write, so it is [not atomic](new-passed-nbd-write-is-not-atomic.md).
+**Cost.** Up to 262,144 records of about 100 bytes. Skipping bytes was not atomic, so [a later fix](81-passed-nbd-write.md) applies all or none.
 
-**Test.** `reconnects::unread_write_of_a_client_that_reads_no_replies_replaces_no_later_write` and `suspended_backlog_expires_before_its_inversions_exceed_their_limit`.
+**Test.** `passed_writes` in `truckee-nbd`, and `suspended_backlog_expires_before_its_inversions_exceed_their_limit`.
