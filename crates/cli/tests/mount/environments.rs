@@ -53,7 +53,8 @@ fn build_unprivileged_run(filters: &[&str]) -> Command {
     command.args(
         ["inh-caps", "ambient-caps", "bounding-set"].map(|set| format!("--{set}=-all,+sys_admin")),
     );
-    command.arg(std::env::current_exe().unwrap());
+    // `smbd` needs root.
+    command.arg(std::env::current_exe().unwrap()).arg("--skip=samba::");
     command.arg("--skip=environments::").args(filters).env("TMPDIR", create_temporary_directory());
     command
 }

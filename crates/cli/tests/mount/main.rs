@@ -29,6 +29,7 @@ mod programs;
 mod recovery;
 mod releases;
 mod renames;
+mod samba;
 mod saves;
 mod shared_bases;
 mod sharing;

@@ -1,0 +1,199 @@
+//! A real `smbd` on loopback that exports a mount with `packaging/smb.conf`. These tests need root.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::Write;
+use std::net::{TcpListener, TcpStream};
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Stdio};
+
+use nix::sys::signal::{Signal, killpg};
+use nix::unistd::Pid;
+use rustix::fs::{FlockOperation, fcntl_lock};
+use tempfile::TempDir;
+
+use crate::common::{Outcome, generate_data, run_command, wait_until};
+use crate::harness::{Mount, is_long_run, open_read_write, start_grid, wait_for_release};
+
+const PACKAGED_CONFIG: &str = include_str!("../../../../packaging/smb.conf");
+const DIRECTORY_KEYS: [&str; 6] = [
+    "lock directory",
+    "state directory",
+    "cache directory",
+    "private dir",
+    "pid directory",
+    "ncalrpc dir",
+];
+
+fn build_piped_command(program: &str) -> Command {
+    let mut command = Command::new(program);
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+/// Exports a mount as `truckee`, and a local directory with the same options as `local`.
+struct Samba {
+    directory: TempDir,
+    port: u16,
+    process: Child,
+}
+
+impl Samba {
+    fn start(mount: &Mount) -> Self {
+        let directory = TempDir::with_prefix("samba-").unwrap();
+        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let (path, port) = (directory.path().display(), address.port());
+        for name in ["state", "local"] {
+            fs::create_dir(directory.path().join(name)).unwrap();
+        }
+        // The suite `smb2.dosmode` needs `hide files`.
+        let config = format!(
+            "{PACKAGED_CONFIG}path = {}\nhide files = /hidefile/\n\
+             [local]\ncopy = truckee\npath = {path}/local\n\
+             [global]\ninterfaces = 127.0.0.1\nbind interfaces only = yes\nsmb ports = {port}\n\
+             disable netbios = yes\nmulticast dns register = no\nload printers = no\n\
+             rpc start on demand helpers = no\nlog file = {path}/log\n{}",
+            mount.get_path("").display(),
+            DIRECTORY_KEYS.map(|key| format!("{key} = {path}/state\n")).concat()
+        );
+        let config_path = format!("{path}/smb.conf");
+        fs::write(&config_path, config).unwrap();
+        let mut command = build_piped_command("smbpasswd");
+        run_command(command.args(["-c", &config_path, "-s", "-a", "root"]), b"test\ntest\n")
+            .expect_bytes();
+        let mut command = Command::new("smbd");
+        command.args(["-s", &config_path, "--foreground", "--no-process-group"]);
+        // smbd exits when this pipe closes, also if the test is killed.
+        let process = command.stdin(Stdio::piped()).process_group(0).spawn().unwrap();
+        wait_until("smbd listens", || TcpStream::connect(address).is_ok());
+        Self { directory, port, process }
+    }
+
+    fn build_command(&self, program: &str, share: &str) -> Command {
+        let mut command = build_piped_command(program);
+        command.arg(format!("//127.0.0.1/{share}")).args(["-p", &self.port.to_string()]);
+        command.args(["-s", "smb.conf", "-U", "root%test", "--use-kerberos=off"]);
+        command.current_dir(&self.directory);
+        command
+    }
+
+    fn run_client(&self, commands: &str) -> String {
+        let mut command = self.build_command("smbclient", "truckee");
+        let Outcome { exit_code, stdout, stderr } =
+            run_command(command.args(["-c", commands]), b"");
+        let output = String::from_utf8_lossy(&stdout).into_owned();
+        assert!(
+            exit_code == Some(0) && !output.contains("NT_STATUS"),
+            "{commands}: {output}{stderr}"
+        );
+        output
+    }
+
+    /// Returns the output of `suite` on `share`.
+    fn run_torture(&self, share: &str, suite: &str) -> String {
+        let output = self.build_command("smbtorture", share).arg(suite).output().unwrap();
+        String::from_utf8_lossy(&output.stdout).into_owned()
+    }
+}
+
+impl Drop for Samba {
+    fn drop(&mut self) {
+        _ = killpg(Pid::from_raw(self.process.id() as i32), Signal::SIGKILL);
+        _ = self.process.wait();
+    }
+}
+
+#[test]
+fn overwrite_streams_and_dos_attributes_reach_a_second_gateway() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &["--allow-other"]));
+    let [first, second] = mounts.each_ref().map(Samba::start);
+    let contents = generate_data(1 << 20);
+    fs::write(mounts[1].get_path("scene"), "old contents").unwrap();
+    fs::write(first.directory.path().join("source"), &contents).unwrap();
+    fs::write(first.directory.path().join("tag"), "red").unwrap();
+    first.run_client("put source scene; put tag scene:tag; setmode scene +h; rename scene final");
+    second.run_client("get final copy; get final:tag tag");
+    assert!(fs::read(second.directory.path().join("copy")).unwrap() == contents);
+    assert_eq!(fs::read(second.directory.path().join("tag")).unwrap(), b"red");
+    let listing = second.run_client("ls final");
+    assert!(listing.contains(" AH "), "{listing}");
+    second.run_client("del final");
+    assert!(!mounts[0].get_path("final").exists());
+}
+
+#[test]
+fn stale_save_and_read_of_a_locked_file_are_refused() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 2].map(|()| Mount::start_in_shared_namespace(&grid, &root));
+    let (samba, path) = (Samba::start(&mounts[0]), mounts[1].get_path("scene"));
+    let assert_refusal = |commands: &str, status| {
+        let output =
+            run_command(&mut samba.build_command("smbclient", "truckee"), commands.as_bytes());
+        let output = String::from_utf8(output.stdout).unwrap() + &output.stderr;
+        assert!(output.contains(status), "{commands}: {output}");
+    };
+    fs::write(&path, "old").unwrap();
+    let commands = format!("get scene copy\n!printf newer > {}\nput copy scene\n", path.display());
+    assert_refusal(&commands, "NT_STATUS_ACCESS_DENIED");
+    assert_eq!(fs::read(&path).unwrap(), b"newer");
+    let file = open_read_write(&path);
+    fcntl_lock(&file, FlockOperation::LockExclusive).unwrap();
+    assert_refusal("get scene copy\n", "NT_STATUS_FILE_LOCK_CONFLICT");
+}
+
+#[test]
+fn interrupted_overwrite_is_restorable() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start(&grid, &root, &["--allow-other"]);
+    let (samba, path, contents) =
+        (Samba::start(&mount), mount.get_path("scene"), generate_data(8 << 20));
+    fs::write(&path, &contents).unwrap();
+    let mut client =
+        samba.build_command("smbclient", "truckee").args(["-c", "put - scene"]).spawn().unwrap();
+    client.stdin.as_mut().unwrap().write_all(&vec![1; 2 << 20]).unwrap();
+    client.kill().unwrap();
+    client.wait().unwrap();
+    let target = format!("{root}/scene");
+    let run_json = |arguments: &[&str]| grid.run(arguments).expect_json::<serde_json::Value>();
+    wait_until("smbd has closed the file", || {
+        run_json(&["stat", &target, "--json"])["size"] != contents.len()
+    });
+    let version =
+        run_json(&["version", "list", &target, "--json"])["versions"][0]["version"].to_string();
+    wait_for_release(&grid, &target);
+    grid.run(&["version", "restore", &target, &version]).expect_text();
+    assert!(fs::read(&path).unwrap() == contents);
+}
+
+fn assert_suite_passes_as_on_a_local_disk(suite: &str) {
+    // The other tests of `smb2.dir` create thousands of files.
+    let suite = if suite == "smb2.dir" && !is_long_run() { "smb2.dir.find" } else { suite };
+    let (grid, root) = start_grid();
+    let mount = Mount::start(&grid, &root, &["--allow-other"]);
+    let samba = Samba::start(&mount);
+    let outputs = ["local", "truckee"].map(|share| samba.run_torture(share, suite));
+    let [expected, actual] = outputs.each_ref().map(|output| {
+        BTreeSet::from_iter(output.lines().filter_map(|line| line.strip_prefix("success: ")))
+    });
+    println!("{suite}: {} pass locally, {} on the mount", expected.len(), actual.len());
+    assert!(!expected.is_empty(), "{}", outputs[0]);
+    let failures = &expected - &actual;
+    assert!(failures.is_empty(), "{failures:?}\n{}\n{}", outputs[1], mount.read_log());
+}
+
+macro_rules! define_suite_tests {
+    ($($suite:ident),*) => {
+        mod smbtorture {$(
+            #[test]
+            fn $suite() {
+                super::assert_suite_passes_as_on_a_local_disk(concat!("smb2.", stringify!($suite)));
+            }
+        )*}
+    };
+}
+
+define_suite_tests!(
+    connect, create, dir, dosmode, fileid, getinfo, lock, mkdir, openattr, read, rename, rw,
+    sharemode, streams, timestamps, winattr
+);
