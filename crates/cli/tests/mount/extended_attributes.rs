@@ -41,6 +41,9 @@ fn system_calls_follow_xattr_semantics_across_mounts() {
     for name in ["directory/file", "directory"] {
         assert!(read_attribute(&mounts[1].get_path(name), "user.a") == value);
     }
+    removexattr(mounts[0].get_path("directory/file"), "user.a").unwrap();
+    let mut versions = fs::read_dir(mounts[1].get_path("directory/.versions/file")).unwrap();
+    assert!(read_attribute(&versions.next().unwrap().unwrap().path(), "user.a") == value);
     fs::remove_dir_all(mounts[0].get_path("directory")).unwrap();
 }
 
@@ -60,6 +63,27 @@ fn attribute_change_neither_makes_a_save_stale_nor_commits_half_of_it() {
     close_file(file).unwrap();
     assert_eq!(fs::read(&other_path).unwrap(), b"first second");
     assert_eq!(Vec::from_iter(xattr::list(&other_path).unwrap()), ["user.own", "user.tag"]);
+}
+
+#[test]
+fn attribute_change_respects_only_locks_of_other_mounts() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let [path, other_path] = mounts.each_ref().map(|mount| mount.get_path("file"));
+    fs::write(&path, "old").unwrap();
+    for lock_file in [fs::File::lock, fs::File::lock_shared] {
+        let mut file = mounts[0].open_or_create("file");
+        lock_file(&file).unwrap();
+        xattr::set(&path, "user.tag", b"own").unwrap();
+        assert_eq!(
+            setxattr(&other_path, "user.tag", b"other", XattrFlags::empty()),
+            Err(Errno::BUSY)
+        );
+        assert_eq!(read_attribute(&other_path, "user.tag"), b"own");
+        file.write_all(b"new").unwrap();
+        close_file(file).unwrap();
+        xattr::set(&other_path, "user.tag", b"other").unwrap();
+    }
 }
 
 #[test]

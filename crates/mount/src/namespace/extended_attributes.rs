@@ -5,6 +5,7 @@ use std::time::SystemTime;
 use fuser::{Errno, INodeNo, XattrFlags};
 use tokio::time::{Instant, sleep};
 use truckee_client::{Edit, Error, ExtendedAttributes};
+use truckee_directory::FileKind;
 
 use crate::errno::Result;
 use crate::lock::contention::RELEASE_DELAY;
@@ -26,8 +27,13 @@ fn check_name(name: &[u8]) -> Result<()> {
 
 impl Volume {
     async fn read_extended_attributes(&self, number: INodeNo) -> Result<ExtendedAttributes> {
-        if self.find_version_node(number).is_some() {
-            return Ok(ExtendedAttributes::default());
+        if let Some(node) = self.find_version_node(number) {
+            return Ok(match node.get_kind() {
+                FileKind::File => {
+                    node.open_reader().await?.to_view().read_extended_attributes().await?
+                }
+                _ => ExtendedAttributes::new(),
+            });
         }
         let node = self.get_node(number)?;
         Ok(match node.get_pin() {
