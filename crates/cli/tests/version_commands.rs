@@ -178,3 +178,20 @@ fn versions_follow_a_replaced_file_into_the_trash() {
     grid.run_until(&["get", &capability, "-", "--at-version", &trashed_version], 1, "deleted")
         .expect_failure(1, "the file is deleted");
 }
+
+#[test]
+fn history_credential_reads_versions_with_a_read_capability() {
+    let grid = start_grid();
+    ["one", "two"].into_iter().for_each(|text| _ = put_scene(&grid, text.as_bytes()));
+    let reader = run_line(&grid, "cap main:scene --read").expect_text();
+    run_line(&grid, "admin credential issue backup --read-history --manager")
+        .expect_failure(2, "cannot be used with");
+    let config = run_line(&grid, "admin credential issue backup --read-history").expect_text();
+    assert!(run_line(&grid, "admin credential list").expect_text().contains("history-client"));
+    let read_line = format!("--config {config} get {reader} - --at-version 1");
+    assert_eq!(run_line(&grid, &read_line).expect_text(), "one");
+    run_line(&grid, &format!("--config {config} version restore {reader} 1"))
+        .expect_failure(1, "write capability");
+    run_line(&grid, "admin credential revoke backup").expect_text();
+    run_line(&grid, &read_line).expect_failure(4, "revoked");
+}

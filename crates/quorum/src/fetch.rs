@@ -183,6 +183,18 @@ impl RemoteFile {
                     round.send_request(index, fetch.build_request(index, position == 0));
                     hedge_time = Instant::now() + hedge_delay;
                 }
+                // Waiting for silent shares is pointless once the others have dropped this version.
+                let is_superseded = match source.view {
+                    View::Version(version) => version < self.get_highest_version(),
+                    View::Retained(_) => false,
+                    View::Accepted(_) | View::Staged(_) => true,
+                };
+                if is_superseded
+                    && unasked.is_empty()
+                    && denying_shares.count_shares() > placement.encoding.tolerated_liars()
+                {
+                    round.shorten_deadline(hedge_time + 4 * hedge_delay);
+                }
                 let timer = (!unasked.is_empty()).then_some(hedge_time);
                 match round.receive_event_or_hedge(timer, hedge_delay).await {
                     Event::Reply(index, reply) => {
@@ -231,18 +243,6 @@ impl RemoteFile {
                             round.build_error("fetching verified data", needed_count, usable);
                         return Err(FetchError { cause, denying_shares, invalid_shares });
                     }
-                }
-                // Waiting for silent shares is pointless once the others have dropped this version.
-                let is_superseded = match source.view {
-                    View::Version(version) => version < self.get_highest_version(),
-                    View::Retained(_) => false,
-                    View::Accepted(_) | View::Staged(_) => true,
-                };
-                if is_superseded
-                    && unasked.is_empty()
-                    && denying_shares.count_shares() > placement.encoding.tolerated_liars()
-                {
-                    round.shorten_deadline(hedge_time + 4 * hedge_delay);
                 }
             }
             for index in late.intersection(round.get_awaited_shares()).iter() {

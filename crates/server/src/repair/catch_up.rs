@@ -64,10 +64,7 @@ impl Repair<'_> {
                 return Ok(());
             }
             let free_bytes = self.server.get_status().free_bytes;
-            if share
-                .state
-                .space_shortage
-                .is_some_and(|last| last.is_persisting(free_bytes, root.size))
+            if share.state.space_shortage.is_some_and(|last| last.is_persisting(free_bytes, &root))
             {
                 return Err(StoreError::DiskFull.into());
             }
@@ -84,14 +81,17 @@ impl Repair<'_> {
             let sink = Sink::new(self, CopyPurpose::LatestVersion).await;
             result = self.copy_version(&former, sink, &root, applied_version, &damaged_nodes).await;
         }
+        if result.is_ok() && !damaged_nodes.is_empty() {
+            self.hosted
+                .lock(self.server)
+                .report_retained_damage(applied_version, damaged_nodes.clone());
+            Box::pin(self.share_healed_subtrees(root.version, &damaged_nodes)).await;
+        }
         {
             let mut share = self.hosted.lock(self.server);
             share.state.is_healing = false;
             match &result {
-                Ok(()) => {
-                    share.state.damaged_nodes.retain(|node| !damaged_nodes.contains(node));
-                    share.report_retained_damage(applied_version, damaged_nodes.iter().copied());
-                }
+                Ok(()) => share.state.damaged_nodes.retain(|node| !damaged_nodes.contains(node)),
                 Err(RepairError::Store(StoreError::Damaged { node })) => {
                     share.report_damage([*node])
                 }
@@ -158,8 +158,13 @@ impl Repair<'_> {
         {
             let (time, staged_bytes) = (Instant::now(), sink.staged_bytes);
             tracing::warn!(file_id = %root.file_id, staged_bytes, "no space to catch up; retrying when there is more");
-            self.hosted.lock(self.server).state.space_shortage =
-                Some(SpaceShortage { time, staged_bytes, free_bytes, file_bytes: root.size });
+            self.hosted.lock(self.server).state.space_shortage = Some(SpaceShortage {
+                time,
+                staged_bytes,
+                free_bytes,
+                file_bytes: root.size,
+                retained_digest: root.retained_digest,
+            });
         }
         result?;
         let nodes = sink.changes.iter().map(|change| change.node).collect();

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use tokio::time::Instant;
-use truckee_format::SegmentRange;
+use truckee_format::{Hash, Root, SegmentRange};
 use truckee_store::Share;
 
 /// How long a copy that did not fit is not repeated, unless there is a reason to expect success.
@@ -40,13 +40,16 @@ pub(crate) struct SpaceShortage {
     pub(super) free_bytes: u64,
     /// The size of the version that it copied.
     pub(super) file_bytes: u64,
+    /// The digest of that version's retained list. Another list may free space.
+    pub(super) retained_digest: Hash,
 }
 
 impl SpaceShortage {
-    /// Returns whether a copy of a version of `file_bytes` would probably fail with `free_bytes` too.
-    pub(super) fn is_persisting(&self, free_bytes: u64, file_bytes: u64) -> bool {
+    /// Returns whether a copy of `root` would probably fail with `free_bytes` too.
+    pub(super) fn is_persisting(&self, free_bytes: u64, root: &Root) -> bool {
         self.time.elapsed() < RETRY_INTERVAL
-            && file_bytes >= self.file_bytes
+            && root.size >= self.file_bytes
+            && root.retained_digest == self.retained_digest
             && free_bytes < 2 * self.staged_bytes
             && free_bytes <= self.free_bytes + self.free_bytes / 16
     }

@@ -226,6 +226,10 @@ impl<H: WriterHost> Transition<'_, H> {
             write.ignores_leases || session.rival_lease.is_none(),
             "an exempt ballot must not propose data"
         );
+        assert!(
+            !(session.is_deletion_only && write.body.retains_parent()),
+            "fewer than W shares store the parent that the body retains"
+        );
         debug_assert_eq!(
             write.body.parent,
             session.head.as_ref().map_or(Hash::HOLE, |head| head.compute_digest()),

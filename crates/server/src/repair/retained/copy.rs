@@ -112,16 +112,19 @@ impl Repair<'_> {
             sink.copy_tree(remote, &source, walk, Some(difference)).await
         };
         let result = Box::pin(copy).await;
-        let mut share = hosted.lock(server);
         if let Err(RepairError::Store(StoreError::Damaged { node })) = result {
+            let mut share = hosted.lock(server);
             match base {
                 StagingBase::Retained(version) => share.report_retained_damage(version, [node]),
                 StagingBase::Applied | StagingBase::Empty => share.report_damage([node]),
             }
         }
-        result?;
-        share.store.install_retained(root, staging_id)?;
-        share.state.retention.record_copy(version, &damaged_nodes);
+        result.inspect_err(|_| {
+            hosted.lock(server).state.retention.discarded_bytes += sink.staged_bytes
+        })?;
+        hosted.store_share.lock().install_retained(root, staging_id)?;
+        hosted.lock(server).state.retention.record_copy(version, &damaged_nodes);
+        self.share_healed_subtrees(version, &damaged_nodes).await;
         server.repair_metrics.healed_ranges.inc_by(damaged_nodes.len() as u64);
         Ok(())
     }

@@ -3,19 +3,19 @@
 //! This work has its own tasks and memory, so that a copy of hours delays no sync, handover or catch-up.
 
 mod copy;
+mod healing;
 mod holders;
 mod list;
 mod state;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 pub(crate) use state::RetentionState;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use truckee_format::{FileId, NodeId, Version};
 use truckee_protocol::MembershipState;
 use truckee_protocol::machine::share::ShareHost;
@@ -59,12 +59,12 @@ impl RetainedRepairs {
     /// Repeats passes until no version is missing, or the next pass is so late that a sweep starts it.
     async fn repair_share(&self, server: &Server, hosted: &Arc<HostedShare>) {
         while !hosted.lock(server).list_versions_to_fetch().is_empty() {
-            let Some(duration) = Box::pin(run_pass(server, hosted)).await else {
+            if Box::pin(run_pass(server, hosted)).await {
                 hosted.lock(server).state.retention.record_successful_pass();
                 continue;
-            };
+            }
             self.add_failed_share(hosted);
-            let delay = hosted.lock(server).state.retention.record_failed_pass(duration);
+            let delay = hosted.lock(server).state.retention.record_failed_pass();
             if 2 * delay > GIVE_UP_TIME {
                 return;
             }
@@ -96,24 +96,23 @@ impl RetainedRepairs {
     }
 }
 
-/// Tries each missing version once, newest first. If any fails, returns the time that the failures took.
-async fn run_pass(server: &Server, hosted: &Arc<HostedShare>) -> Option<Duration> {
+/// Tries each missing version once, newest first, and returns whether all copies succeeded.
+async fn run_pass(server: &Server, hosted: &Arc<HostedShare>) -> bool {
     let repair = Repair::new(server, hosted);
     repair.skip_expired_versions().await;
-    let (versions, mut failure_duration) = (hosted.lock(server).list_versions_to_fetch(), None);
+    let (versions, mut is_complete) = (hosted.lock(server).list_versions_to_fetch(), true);
     for version in versions.into_iter().rev() {
-        let start_time = Instant::now();
         let result = repair.fetch_retained_version(version).await;
         repair.end_large_passes();
         if let Err(error) = result.and(repair.adopt_findings()) {
             server.repair_metrics.failed_steps.inc();
             tracing::debug!(file_id = %hosted.get_file_id(), version = version.0, %error, "cannot fetch a retained version");
-            *failure_duration.get_or_insert_default() += start_time.elapsed();
+            is_complete = false;
         }
     }
     let LockedShare { state, store, .. } = &mut hosted.lock(server);
     state.retention.remove_unlisted_versions(store.get_retained_list());
-    failure_duration
+    is_complete
 }
 
 impl LockedShare<'_> {
@@ -125,10 +124,15 @@ impl LockedShare<'_> {
             && self.check_fork().is_ok()
     }
 
-    /// Returns the missing versions. A share that is behind catches up first, since its list may be old.
+    /// Returns the missing versions. A share first catches up, since its list may be old, and heals its
+    /// applied tree, which they share.
     fn list_versions_to_fetch(&self) -> Vec<Version> {
         let versions = self.build_retention_report().missing_versions;
-        let must_wait = || self.is_behind() || !self.needs_retained_versions();
+        let must_wait = || {
+            self.is_behind()
+                || !self.state.damaged_nodes.is_empty()
+                || !self.needs_retained_versions()
+        };
         if versions.is_empty() || must_wait() { Vec::new() } else { versions }
     }
 

@@ -10,8 +10,8 @@ use truckee_store::RetainedState;
 
 /// The damaged nodes that one version remembers. Scrubbing finds the rest again.
 const MAX_DAMAGED_NODES: usize = 1024;
-/// A failed copy starts again from the beginning, so the pause after it is this many times its duration.
-const RETRY_DELAY_FACTOR: u32 = 4;
+/// A failed copy starts again from the beginning. The pause after it limits the discarded bytes to this rate.
+const MAX_DISCARDED_BYTES_PER_SECOND: u64 = 1 << 20;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);
 /// Each consecutive failure doubles [`MIN_RETRY_DELAY`], up to this many times.
@@ -24,6 +24,8 @@ pub(crate) struct RetentionState {
     unrecoverable_versions: BTreeSet<Version>,
     /// Whether a task exists for the share.
     pub(super) is_queued: bool,
+    /// The record bytes that the failed copies of the current pass have written.
+    pub(super) discarded_bytes: u64,
     consecutive_failure_count: u32,
     retry_time: Option<Instant>,
 }
@@ -56,6 +58,10 @@ impl RetentionState {
     /// Records a complete copy of `version` that has replaced `healed_nodes`.
     pub(super) fn record_copy(&mut self, version: Version, healed_nodes: &[NodeId]) {
         self.unrecoverable_versions.remove(&version);
+        self.record_healing(version, healed_nodes);
+    }
+
+    pub(super) fn record_healing(&mut self, version: Version, healed_nodes: &[NodeId]) {
         if let Some(nodes) = self.damaged_nodes.get_mut(&version) {
             nodes.retain(|node| !healed_nodes.contains(node));
         }
@@ -76,11 +82,12 @@ impl RetentionState {
         (self.consecutive_failure_count, self.retry_time) = (0, None);
     }
 
-    /// Records a pass whose failed copies took `duration`, and returns the pause before the next.
-    pub(super) fn record_failed_pass(&mut self, duration: Duration) -> Duration {
+    /// Returns the pause before the next pass.
+    pub(super) fn record_failed_pass(&mut self) -> Duration {
         let min_delay =
             MIN_RETRY_DELAY * (1 << self.consecutive_failure_count.min(MAX_DOUBLING_COUNT));
-        let delay = (RETRY_DELAY_FACTOR * duration).clamp(min_delay, MAX_RETRY_DELAY);
+        let seconds = std::mem::take(&mut self.discarded_bytes) / MAX_DISCARDED_BYTES_PER_SECOND;
+        let delay = Duration::from_secs(seconds).clamp(min_delay, MAX_RETRY_DELAY);
         self.consecutive_failure_count += 1;
         self.retry_time = Some(Instant::now() + delay);
         delay

@@ -1,3 +1,7 @@
 //! Retained versions on the servers.
 
+mod expiry;
+mod faults;
+mod fixture;
+mod moves;
 mod requests;

@@ -1,0 +1,198 @@
+//! Retained versions survive lost racks, liars, restarts, outages, rot and full disks.
+
+use tokio::time::{Instant, sleep};
+use truckee_client::{Edit, Version};
+use truckee_quorum::RemoteFile;
+use truckee_testkit::{Lie, PowerLoss, run_simulation};
+
+use super::fixture::{FILE_BYTES, Fixture, SETTLING_TIME, SWEEP_TIME};
+use crate::support::{KIB, MIB, RACK_COUNTS, reopen_file, start_grid, wait_until_current};
+
+#[test]
+fn acknowledged_versions_survive_a_power_loss_and_then_two_racks() {
+    for rack_count in RACK_COUNTS {
+        run_simulation(async {
+            let mut fixture = Fixture::start(rack_count).await;
+            fixture.build_history().await;
+            let Fixture { grid, holders, .. } = &fixture;
+            holders.iter().for_each(|server| grid.cut_power(*server, PowerLoss::TearUnsynced));
+            grid.start_stopped_servers();
+            sleep(SWEEP_TIME).await;
+            let mut racks: Vec<_> = holders.iter().map(|server| grid.get_rack(*server)).collect();
+            racks.sort();
+            racks.dedup();
+            let servers = racks[..2].iter().flat_map(|rack| grid.list_rack_servers(rack));
+            servers.for_each(|server| grid.kill_server(server));
+            fixture.assert_versions_readable().await;
+        });
+    }
+}
+
+#[test]
+fn versions_on_a_bare_write_quorum_survive_two_racks_and_two_liars() {
+    use Lie::*;
+    for lie in [
+        AcknowledgeWithoutStoring,
+        CorruptBlocks,
+        CorruptHashes,
+        CorruptRoots,
+        DenyHistory,
+        ReplayVersions,
+    ] {
+        run_simulation(async {
+            let mut fixture = Fixture::start(10).await;
+            fixture.holders[7..].iter().for_each(|server| fixture.grid.kill_server(*server));
+            fixture.build_history().await;
+            sleep(SETTLING_TIME).await;
+            let Fixture { grid, holders, .. } = &fixture;
+            holders[..2].iter().for_each(|server| grid.kill_server(*server));
+            fixture.install_liars(&holders[2..4], lie);
+            holders[7..].iter().for_each(|server| grid.start_server(*server));
+            sleep(SWEEP_TIME).await;
+            fixture.assert_versions_readable().await;
+            for server in &holders[4..] {
+                assert_eq!(
+                    fixture.inspect_retention(*server).await.stored_versions.len(),
+                    8,
+                    "{lie:?}"
+                );
+            }
+        });
+    }
+}
+
+#[test]
+fn catch_up_fetches_only_what_no_other_version_has() {
+    run_simulation(async {
+        let mut fixture = Fixture::start(10).await;
+        let server = fixture.holders[0];
+        fixture.grid.kill_server(server);
+        fixture.build_history().await;
+        let expected_bytes = fixture.measure_record_bytes(fixture.holders[1]).await;
+        let (network, node) = (fixture.grid.get_network(), fixture.grid.get_node(server));
+        let initial_bytes = network.get_traffic(node).received_bytes;
+        fixture.grid.start_server(server);
+        wait_until_current(&fixture.file).await;
+        let received_bytes = network.get_traffic(node).received_bytes - initial_bytes;
+        println!("the catch-up received {received_bytes} bytes");
+        assert!(received_bytes < FILE_BYTES * 3 / 2);
+        fixture.assert_sharing(server, expected_bytes).await;
+        fixture.assert_versions_sound().await;
+    });
+}
+
+#[test]
+fn rot_in_all_versions_is_healed_and_they_share_the_replacement() {
+    run_simulation(async {
+        let mut fixture = Fixture::start(10).await;
+        fixture.build_history().await;
+        let server = fixture.holders[0];
+        let expected_bytes = fixture.measure_record_bytes(server).await;
+        fixture.rot_records(server);
+        sleep(SETTLING_TIME).await;
+        let file = reopen_file(&fixture.grid, &fixture.file).await;
+        assert!(!file.verify(|_, _| {}).await.unwrap().is_healthy());
+        // The scrubber runs once an hour.
+        sleep(10 * SWEEP_TIME).await;
+        fixture.assert_versions_sound().await;
+        fixture.assert_sharing(server, expected_bytes).await;
+    });
+}
+
+/// Returns a file with 12 MiB in each share, and a stopped holder that has 5 MiB of free space.
+async fn stop_nearly_full_server(save_count: usize) -> (Fixture, usize) {
+    let mut fixture = Fixture::from_grid(start_grid(10, 0), 32 * MIB).await;
+    for _ in 0..save_count {
+        fixture.save_range(0, 32 * MIB).await;
+    }
+    sleep(SETTLING_TIME).await;
+    let server = fixture.holders[0];
+    fixture.grid.kill_server(server);
+    let disk = fixture.grid.get_disk(server);
+    disk.set_capacity(disk.get_allocated_bytes() + 5 * MIB);
+    (fixture, server)
+}
+
+#[test]
+fn catch_up_on_a_full_disk_releases_no_listed_version() {
+    run_simulation(async {
+        let (mut fixture, server) = stop_nearly_full_server(0).await;
+        fixture.save_range(0, 32 * MIB).await;
+        sleep(SETTLING_TIME).await;
+        fixture.grid.start_server(server);
+        sleep(SWEEP_TIME).await;
+        let report = fixture.manager.inspect_share(&fixture.grid, server).await;
+        assert_eq!(report.acceptor.applied_version, Version(1));
+        fixture.grid.get_disk(server).set_capacity(1 << 30);
+        sleep(SWEEP_TIME).await;
+        fixture.assert_versions_sound().await;
+    });
+}
+
+#[test]
+fn full_share_catches_up_once_the_version_in_its_way_is_deleted() {
+    for save_count in [0, 1] {
+        run_simulation(async {
+            let (mut fixture, server) = stop_nearly_full_server(save_count).await;
+            fixture.save_range(0, 32 * MIB).await;
+            sleep(SETTLING_TIME).await;
+            fixture.grid.start_server(server);
+            sleep(SETTLING_TIME).await;
+            fixture.file.delete_version(Version(1)).await.unwrap();
+            fixture.versions.remove(&Version(1));
+            sleep(SWEEP_TIME).await;
+            fixture.assert_versions_sound().await;
+        });
+    }
+}
+
+#[test]
+fn full_grid_keeps_restores_and_frees_versions() {
+    run_simulation(async {
+        let mut fixture = Fixture::start(10).await;
+        fixture.build_history().await;
+        sleep(SETTLING_TIME).await;
+        for disk in fixture.holders.iter().map(|server| fixture.grid.get_disk(*server)) {
+            disk.set_capacity(disk.get_allocated_bytes() + 128 * KIB);
+        }
+        sleep(SWEEP_TIME).await;
+        fixture.file.append(vec![1; MIB as usize]).await.unwrap_err();
+        fixture.restore_version(Version(6)).await;
+        fixture.assert_versions_sound().await;
+
+        fixture.file.commit(Edit::new().set_size(0)).await.unwrap();
+        fixture.contents.clear();
+        fixture.assert_versions_sound().await;
+        fixture.file.delete_all_versions().await.unwrap();
+        sleep(SWEEP_TIME).await;
+        for server in &fixture.holders {
+            assert_eq!(fixture.measure_record_bytes(*server).await, 0);
+        }
+    });
+}
+
+#[test]
+fn fetch_of_a_replaced_list_does_not_wait_for_silent_servers() {
+    run_simulation(async {
+        let mut fixture = Fixture::start(10).await;
+        fixture.save_range(0, KIB).await;
+        sleep(SETTLING_TIME).await;
+        let report = fixture.manager.inspect_share(&fixture.grid, fixture.holders[0]).await;
+        let root = report.acceptor.latest_root.unwrap();
+        fixture.save_range(0, KIB).await;
+        sleep(SETTLING_TIME).await;
+        fixture.install_liars(&fixture.holders[..2], Lie::WithholdReplies);
+        let client = fixture.grid.create_client();
+        // Some of these fetches ask a silent server last.
+        for _ in 0..20 {
+            let remote = RemoteFile::new(
+                client.get_pool().clone(),
+                client.get_entropy().clone(),
+                report.placement.clone(),
+            );
+            let start_time = Instant::now();
+            remote.fetch_retained_list(&root, SETTLING_TIME).await.unwrap_err();
+            assert!(start_time.elapsed() < SETTLING_TIME);
+        }
+    });
+}
