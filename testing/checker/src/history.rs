@@ -19,6 +19,8 @@ pub enum Step {
     Zero { offset: u64, length: u64 },
     /// Truncates the file, or extends it with zeros.
     SetSize { size: u64 },
+    /// Replaces the contents and the size with those of an earlier `version`, which a read has returned.
+    Restore { version: u64 },
     /// Makes this version the last, with size 0.
     Delete,
 }

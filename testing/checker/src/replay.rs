@@ -2,7 +2,8 @@
 //!
 //! The search is depth-first. An optional write that can change the size is decided at its
 //! version. Any other is deferred until a read covers it, so writes that no read observes cost
-//! nothing, and a wrong decision is usually refuted by the read that forced it.
+//! nothing, and a wrong decision is usually refuted by the read that forced it. No write up to a
+//! version that a later write restores is deferred.
 
 use imbl::{OrdMap, OrdSet};
 use xxhash_rust::xxh3::xxh3_64;
@@ -36,6 +37,10 @@ struct Branch {
     /// Maps the start and event index of each range of a deferred write to the range's end.
     deferred_ranges: OrdMap<(u64, usize), u64>,
     max_deferred_length: u64,
+    /// The highest version that any write restores.
+    max_restored_version: u64,
+    /// The size and contents after each applied write up to that version.
+    restorable_versions: OrdMap<u64, (u64, Extents)>,
 }
 
 struct Search<'a> {
@@ -72,6 +77,13 @@ impl Branch {
                     size = new_size;
                     (size, u64::MAX, None)
                 }
+                Step::Restore { version } => {
+                    let restored = self.restorable_versions.get_prev(&version);
+                    (size, self.extents) =
+                        restored.map(|(_, file)| file.clone()).unwrap_or_default();
+                    self.deferred_ranges.clear();
+                    continue;
+                }
                 Step::Delete => {
                     size = 0;
                     (0, u64::MAX, None)
@@ -95,6 +107,9 @@ impl Branch {
         self.size = self.apply_steps(&write.steps, self.event_index + 1, self.size);
         if write.steps.contains(&Step::Delete) {
             self.deletion_version = Some(version);
+        }
+        if version <= self.max_restored_version {
+            self.restorable_versions.insert(version, (self.size, self.extents.clone()));
         }
     }
 
@@ -147,7 +162,7 @@ impl<'a> Search<'a> {
         let write = self.get_write(event.operation_index);
         let ranges: Option<Vec<_>> =
             write.steps.iter().map(|step| get_in_place_range(step, branch.size)).collect();
-        if let Some(ranges) = ranges {
+        if let Some(ranges) = ranges.filter(|_| event.version > branch.max_restored_version) {
             for (start, end) in ranges.into_iter().filter(|(start, end)| start < end) {
                 let stored_end =
                     branch.deferred_ranges.entry((start, branch.event_index)).or_insert(end);
@@ -276,7 +291,13 @@ pub(crate) fn replay_schedule(
         buffer: Vec::new(),
     };
     let mut remaining_steps = BASE_SEARCH_STEPS + 16 * events.len();
-    let mut branch = Branch::default();
+    let steps = operations.iter().filter_map(|it| it.get_write()).flat_map(|write| &write.steps);
+    let restored_versions = steps.filter_map(|step| match step {
+        Step::Restore { version } => Some(*version),
+        _ => None,
+    });
+    let mut branch =
+        Branch { max_restored_version: restored_versions.max().unwrap_or(0), ..Branch::default() };
     let mut latest_failure: Option<(usize, Failure)> = None;
     while let Some(event) = events.get(branch.event_index) {
         remaining_steps = remaining_steps.saturating_sub(1);

@@ -42,6 +42,7 @@ fn apply_step(file: &mut Vec<u8>, step: Step) {
         }
         Step::SetSize { size } => file.resize(size as usize, 0),
         Step::Delete => file.clear(),
+        Step::Restore { .. } => unreachable!("the generator restores no version"),
     }
 }
 

@@ -265,3 +265,18 @@ fn json_lines_round_trip() {
     let error = History::read_json_lines(format!("{text}{{").as_bytes()).unwrap_err();
     assert_eq!(error.line_number, 7);
 }
+
+#[test]
+fn restore_yields_exactly_the_contents_of_its_version() {
+    let script = Script::new()
+        .add_write(1, 2, WriteOutcome::WriterDied)
+        .add_write(0, 3, acknowledge_version(3))
+        .add_write(2, 4, WriteOutcome::WriterDied)
+        .add_outcome(0, Some(2), ReadOutcome::from_bytes(2, SIZE, &generate_bytes(2, SIZE)))
+        .add_steps(0, &[Step::Restore { version: 2 }], None, acknowledge_version(5));
+    script.clone().add_read(0, 5, 2).assert_result(None);
+    script.clone().add_read(0, 5, 1).assert_result(Some(WrongData));
+    for seed in [3, 4] {
+        script.clone().add_read(0, 5, seed).assert_result(Some(LostWrite));
+    }
+}

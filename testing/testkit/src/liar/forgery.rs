@@ -12,7 +12,7 @@ use truckee_protocol::{
 };
 
 use super::coalition::{FileRecords, RangeRecord, push_distinct, push_record};
-use super::{Coalition, Lie};
+use super::{Coalition, Lie, retention};
 use crate::Random;
 
 /// One request and the lie that it gets. With no lie, the answer is only remembered.
@@ -119,6 +119,7 @@ impl Forgery {
     /// Returns the request for the production handler.
     pub(super) fn alter_request(&mut self) -> FileRequest {
         let mut request = self.request.clone();
+        self.lie.inspect(|lie| retention::alter_request(*lie, &mut request));
         if let (Some(Lie::SwapPositions), Some(range)) =
             (self.lie, get_requested_range(&mut request))
             && range.end < SEGMENT_LIMIT
@@ -140,6 +141,7 @@ impl Forgery {
         let source_id = self.random.find_item(&other_ids).filter(|_| lie == Lie::SwapFiles);
         self.apply_lie(lie, &memory.files[source_id.unwrap_or(&self.file_id)], &mut response);
         drop(memory);
+        retention::alter_response(lie, &mut self.request, &mut response);
         if response != honest_response {
             coalition.count_lie();
         }

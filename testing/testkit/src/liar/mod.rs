@@ -3,6 +3,7 @@
 mod coalition;
 mod coordinator;
 mod forgery;
+mod retention;
 mod votes;
 mod wire;
 

@@ -32,6 +32,12 @@ pub enum Event {
     ReadUnavailable,
     /// A pinned read returned a version that had been replaced.
     ReplacedVersionRead,
+    /// A read returned bytes of a retained version.
+    RetainedVersionRead,
+    /// A restore was acknowledged.
+    VersionRestored,
+    /// The deletion of a retained version was acknowledged.
+    VersionDeleted,
     /// A client was killed during its operations.
     ClientKilled,
     /// A writer proposed another writer's candidate again.
@@ -91,6 +97,11 @@ pub enum Event {
 }
 
 impl Event {
+    /// Returns whether only the seeds from [`super::FIRST_RETENTION_SEED`] on reach the event.
+    pub fn needs_retention(self) -> bool {
+        matches!(self, Self::RetainedVersionRead | Self::VersionRestored | Self::VersionDeleted)
+    }
+
     /// Returns whether only the simulation with unbounded old disks reaches the event.
     pub fn needs_unbounded_old_disks(self) -> bool {
         matches!(self, Self::RollbackBoundExceeded | Self::ForkAlarm | Self::DecisionOverridden)

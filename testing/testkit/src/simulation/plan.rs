@@ -50,6 +50,8 @@ pub(super) struct Plan {
     pub(super) uses_leases: bool,
     /// Whether the workload's reads use cache leases.
     pub(super) uses_cache_leases: bool,
+    /// Whether the workload retains, names, reads, restores and deletes versions.
+    pub(super) retains_versions: bool,
     pub(super) faults: Vec<Fault>,
     /// The percentage of operations whose start triggers a fault.
     pub(super) fault_percent: u64,
@@ -62,6 +64,8 @@ pub(super) struct Plan {
 
 /// The stores of lower seeds have no `removal_reserve_bytes`, like stores that have used them up.
 pub const FIRST_REMOVAL_RESERVE_SEED: u64 = 1_000_000_000;
+/// The workloads of lower seeds retain no version.
+pub const FIRST_RETENTION_SEED: u64 = 2_000_000_000;
 
 /// Draws the lifetimes over a wide range, which is all that a server's clock rate can affect.
 fn generate_server_options(random: &mut Random, has_staged_writes: bool) -> ServerOptions {
@@ -164,6 +168,7 @@ impl Plan {
             staged_write_count,
             allows_deletion: random.generate_bool(5),
             uses_leases: random.generate_bool(15),
+            retains_versions: seed >= FIRST_RETENTION_SEED,
             faults,
             fault_percent,
             max_fault_ms: random.choose_item(&[50, 2000, 20_000, 20_000]),

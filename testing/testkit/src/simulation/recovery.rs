@@ -99,7 +99,7 @@ pub(super) async fn check_progress(
     for write in open_writes.into_iter().filter(|write| write.file_index == file_index) {
         file.resolve_write(write).await?.context("resolving after the faults")?;
     }
-    Ok(())
+    file.check_retained_versions().await
 }
 
 async fn check_convergence(

@@ -21,6 +21,8 @@ use crate::{Random, SimulatedClient};
 
 /// Every operation must return within this time, whatever the faults.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(900);
+/// Some clients' versions expire during the run.
+const SHORT_VERSION_RETENTION: Duration = Duration::from_secs(8);
 /// The least stream length that a client stages.
 const STAGED_BYTES: u64 = 4 << 20;
 
@@ -64,6 +66,7 @@ fn build_edit(steps: &[Step]) -> Edit {
         Step::Zero { offset, length } => edit.zero(offset, length),
         Step::SetSize { size } => edit.set_size(size),
         Step::Delete => edit.delete_file(),
+        Step::Restore { .. } => unreachable!("a restore is staged"),
     })
 }
 
@@ -78,7 +81,7 @@ pub(super) struct Actor {
 /// One file as an [`Actor`] has opened it.
 pub(super) struct RecordedFile<'a> {
     actor: &'a Actor,
-    index: usize,
+    pub(super) index: usize,
     pub(super) file: File,
     is_exclusive: bool,
 }
@@ -93,6 +96,9 @@ impl Actor {
         client.set_cache_capacity(
             [0, truckee_client::DEFAULT_CACHE_BYTES, 64 << 10][number as usize % 3],
         );
+        if number.is_multiple_of(4) {
+            client.set_version_retention(SHORT_VERSION_RETENTION);
+        }
         state.clients.push((number, client.process.get_node()));
         tracing::info!(client = number, key = ?client.key, "starting");
         Self { world: world.clone(), number, client }
@@ -159,7 +165,11 @@ impl Actor {
 }
 
 impl RecordedFile<'_> {
-    fn get_file_id(&self) -> FileId {
+    pub(super) fn get_world(&self) -> &World {
+        &self.actor.world
+    }
+
+    pub(super) fn get_file_id(&self) -> FileId {
         self.file.get_capability().get_file_id()
     }
 
@@ -215,6 +225,9 @@ impl RecordedFile<'_> {
         {
             return self.resolve_write(write).await.map(drop);
         }
+        if world.plan.retains_versions && random.generate_bool(30) {
+            return Box::pin(self.run_version_operation(random)).await;
+        }
         if !random.generate_bool(world.plan.write_percent) {
             return match random.generate_index(10) {
                 0..2 => self.read_pinned(random).await,
@@ -232,7 +245,7 @@ impl RecordedFile<'_> {
             };
         }
         let steps = self.generate_steps(random);
-        let edit = build_edit(&steps);
+        let edit = world.add_retention(build_edit(&steps), random);
         if world.plan.uses_leases && random.generate_bool(30) {
             return self.write_under_lease(steps, random).await;
         }
@@ -337,6 +350,7 @@ impl RecordedFile<'_> {
         };
         let data = generate_bytes(seed, length);
         let settings = random.choose_item(&[Edit::new(), Edit::new().retry_on_conflict()]);
+        let settings = world.add_retention(settings, random);
         self.record_write(steps, None, self.file.write_stream(position, &data[..], settings))
             .await
             .map(drop)
@@ -445,7 +459,7 @@ impl RecordedFile<'_> {
     }
 
     /// Runs and records `read`. The outer error is one that no fault should cause.
-    async fn record_read(
+    pub(super) async fn record_read(
         &self,
         offset: u64,
         length: u64,
@@ -474,6 +488,11 @@ impl RecordedFile<'_> {
                 ReadOutcome::from_bytes(read.version.0, read.size, &read.data),
             ),
             Err(Error::Deleted) => (Event::FileDeleted, ReadOutcome::Deleted),
+            Err(Error::VersionNotRetained { .. })
+                if world.plan.retains_versions && pinned.is_some() =>
+            {
+                (Event::ReadUnavailable, ReadOutcome::Failed)
+            }
             Err(Error::Unavailable(_)) => (Event::ReadUnavailable, ReadOutcome::Failed),
             Err(Error::NoVersion | Error::Forked { .. })
                 if world.get_level() == truckee_checker::Level::Integrity =>

@@ -20,6 +20,7 @@ use truckee_quorum::Failure;
 
 use super::losses::Restoration;
 use super::observer::Observer;
+use super::retention::NamedVersions;
 use super::{Coverage, Event, Plan, Profile};
 use crate::{Coalition, DiskSnapshot, Node, Random, SimulatedGrid};
 
@@ -82,6 +83,7 @@ pub(super) struct State {
     /// The number and node of every client so far.
     pub(super) clients: Vec<(u64, Node)>,
     pub(super) open_writes: Vec<OpenWrite>,
+    pub(super) named_versions: NamedVersions,
     /// The client key of each write of an exclusive handle, by its start time.
     pub(super) exclusive_write_authors: BTreeMap<u64, PublicKey>,
     /// The handles that use cache leases, by file index and client number.
