@@ -1,0 +1,46 @@
+# Retaining without a round trip
+
+A retaining proposal needs two inputs that a plain one does not: its parent's list, of which a root has only the digest, and the median of the servers' clocks.
+
+| Option | Cost |
+|---|---|
+| Fetch both when an edit retains | One more round trip for every command |
+| Fetch both beside the promise round | Eleven more messages for each takeover and lease, and the list's digest is unknown until a promise arrives |
+| Return both with the promises (chosen) | Eight bytes from each share, and the list from N - W + 1 of them, so that every quorum has one |
+
+Another client's change forces a takeover, so the writer always has the list. Two cases have no recent promise. A creator never asks for one, and a long session's
+reading is extrapolated for only 90 s. So an edit that may retain refreshes a reading of over 45 s in the background, and after a pause the clocks are read during the
+round that an old head needs anyway. `retaining_adds_no_round_trip` compares six such cases with plain edits, on 4 to 40 racks. One case still pays: a
+library writer's first retaining edit within a second of a plain one, if it has no recent reading.
+
+Each file has its own reading. One for the whole client would save the creator's ten messages, but a file with too many liars could then expire other files' versions.
+
+## Batches
+
+Queued edits share a version, so the contents between two of them never exist on a server. If the second is a save, it cannot be undone.
+
+| Option | Result |
+|---|---|
+| Retain only the batch's parent | Of two concurrent `PUT` requests, the first is acknowledged and unrecoverable |
+| Each save starts a batch | Concurrent `PATCH` requests to one file take a round trip each |
+| The same, but single writes to disjoint ranges share one (chosen) | Every acknowledged byte is in some version, and the parent undoes all of them |
+
+## Restore
+
+Each share starts a sealed staging from its retained tree, and the proposal replaces the root node with it. A takeover treats that as any staged write. Restoring by a copy
+would move 4.6 times the file.
+
+The new version takes the current metadata, not the old. That holds a directory's intents and the mark of a replaced file, so old metadata would revive a trashed
+file, or make a restored one refuse all writes.
+
+## Reads
+
+A request for a retained version carries the latest root, so that a share that has missed the commit can list it. The client's cache looks a range up under the
+root of the request, and would have answered with the latest version's bytes. Retained reads therefore bypass it. That also keeps them from reaching a handle without the right to read history.
+
+A refusal alone never gives "not retained", since liars could invent it. The client reads the latest list and the clocks again, and reports that only if they agree.
+
+## `cp`
+
+`cp` onto an existing file makes a new file and moves the old one to the trash, with its versions. An edit in place would put both in one list, but would also give the new contents to
+every holder of the old capability, and end the documented `trash restore`. It stays as it is.
