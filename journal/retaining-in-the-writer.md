@@ -36,9 +36,17 @@ file, or make a restored one refuse all writes.
 ## Reads
 
 A request for a retained version carries the latest root, so that a share that has missed the commit can list it. The client's cache looks a range up under the
-root of the request, and would have answered with the latest version's bytes. Retained reads therefore bypass it. That also keeps them from reaching a handle without the right to read history.
+root of the request. We guessed that it would answer with the latest version's bytes, but the tests pass without a bypass, because the collector compares tree roots. Retained reads
+still bypass the cache: it could never hit, and its proofs would be for the wrong tree.
 
 A refusal alone never gives "not retained", since liars could invent it. The client reads the latest list and the clocks again, and reports that only if they agree.
+
+## Costs
+
+With a full list, a retaining save sends up to 28 KiB more than a plain one ([figures](../docs/versions.md#cost)). A delta of the list would remove most of that, but no target needs it.
+At a round trip of 100 ms, `version keep` takes 1.1 s and `version restore` 1.4 s, against 1.0 s for `write`. Most of that is a new process's connections and path lookup.
+
+In the simulation, a named version of a 64 MiB file kept 24 KiB on a share for each of 200 scattered 4 KiB edits. That is 16 times their records, since an edit copies its whole group.
 
 ## `cp`
 
