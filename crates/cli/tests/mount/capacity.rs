@@ -47,7 +47,7 @@ fn full_grid_reports_its_capacity_and_no_free_space() {
 }
 
 #[test]
-fn redirection_on_a_full_grid_is_restorable_and_only_ftruncate_frees_space() {
+fn redirection_on_a_full_grid_is_restorable_and_its_space_can_be_freed() {
     let grid =
         Grid::start_with_options(&["--servers", "10", "--racks", "10", "--capacity", "90MiB"]);
     let root = grid.run(&["mkdir"]).expect_text();
@@ -69,8 +69,13 @@ fn redirection_on_a_full_grid_is_restorable_and_only_ftruncate_frees_space() {
         assert!(grid.run(&["get", &target, "-"]).expect_bytes().len() <= "new\n".len());
         assert_newest_version_is_restorable(&grid, &target, &data.repeat(4));
     }
-    grid.run(&["version", "delete", &target, "--all"]).expect_text();
     run_script(&mount.get_path(""), "truncate -s 0 0");
     grid.assert_contents(&target, b"");
-    wait_until("the space is free", || write_file(1000).is_ok());
+    // A refused upload may have left enough space for that truncation to retain its parent.
+    grid.run(&["version", "delete", &target, "--all"]).expect_text();
+    wait_until("the space is free", || {
+        let status = rustix::fs::statvfs(mount.get_path("")).unwrap();
+        status.f_bavail * status.f_frsize > 3 * data.len() as u64
+    });
+    write_file(1000).unwrap();
 }

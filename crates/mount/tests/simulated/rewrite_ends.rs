@@ -295,6 +295,7 @@ fn ftruncate_empties_a_file_on_full_servers() {
             let file = process.open_file("file", O_WRONLY).await.unwrap();
             file.set_size(0).await.and(file.close_file().await).unwrap();
             assert_eq!(mounts.read_remotely("file").await, "");
+            assert_eq!(read_versions(mounts, "file").await, Vec::<String>::new());
         });
     }
 }
