@@ -4,7 +4,7 @@ mod common;
 
 use std::fs;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use common::{Grid, Server, wait_until};
@@ -65,6 +65,48 @@ fn restored_servers_detect_the_rollback_and_wait_for_the_operator() {
     let branch = grid.run(&["salvage", &target, "-", "--branch-of", &grid.list_servers()[9].id]);
     assert_eq!(branch.expect_text(), "replaced");
     grid.run(&["salvage", &target, "-", "--branch-of", "absent"]).expect_failure(1, "no server");
+}
+
+/// A server that the test has started by itself. Dropping it kills the process.
+struct ServerProcess(Child);
+
+impl Drop for ServerProcess {
+    fn drop(&mut self) {
+        drop(self.0.kill().and_then(|()| self.0.wait()));
+    }
+}
+
+#[test]
+fn seven_servers_wait_only_after_an_unclean_stop_and_status_names_the_other_three() {
+    let grid = Grid::start_with_options(&["--servers", "10", "--racks", "10", "--no-manager"]);
+    let target = grid.put_data(b"contents");
+    grid.wait_until_current(&target);
+    let servers = grid.list_servers();
+    grid.stop_servers();
+    let get_config_path = |server: &Server| server.data_directory.with_file_name("server.toml");
+    for path in servers.iter().map(get_config_path) {
+        let config = fs::read_to_string(&path).unwrap();
+        fs::write(path, config + "member_wait_timeout = \"1h\"\n").unwrap();
+    }
+    let start_server = |server| {
+        let mut command = grid.build_command(&["server", "--config"]);
+        ServerProcess(command.arg(get_config_path(server)).stderr(Stdio::null()).spawn().unwrap())
+    };
+    let is_readable = || grid.run(&["get", &target, "-"]).stdout == b"contents";
+    let mut processes = Vec::from_iter(servers[..7].iter().map(start_server));
+    wait_until("seven servers serve after a clean stop", is_readable);
+    // W acknowledgements show that each of the seven has durably synced in this boot.
+    grid.run_with_input(&["put", "-", &target], b"contents").expect_text();
+
+    processes.clear();
+    processes.extend(servers[..7].iter().map(start_server));
+    wait_until("status names the awaited servers", || {
+        let status = String::from_utf8(grid.run(&["status"]).stdout).unwrap();
+        servers[7..].iter().all(|server| status.contains(&format!(" {} for ", server.id)))
+    });
+    grid.run(&["get", &target, "-"]).expect_failure(4, "unavailable");
+    processes.push(start_server(&servers[7]));
+    wait_until("eight servers serve after an unclean stop", is_readable);
 }
 
 #[test]

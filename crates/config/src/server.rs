@@ -44,6 +44,7 @@ struct ServerFile {
     scrub_interval: Option<Interval>,
     scrub_rate: Option<Size>,
     move_rate: Option<Size>,
+    member_wait_timeout: Option<Interval>,
 }
 
 /// Fails unless `capacity_bytes` leaves room for shares beside a log of `log_bytes`.
@@ -81,9 +82,11 @@ impl ServerFile {
             return Err(format!("log_size must be from 9 MiB to 1 GiB, not {log_bytes} bytes"));
         }
         self.capacity.map_or(Ok(()), |size| check_capacity(size.0, log_bytes))?;
-        for (key, interval) in
-            [("sweep_interval", self.sweep_interval), ("scrub_interval", self.scrub_interval)]
-        {
+        for (key, interval) in [
+            ("sweep_interval", self.sweep_interval),
+            ("scrub_interval", self.scrub_interval),
+            ("member_wait_timeout", self.member_wait_timeout),
+        ] {
             if interval.is_some_and(|interval| !INTERVAL_RANGE.contains(&interval.0)) {
                 return Err(format!("{key} must be from 100ms to 365days"));
             }
@@ -108,6 +111,8 @@ pub struct MaintenanceConfig {
     pub scrub_bytes_per_second: Option<u64>,
     /// The most bytes that the server rebuilds in a second as the target of moves.
     pub move_bytes_per_second: Option<u64>,
+    /// How long after a start that follows an unclean stop a share waits for silent members.
+    pub member_wait_timeout: Option<Duration>,
 }
 
 /// What a storage server needs to run. `load` resolves relative paths against the file's directory.
@@ -162,6 +167,7 @@ impl ServerConfig {
                 scrub_interval: file.scrub_interval.map(|interval| interval.0),
                 scrub_bytes_per_second: file.scrub_rate.map(|size| size.0),
                 move_bytes_per_second: file.move_rate.map(|size| size.0),
+                member_wait_timeout: file.member_wait_timeout.map(|interval| interval.0),
             },
         })
     }
@@ -184,6 +190,7 @@ impl ServerConfig {
             scrub_interval: self.maintenance.scrub_interval.map(Interval),
             scrub_rate: self.maintenance.scrub_bytes_per_second.map(Size),
             move_rate: self.maintenance.move_bytes_per_second.map(Size),
+            member_wait_timeout: self.maintenance.member_wait_timeout.map(Interval),
         };
         write_toml(path, "Truckee server. Keep this file secret.", &file, FileKind::Secret)
     }

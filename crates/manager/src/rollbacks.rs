@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use truckee_protocol::{
-    Fork, MAX_LISTED_FORKS, Reply, Request, ServerId, SyncStatus, VerifiedRoster,
+    Fork, MAX_AWAITED_SERVERS, MAX_LISTED_FORKS, Reply, Request, ServerId, SyncStatus,
+    VerifiedRoster,
 };
 use truckee_transport::Lane;
 
@@ -27,16 +28,40 @@ pub struct ForkedFile {
     pub servers: Vec<String>,
 }
 
-/// Returns the health that `status` implies and its cause, unless it is healthy.
-pub(crate) fn assess_sync_status(status: &SyncStatus) -> Option<(ServerHealth, String)> {
+/// Returns the age of the server's last rollback, while it is to be shown.
+fn get_displayed_rollback_age(status: &SyncStatus) -> Option<u64> {
+    let is_waiting = status.waiting_share_count > 0;
+    status.rollback_age_seconds.filter(|age| *age < ROLLBACK_DISPLAY_SECONDS || is_waiting)
+}
+
+/// Returns the health that `status` implies.
+pub(crate) fn assess_sync_status(status: &SyncStatus) -> ServerHealth {
+    match get_displayed_rollback_age(status) {
+        Some(_) => ServerHealth::RolledBack,
+        None if status.waiting_share_count > 0 => ServerHealth::Waiting,
+        None => ServerHealth::Up,
+    }
+}
+
+/// Returns the cause of that health, unless the server is healthy.
+pub(crate) fn describe_sync_problem(
+    status: &SyncStatus,
+    roster: &VerifiedRoster,
+) -> Option<String> {
     let count = status.waiting_share_count;
-    let waiting = format!("{count} shares wait for more peers before they vote");
-    match status.rollback_age_seconds.filter(|age| *age < ROLLBACK_DISPLAY_SECONDS || count > 0) {
-        Some(age) => Some((
-            ServerHealth::RolledBack,
-            format!("found its disk rolled back or replaced {age} s ago; {waiting}"),
-        )),
-        None => (count > 0).then_some((ServerHealth::Waiting, waiting)),
+    let mut waiting = format!("{count} shares wait for more peers before they vote");
+    let awaited_servers = Vec::from_iter(
+        status
+            .awaited_servers
+            .iter()
+            .map(|(server, count)| format!("{} for {count}", roster.get_server_name(server))),
+    );
+    if !awaited_servers.is_empty() {
+        waiting += &format!("; start {}", awaited_servers.join(", "));
+    }
+    match get_displayed_rollback_age(status) {
+        Some(age) => Some(format!("found its disk rolled back or replaced {age} s ago; {waiting}")),
+        None => (count > 0).then_some(waiting),
     }
 }
 
@@ -51,12 +76,16 @@ impl Manager {
             self.state.lock().servers.get_record_mut(server).sync_status = status;
             return;
         };
+        status.awaited_servers.truncate(MAX_AWAITED_SERVERS);
         status.forks.truncate(MAX_LISTED_FORKS);
         status.forks.retain(|it| {
             old.forks.contains(it) || it.is_valid_for(&self.pool.get_roster(), &it.get_file_id())
         });
-        let name = self.pool.get_roster().get_server_name(&server);
-        if let (None, Some((_, cause))) = (assess_sync_status(&old), assess_sync_status(&status)) {
+        let roster = self.pool.get_roster();
+        let name = roster.get_server_name(&server);
+        if let (None, Some(cause)) =
+            (describe_sync_problem(&old, &roster), describe_sync_problem(&status, &roster))
+        {
             tracing::warn!(server = name, cause, "a server reports a rollback or unsynced shares");
         }
         if old.forks.is_empty() && !status.forks.is_empty() {

@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use serde::Serialize;
 use truckee_protocol::{ServerEntry, ServerState};
 
-use crate::rollbacks::assess_sync_status;
+use crate::rollbacks::{assess_sync_status, describe_sync_problem};
 use crate::servers::ServerTable;
 use crate::{FileCounts, ForkedFile, Manager, MoveReason};
 
@@ -254,8 +254,7 @@ impl ServerTable {
             _ if record.status.is_some_and(|status| !status.accepts_new_shares) => {
                 ServerHealth::Full
             }
-            ServerState::Active => assess_sync_status(&record.sync_status)
-                .map_or(ServerHealth::Up, |(health, _)| health),
+            ServerState::Active => assess_sync_status(&record.sync_status),
         }
     }
 }
@@ -281,7 +280,7 @@ impl Manager {
                 problem: record
                     .health
                     .describe_problem()
-                    .or_else(|| Some(assess_sync_status(&record.sync_status)?.1)),
+                    .or_else(|| describe_sync_problem(&record.sync_status, &roster)),
             }
         };
         let scan = state.last_scan.as_ref();

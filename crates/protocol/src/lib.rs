@@ -63,8 +63,8 @@ pub use placement::{
     Epoch, Incarnation, Member, Placement, PlacementCertificate, PlacementError, SignedPlacement,
 };
 pub use position::{
-    BootHistory, DurablePosition, MAX_BOOT_COUNT, MAX_LISTED_FORKS, MAX_WITNESS_COUNT,
-    SignedPosition, SyncStatus, select_witnesses,
+    BootHistory, DurablePosition, MAX_AWAITED_SERVERS, MAX_BOOT_COUNT, MAX_LISTED_FORKS,
+    MAX_WITNESS_COUNT, SignedPosition, SyncStatus, select_witnesses,
 };
 pub use priority::Priority;
 pub use probe_padding::{PROBE_PADDING_BYTES, ProbePadding};

@@ -15,6 +15,8 @@ use crate::{Fork, Roster, ServerId, SyncState, rank_servers, select_servers};
 pub const MAX_WITNESS_COUNT: usize = 9;
 /// The most forks in one [`SyncStatus`].
 pub const MAX_LISTED_FORKS: usize = 8;
+/// The most awaited servers in one [`SyncStatus`].
+pub const MAX_AWAITED_SERVERS: usize = 8;
 /// The most starts that a [`BootHistory`] remembers.
 pub const MAX_BOOT_COUNT: usize = 1024;
 
@@ -50,6 +52,8 @@ pub struct SyncStatus {
     pub rollback_age_seconds: Option<u64>,
     /// The shares whose last attempt to sync found too few peers.
     pub waiting_share_count: u64,
+    /// The silent servers that the most of those shares need, each with the number of shares.
+    pub awaited_servers: Vec<(ServerId, u64)>,
     /// The proofs for the first forked files.
     pub forks: Vec<Fork>,
 }

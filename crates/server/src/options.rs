@@ -40,6 +40,8 @@ pub struct ServerOptions {
     pub move_bytes_per_second: u64,
     /// How long an idle share is kept whose creation or move was never finished.
     pub abandonment_timeout: Duration,
+    /// How long after a start that follows an unclean stop a share waits for silent members.
+    pub member_wait_timeout: Duration,
     /// The system's clock, unless a simulation replaces it.
     pub wall_clock: Arc<dyn WallClock>,
 }
@@ -73,6 +75,9 @@ impl ServerOptions {
             move_bytes_per_second: overrides
                 .move_bytes_per_second
                 .unwrap_or(defaults.move_bytes_per_second),
+            member_wait_timeout: overrides
+                .member_wait_timeout
+                .unwrap_or(defaults.member_wait_timeout),
             ..defaults
         }
     }
@@ -87,6 +92,7 @@ impl Default for ServerOptions {
             scrub_bytes_per_second: 8 << 20,
             move_bytes_per_second: u64::MAX,
             abandonment_timeout: Duration::from_secs(3600),
+            member_wait_timeout: Duration::from_secs(60),
             wall_clock: Arc::new(SystemClock),
         }
     }

@@ -85,8 +85,9 @@ pub async fn run_server(
     let listener = tokio::spawn(listener.serve(pool.get_roster_cell(), server.get_handler()));
     let store = server.store.clone();
     let cache_sizing =
-        tokio::spawn(run_cache_sizing(store.clone(), config.max_cache_bytes.unwrap_or(u64::MAX)));
-    let mut background = tokio::spawn(async move { server.run().await });
+        tokio::spawn(run_cache_sizing(store, config.max_cache_bytes.unwrap_or(u64::MAX)));
+    let background_server = server.clone();
+    let mut background = tokio::spawn(async move { background_server.run().await });
     let result = tokio::select! {
         biased;
         error = &mut background => Err(error.expect("the background task is neither cancelled nor unwound")),
@@ -98,7 +99,7 @@ pub async fn run_server(
     };
     listener.abort();
     if result.is_ok() {
-        drop(tokio::time::timeout(SHUTDOWN_TIMEOUT, store.prepare_shutdown()).await);
+        _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, server.prepare_shutdown()).await;
     }
     background.abort();
     cache_sizing.abort();

@@ -26,7 +26,8 @@ use crate::recovery::{AuditSchedule, WatchList, run_audits, run_recoveries};
 use crate::repair::{self, RepairLimits, RetainedRepairs};
 use crate::requests::{Announcements, DelayBudget, Leases, RequestHandler, RequestQueues, Uploads};
 use crate::rollback::{
-    BlockedFiles, DirectoryCheck, RollbackDetector, WitnessTable, run_rollback_detection,
+    BlockedFiles, DirectoryCheck, MemberWait, RollbackDetector, WitnessTable,
+    run_rollback_detection,
 };
 use crate::scheduler::Scheduler;
 use crate::share_host::read_control;
@@ -44,6 +45,7 @@ pub struct Server {
     pub(crate) key: Arc<SigningKey>,
     pub(crate) watch_list: WatchList,
     pub(crate) rollback_detector: RollbackDetector,
+    pub(crate) member_wait: MemberWait,
     pub(crate) witness_table: WitnessTable,
     pub(crate) read_quorums: ReadQuorums,
     pub(crate) empty_servers: EmptyServers,
@@ -119,6 +121,7 @@ impl Server {
             read_quorums: ReadQuorums::open(disk.clone(), &witness_table)?,
             witness_table,
             empty_servers: EmptyServers::open(disk.clone())?,
+            member_wait: MemberWait::open(disk.clone(), options.member_wait_timeout)?,
             rollback_detector: RollbackDetector::open(
                 key,
                 disk,
@@ -174,6 +177,12 @@ impl Server {
 
     pub(crate) fn open_remote_file(&self, placement: Arc<SignedPlacement>) -> RemoteFile {
         RemoteFile::new(self.pool.clone(), self.entropy.clone(), placement)
+    }
+
+    /// Records a clean stop and empties the log. Call it while [`Self::run`] runs, after the last request.
+    pub async fn prepare_shutdown(&self) {
+        self.member_wait.record_clean_stop(self.rollback_detector.get_boot_id()).await;
+        drop(self.store.prepare_shutdown().await);
     }
 
     pub(crate) fn is_share_loaded(&self, file_id: FileId) -> bool {

@@ -133,6 +133,8 @@ pub enum Mutation {
     UnsyncedRootCounts,
     /// A sync does not adopt confirmations.
     SyncSkipsConfirmation,
+    /// After an unclean stop, a share does not wait for silent members.
+    NoMemberWait,
     /// A joining share that has seen fewer than W installations counts toward a full write-back.
     ReadOnlyShareCommits,
     /// The reports of R - 1 previous members suffice for read access, and for exclusion in a handover.

@@ -24,7 +24,7 @@ pub enum Rollbacks {
     Undetected,
     /// Over f witnesses answer, but their positions are older than the disk.
     Witnessed,
-    /// No witness answers, and over two racks are silent in each round that counts its old disk.
+    /// No witness answers, and over L members are silent in each round that counts its old disk.
     UndetectedInLargeOutage,
 }
 
@@ -119,6 +119,8 @@ pub struct Scenario {
     pub has_snapshots: bool,
     /// Whether servers detect an old disk.
     pub rollbacks: Rollbacks,
+    /// Whether restarted shares wait for silent members, with a timeout that outlasts the run.
+    pub awaits_all_members: bool,
     /// The number of steps after which a random run ends, so that its processes die in mid-operation.
     pub max_step_count: Option<usize>,
     /// The servers that are silent from the end of a random run, when progress is checked.

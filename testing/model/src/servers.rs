@@ -1,7 +1,5 @@
 //! An honest server's log, the steps that it takes by itself, and its faults.
 
-use std::collections::BTreeSet;
-
 use truckee_protocol::machine::share::{MemoryShare, ShareHost};
 use truckee_protocol::{FileRequest, Refusal, SyncState, get_root_version};
 
@@ -205,23 +203,27 @@ impl Transition<'_> {
         };
         let (round, scenario) = (task.get_round(Channel::Main), &self.model.scenario);
         let placement = &self.model.placements[round.placement];
-        let (mut silent_racks, mut has_old_disk, mut fault_count) = (BTreeSet::new(), false, 0);
+        let (mut has_silent_member, mut has_old_disk) = (false, false);
+        let (mut unanswered_count, mut fault_count) = (0, 0);
         for (link, &member) in round.links.iter().zip(&placement.members) {
             let node = &self.state.nodes[member];
             has_old_disk |=
                 node.was_rolled_back && node.share.iter().any(|share| !share.is_synced());
             fault_count += u8::from(self.model.servers[member].is_liar || node.is_faulty());
-            if ![server, peer].contains(&member) && link.last_response.is_none() && !node.is_lost {
-                silent_racks.insert(self.model.servers[member].rack);
+            if ![server, peer].contains(&member) && link.last_response.is_none() {
+                unanswered_count += 1;
+                has_silent_member |= !node.is_lost;
             }
         }
         // With every member's answer, a sync assumes that a decided proposal has k holders.
-        let lacks_holders = silent_racks.is_empty()
-            && fault_count + scenario.needed_shares > placement.quorums.write;
+        let lacks_holders =
+            !has_silent_member && fault_count + scenario.needed_shares > placement.quorums.write;
         let needs_proposals = scenario.writers.len() > 1 || scenario.bodies != Bodies::Classic;
         let is_large_outage = scenario.rollbacks == Rollbacks::UndetectedInLargeOutage;
         (lacks_holders && needs_proposals)
-            || (is_large_outage && has_old_disk && silent_racks.len() <= 2)
+            || (is_large_outage
+                && has_old_disk
+                && unanswered_count <= placement.quorums.two_rack_shares)
     }
 }
 

@@ -177,6 +177,11 @@ fn witnessed_old_disks_within_their_bound_hide_no_write() {
 }
 
 #[test]
+fn four_old_disks_hide_no_write_while_shares_wait_for_silent_members() {
+    check_randomly("volatile-caches", 2000, &[SyncRecovery, LostRoot, CertifiedRoot, Read]);
+}
+
+#[test]
 fn full_disks_leave_a_file_readable_and_deletable() {
     check_exhaustively("full-disks", &[CertifiedRoot, SecondVersion]);
     let milestones = [ReadNeededRecovery, Recovery, HandoverRecovery, SyncRecovery, FinalWrite];

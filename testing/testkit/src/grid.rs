@@ -358,6 +358,14 @@ impl SimulatedGrid {
         self.network.kill_process(self.get_node(server));
     }
 
+    /// Stops `server` cleanly, as a termination signal does.
+    pub async fn stop_server(&self, server: usize) {
+        if let Some(instance) = self.get_machine(server).instance.upgrade() {
+            instance.prepare_shutdown().await;
+        }
+        self.kill_server(server);
+    }
+
     /// Cuts the power of `server`, which stays silent until it is started again.
     pub fn cut_power(&self, server: usize, mode: PowerLoss) {
         self.network.cut_power(self.get_node(server));

@@ -35,7 +35,7 @@ use truckee_protocol::machine::repair::{
     FreeingReason, HandoverMachine, ReleaseMachine, RepairOutcome, SyncMachine,
 };
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{Fork, MembershipState, get_root_version};
+use truckee_protocol::{Fork, MembershipState, ServerId, get_root_version};
 use truckee_quorum::{FetchError, RemoteFile};
 use truckee_store::StoreError;
 
@@ -235,7 +235,7 @@ impl<'a> Repair<'a> {
                 MembershipState::Voting | MembershipState::Target
             )
         {
-            blocked_files.set_waiting(file_id, false, false);
+            blocked_files.set_waiting(file_id, None, false);
         }
         if let Some(fork) = fork {
             // Each sweep reports it again, for the peers that have restarted.
@@ -260,10 +260,14 @@ impl<'a> Repair<'a> {
         }
     }
 
-    fn set_waiting(&self, is_waiting: bool) {
+    fn set_waiting(&self, awaited_servers: Option<Vec<ServerId>>) {
         let is_deleted =
             self.hosted.store_share.lock().get_applied_root().is_some_and(|it| it.deleted);
-        self.server.blocked_files.set_waiting(self.hosted.get_file_id(), is_waiting, is_deleted);
+        self.server.blocked_files.set_waiting(
+            self.hosted.get_file_id(),
+            awaited_servers,
+            is_deleted,
+        );
     }
 
     async fn sync_with_peers(&self) -> RepairResult {
@@ -272,11 +276,12 @@ impl<'a> Repair<'a> {
             self.hosted.lock(self.server).get_membership_state() == MembershipState::Target;
         let attempt = self.run_machine(|share, actions| {
             SyncMachine::start(share, share.get_live_shares(), actions)
+                .with_member_wait(self.server.member_wait.applies_to_share(share))
         });
         let (machine, outcome) = attempt.await.inspect_err(|_| {
             let is_waiting =
                 !self.hosted.store_share.is_removed() && !self.hosted.lock(self.server).is_synced();
-            self.set_waiting(is_waiting);
+            self.set_waiting(is_waiting.then(Vec::new));
         })?;
         if is_target {
             self.fill_deleted_history().await;
@@ -286,7 +291,9 @@ impl<'a> Repair<'a> {
         } else {
             let is_waiting = outcome == RepairOutcome::TooFewPeers
                 && !machine.is_creation_abandoned(&self.hosted.lock(self.server));
-            self.set_waiting(is_waiting);
+            self.set_waiting(
+                is_waiting.then(|| machine.list_silent_servers(&self.hosted.lock(self.server))),
+            );
         }
         check_outcome(outcome)
     }

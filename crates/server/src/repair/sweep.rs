@@ -49,6 +49,7 @@ pub(crate) async fn run_sweeps(server: &Server) {
     let (mut idle_times, mut retry_interval) = (IdleTimes::new(), FIRST_RETRY_INTERVAL);
     let (mut is_retry, spread_time) = (true, server.options.sweep_interval / 4);
     loop {
+        let was_awaiting_members = server.member_wait.get_remaining_time().is_some();
         let sweep =
             Sweep { server, is_retry, old_idle_times: idle_times, idle_times: Mutex::default() };
         // Each share opens connections to its peers. Servers that started together sweep together,
@@ -72,7 +73,12 @@ pub(crate) async fn run_sweeps(server: &Server) {
         server.read_quorums.record_sweep();
         idle_times = sweep.idle_times.into_inner();
         is_retry = has_unfinished && retry_interval < server.options.sweep_interval;
-        let pause = if is_retry { retry_interval } else { server.options.sweep_interval };
+        let pause = match server.member_wait.get_remaining_time() {
+            _ if !is_retry => server.options.sweep_interval,
+            Some(remaining_time) => retry_interval.min(remaining_time),
+            None if was_awaiting_members => Duration::ZERO,
+            None => retry_interval,
+        };
         retry_interval = if is_retry { 2 * retry_interval } else { FIRST_RETRY_INTERVAL };
         if server.rollback_detector.wait_for_change(pause).await {
             (is_retry, retry_interval) = (true, FIRST_RETRY_INTERVAL);

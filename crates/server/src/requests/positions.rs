@@ -44,6 +44,7 @@ impl Server {
             position: detector.sign_position(),
             rollback_age_seconds: detector.get_rollback_time().map(|time| time.elapsed().as_secs()),
             waiting_share_count: self.blocked_files.count_waiting_shares(),
+            awaited_servers: self.blocked_files.list_awaited_servers(),
             forks: self.blocked_files.list_forks(MAX_LISTED_FORKS),
         };
         Ok(Reply::SyncStatus(Box::new(status)).into())

@@ -3,6 +3,7 @@
 mod blocked_files;
 mod detector;
 mod directory_check;
+mod member_wait;
 mod publisher;
 pub(crate) mod state_file;
 mod witness;
@@ -10,6 +11,7 @@ mod witness;
 pub(crate) use blocked_files::BlockedFiles;
 pub(crate) use detector::RollbackDetector;
 pub(crate) use directory_check::DirectoryCheck;
+pub(crate) use member_wait::MemberWait;
 pub(crate) use witness::WitnessTable;
 
 use crate::Server;

@@ -94,6 +94,7 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
         SyncSkipsBallot | SyncSkipsProposal => {
             add_rollbacks(1, add_creator_and_rival(add_fast_bodies(majority)))
         }
+        NoMemberWait => random::build_volatile_cache_scenario(0),
         SyncSkipsRegister => add_rollbacks(1, add_racing_managers(majority)),
         SyncSkipsPlacement | HandoverSkipsSyncRule | HandoverCountsAsSync => {
             add_rollbacks(2, add_move(&[0, 1], add_creator(3, majority)))

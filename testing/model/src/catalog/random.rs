@@ -12,7 +12,7 @@ use crate::{Availability, Bodies, Move, Rollbacks, Scenario};
 pub type ScenarioBuilder = fn(u64) -> Scenario;
 
 /// The named families of random scenarios.
-pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 19] = [
+pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 20] = [
     ("small-grids", build_small_scenario),
     ("4-racks", |seed| build_default_scenario(4, seed)),
     ("5-racks", |seed| build_default_scenario(5, seed)),
@@ -20,6 +20,7 @@ pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 19] = [
     ("power-losses", build_power_loss_scenario),
     ("rollbacks", build_rollback_scenario),
     ("witnessed-old-disks", build_witnessed_scenario),
+    ("volatile-caches", build_volatile_cache_scenario),
     ("restarts", build_restart_scenario),
     ("dead-writers", build_dead_writer_scenario),
     ("false-holders", build_false_holder_scenario),
@@ -187,6 +188,23 @@ fn build_witnessed_scenario(seed: u64) -> Scenario {
         has_snapshots: true,
         power_loss_count: 10,
         ..scenario
+    }
+}
+
+/// W - k = 4 undetected old disks exceed the bound of the sync rule, and leave k copies of every write.
+/// The wait for silent members must then keep each write, whichever members answer first.
+pub(super) fn build_volatile_cache_scenario(seed: u64) -> Scenario {
+    Scenario {
+        liars: Vec::new(),
+        bodies: [Bodies::Fast, Bodies::Classic, Bodies::Mixed][seed as usize % 3],
+        read_count: 4,
+        recovery_count: (seed / 3 % 2) as u8,
+        rollback_count: 4,
+        rollbacks: Rollbacks::Witnessed,
+        has_snapshots: seed / 6 % 2 == 1,
+        power_loss_count: (seed / 12 % 2 * 10) as u8,
+        awaits_all_members: true,
+        ..super::add_creator(1 + (seed / 24 % 3) as u8, build_grid(3, 10, 2))
     }
 }
 

@@ -129,7 +129,12 @@ impl RepairDriver {
                     let machine = ReleaseMachine::start(share, live_shares, reason, actions);
                     Machine::Release(Box::new(machine))
                 }
-                _ => Machine::Sync(Box::new(SyncMachine::start(share, live_shares, actions))),
+                (_, mutation) => {
+                    let awaits_all_members = context.model.scenario.awaits_all_members
+                        && mutation != Some(Mutation::NoMemberWait);
+                    let machine = SyncMachine::start(share, live_shares, actions);
+                    Machine::Sync(Box::new(machine.with_member_wait(awaits_all_members)))
+                }
             });
     }
 

@@ -35,6 +35,10 @@ impl Plan {
             && !seed.is_multiple_of(3);
         self.unreliable_count = self.encoding.tolerated_liars() + 1 + usize::from(has_fourth_disk);
         self.profile = Profile::OldDisks;
+        // The wait outlasts most faults, so unbounded and even seeds test the sync rule without it.
+        if self.may_exceed_rollback_bound || seed.is_multiple_of(2) {
+            self.grid.server.member_wait_timeout = Duration::ZERO;
+        }
         self.faults.retain(|fault| {
             use Fault::{Lie, RollBackDisk, RotData, RotState, WipeDisk};
             !matches!(fault, Lie | RollBackDisk | RotData | RotState | WipeDisk)

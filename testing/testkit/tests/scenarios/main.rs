@@ -33,6 +33,7 @@ mod lease_waiters;
 mod leases;
 mod liars;
 mod log_damage;
+mod member_wait;
 mod old_disks;
 mod old_outcomes;
 mod one_round;

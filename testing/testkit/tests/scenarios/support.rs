@@ -147,3 +147,10 @@ pub fn map_response(
         Outcome::Pending(response) => Outcome::Pending(Box::pin(async { convert(response.await) })),
     }
 }
+
+/// Like [`start_grid`], with only the sync rule: servers act as if their `member_wait_timeout` had passed.
+pub fn start_grid_without_member_wait(rack_count: usize, seed: u64) -> SimulatedGrid {
+    let mut options = GridOptions { seed, ..GridOptions::from_rack_count(rack_count) };
+    options.server.member_wait_timeout = Duration::ZERO;
+    SimulatedGrid::start(options)
+}

@@ -8,6 +8,7 @@ use truckee_client::{Error, LeaseMode};
 use truckee_format::Version;
 use truckee_protocol::{FileRequest, Refusal, Reply, Request};
 use truckee_quorum::{RemoteFile, VersionPin};
+use truckee_server::ServerOptions;
 use truckee_testkit::run_simulation;
 use truckee_transport::{Caller, Handler, Outcome};
 
@@ -162,7 +163,7 @@ fn truncation_that_hash_votes_have_decided_survives_three_other_acceptors() {
             grid.set_interceptor(*server, None);
             grid.start_server(*server);
         }
-        sleep(Duration::from_secs(10)).await;
+        sleep(ServerOptions::default().member_wait_timeout).await;
         assert_eq!(reopen_file(grid, &writer.file).await.get_status().await.unwrap().size, 0);
     });
 }

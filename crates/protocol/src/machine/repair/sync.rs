@@ -9,7 +9,7 @@ use super::{
     InspectionMachine, PeerRound, RepairAction, RepairEvent, RepairMachine, RepairOutcome,
 };
 use crate::machine::share::{ReadAccess, ReadGrant, ShareHost};
-use crate::{MembershipState, ShareSet, SyncStep};
+use crate::{MembershipState, ServerId, ShareSet, SyncStep};
 
 /// Adopts the proposals that [`crate::SyncRound`] demands, one at a time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -69,6 +69,8 @@ enum Phase {
 pub struct SyncMachine {
     /// A rollback that is detected during the attempt changes the host's, and so voids the answers.
     boot_id: u128,
+    /// Whether the server stopped uncleanly, and its wait for silent members has not timed out.
+    awaits_all_members: bool,
     inspection: InspectionMachine,
     phase: Phase,
 }
@@ -81,7 +83,23 @@ impl SyncMachine {
         actions: &mut Vec<RepairAction>,
     ) -> Self {
         let inspection = InspectionMachine::start(host, live_shares, actions);
-        Self { boot_id: host.get_boot_id(), inspection, phase: Phase::Inspecting }
+        let (boot_id, phase) = (host.get_boot_id(), Phase::Inspecting);
+        Self { boot_id, awaits_all_members: false, inspection, phase }
+    }
+
+    /// With `awaits_all_members`, the attempt fails while silent members could restore a lost write.
+    pub fn with_member_wait(self, awaits_all_members: bool) -> Self {
+        Self { awaits_all_members, ..self }
+    }
+
+    /// Returns the servers of the members that have not answered the attempt.
+    pub fn list_silent_servers(&self, host: &impl ShareHost) -> Vec<ServerId> {
+        let peers = match &self.phase {
+            Phase::Inspecting => self.inspection.get_round(),
+            Phase::CollectingRoots(peers) | Phase::Adopting(peers, _) => peers,
+        };
+        let silent_shares = peers.build_sync_round(host).get_silent_shares();
+        silent_shares.iter().map(|index| peers.placement.get_member(index).server).collect()
     }
 
     /// Returns whether no member has a version, and so many are lost or have no share that the
@@ -152,7 +170,19 @@ impl RepairMachine for SyncMachine {
         actions: &mut Vec<RepairAction>,
     ) -> Result<(), H::Error> {
         let mut outcome = self.advance_sync(host, event, actions)?;
+        let mut may_lack_root = false;
+        if let Some(RepairOutcome::Done | RepairOutcome::TooFewPeers) = outcome
+            && let Phase::Adopting(peers, _) = &self.phase
+            && self.awaits_all_members
+        {
+            let round = peers.build_sync_round(host);
+            may_lack_root = round.may_restore_unreported_write();
+            if may_lack_root || round.may_restore_reported_proposal(&host.build_acceptor_report()) {
+                outcome = Some(RepairOutcome::TooFewPeers);
+            }
+        }
         if let (Some(verdict), Phase::Adopting(peers, _)) = (outcome, &self.phase)
+            && !may_lack_root
             && is_limited_to_reads(host, peers, verdict)
             && host.get_membership_state() == MembershipState::Voting
         {
