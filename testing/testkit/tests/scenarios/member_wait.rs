@@ -12,9 +12,9 @@ use crate::old_disks::{
     ACKNOWLEDGED, FIRST, assert_unavailable, create_current_file, fetch_sync_status, kill_servers,
     start_servers, trust_disks,
 };
-use crate::restarts::abandon_proposal;
+use crate::restarts::{abandon_proposal, is_proposal_fetch};
 use crate::rollback_limits::hide_rootless_write;
-use crate::support::{assert_contents, reopen_file, start_grid};
+use crate::support::{assert_contents, drop_requests, reopen_file, start_grid};
 
 /// With five old disks, none of the first seven servers has the write.
 #[test]
@@ -34,6 +34,22 @@ fn four_or_five_old_disks_lose_no_write_if_all_members_return_in_time() {
             assert_eq!(file.write(0, "rival").await.unwrap().version, Version(4));
         });
     }
+}
+
+/// All ten answer and six lack the proposal, so the sync rule alone would skip it.
+#[test]
+fn failed_fetch_beside_four_old_disks_is_retried() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        drop_requests(&grid, &grid.list_servers(), is_proposal_fetch);
+        let (file, holders) = hide_rootless_write(&grid, 4).await;
+        grid.start_stopped_servers();
+        sleep(Duration::from_secs(20)).await;
+        assert_unavailable(&grid, &file).await;
+        drop_requests(&grid, &holders, |_| false);
+        sleep(Duration::from_secs(6)).await;
+        assert_contents(&reopen_file(&grid, &file).await, ACKNOWLEDGED).await;
+    });
 }
 
 #[test]
