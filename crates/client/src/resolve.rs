@@ -118,10 +118,12 @@ impl File {
                 error => error,
             }
         })?;
-        // The answer acknowledges the write, so a reader's reduced quorum is not enough. A later
-        // version proves that a write quorum has this root.
+        // The answer acknowledges the write. A later version proves that a write quorum has this root.
         if remote.get_highest_version() == version {
             remote.wait_until_confirmed(&root, None, self.get_deadline()).await?;
+            if let Ok(key) = self.get_write_key() {
+                remote.publish_finality(&root, key.get_signing_key());
+            }
         }
         if root.write_id == pending.write_id {
             remote.wait_until_stored(&root, self.get_deadline()).await?;

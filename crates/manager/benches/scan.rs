@@ -73,6 +73,7 @@ impl SyntheticServer {
                 stored_bytes: 400 << 20,
                 deleted: false,
                 needs_write_back: false,
+                has_finality: false,
                 has_open_proposal: false,
                 retained_bytes: 0,
                 retention: Default::default(),

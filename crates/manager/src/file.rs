@@ -85,6 +85,8 @@ pub(crate) struct FileState {
     pub(crate) has_undeleted_claim: bool,
     /// Whether a client's first read of the latest root needs W voters instead of R.
     pub(crate) needs_write_back: bool,
+    /// Whether over f members have evidence that its root is final, which replaces the write-back.
+    pub(crate) has_finality: bool,
     pub(crate) availability: Availability,
 }
 

@@ -147,8 +147,8 @@ impl FileCounts {
             Availability::Blocked => Default::default(),
         };
         let current = file.select_shares(&[ShareCondition::Sound]).intersection(responsive);
-        let is_readable = |voter_count: usize| match file.needs_write_back {
-            true => quorums.is_readable_with(encoding, voter_count),
+        let is_readable = |voter_count: usize| match file.needs_write_back && !file.has_finality {
+            true => voter_count >= quorums.write.into(),
             false => voter_count >= quorums.read.into(),
         };
         self.unreadable += u64::from(match file.availability {

@@ -78,6 +78,7 @@ struct Claim {
     retention: RetentionReport,
     is_deleted: bool,
     needs_write_back: bool,
+    has_finality: bool,
     has_open_proposal: bool,
     is_uploading: bool,
     pinned_versions: Vec<Version>,
@@ -249,6 +250,7 @@ impl<'a> Inventory<'a> {
                 retention: summary.retention,
                 is_deleted: summary.deleted,
                 needs_write_back: summary.needs_write_back,
+                has_finality: summary.has_finality,
                 has_open_proposal: summary.has_open_proposal,
                 is_uploading: summary.is_uploading,
                 pinned_versions: summary
@@ -392,6 +394,7 @@ impl<'a> Inventory<'a> {
                 !claim.is_deleted && claim.membership_state != MembershipState::Released
             }),
             has_deletion_claim: members.iter().any(|claim| claim.is_deleted),
+            has_finality: members.iter().filter(|it| it.has_finality).count() > liar_count,
             needs_write_back: select_credible(
                 members.iter().map(|it| it.needs_write_back),
                 liar_count,

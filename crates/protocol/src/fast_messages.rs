@@ -38,7 +38,7 @@ pub struct HeadRequest {
 pub struct HeadReply {
     /// The version of the share's latest root.
     pub version: Version,
-    /// Whether that root is durable, so that the share counts toward its write-back.
+    /// Whether that root is durable or known to be final, so that the share counts toward its write-back.
     pub is_root_durable: bool,
     /// Whether the share grants the request's cache lease.
     pub grants_cache_lease: bool,

@@ -96,7 +96,8 @@ impl Request {
     pub fn expects_response(&self) -> bool {
         !matches!(
             self,
-            Self::File(_, FileRequest::PublishRoot { .. }) | Self::ReleaseCacheLease(..)
+            Self::File(_, FileRequest::PublishRoot { .. } | FileRequest::PublishFinality(_))
+                | Self::ReleaseCacheLease(..)
         )
     }
 }
@@ -285,6 +286,8 @@ pub enum FileRequest {
     CatchUpInReserve,
     /// Asks for [`Reply::Uploads`]. Only a manager may.
     ListUploads,
+    /// Records the writer's statement that a version is final. It gets no reply. Needs the file's key.
+    PublishFinality(Arc<Signed<crate::FinalVersion>>),
 }
 
 /// One step in the life of a staging.
@@ -407,6 +410,8 @@ pub enum Reply {
     Uploads(Vec<StagingId>),
     /// Like [`Self::Status`], in full-sized packets.
     PaddedStatus(ServerStatus, crate::ProbePadding),
+    /// Answers a commit with the share's evidence that the root is final already.
+    Final(crate::Finality),
 }
 
 /// The hashes that turn a parent's tree root into that of its child.
@@ -477,8 +482,10 @@ pub struct ShareSummary {
     pub retention: crate::RetentionReport,
     /// Whether its highest root deletes the file.
     pub deleted: bool,
-    /// Whether a client's first read of that root needs W voters instead of R.
+    /// Whether a client's first read of that root needs W voters, or evidence that it is final.
     pub needs_write_back: bool,
+    /// Whether the share has such evidence.
+    pub has_finality: bool,
     /// Whether it holds a proposal for a version above `latest_version`.
     pub has_open_proposal: bool,
     /// Whether a connected client has a staging on it.
@@ -514,6 +521,8 @@ pub struct ShareReport {
     pub leases: crate::LeaseRecord,
     /// The retained versions that it stores and lacks.
     pub retention: crate::RetentionReport,
+    /// Its evidence for the highest version that it knows to be final.
+    pub finality: Option<crate::Finality>,
 }
 
 impl ShareReport {

@@ -184,13 +184,6 @@ impl Quorums {
         usize::from(self.write) + absent_count <= encoding.total_shares()
     }
 
-    /// Returns whether `voter_count` voters suffice for a client's first read of a version, which
-    /// writes the root back.
-    pub fn is_readable_with(&self, encoding: &Encoding, voter_count: usize) -> bool {
-        let voters = encoding.list_share_indexes().take(voter_count).collect();
-        self.is_write_quorum(voters) || self.is_reduced_write_back_quorum(encoding, voters)
-    }
-
     /// Returns whether `shares` has at least W members.
     pub fn is_write_quorum(&self, shares: ShareSet) -> bool {
         shares.count_shares() >= usize::from(self.write)
@@ -259,14 +252,6 @@ impl Quorums {
     /// disks to hide a vote.
     pub fn get_restart_quorum(&self, encoding: &Encoding) -> usize {
         self.count_shares_outside_two_racks(encoding).min(self.write.into()).max(self.read.into())
-    }
-
-    /// Returns whether a reader may return a root that `holders` have, when no other server answers.
-    ///
-    /// Where two racks can leave fewer than W servers, R suffice, so that reads outlive the racks.
-    pub fn is_reduced_write_back_quorum(&self, encoding: &Encoding, holders: ShareSet) -> bool {
-        encoding.total_shares() < usize::from(self.write + self.two_rack_shares)
-            && self.is_read_quorum(holders)
     }
 
     /// Returns whether `voters` may decide or hand over a placement, when the roster marks every

@@ -90,10 +90,6 @@ pub enum Refusal {
     /// preempts it with any higher ballot of its own.
     #[error("has voted under a higher recovery ballot")]
     Recovering,
-    /// The share's handover lacks a write quorum. It has recorded any root in the request, which counts
-    /// only in a reader's reduced write-back.
-    #[error("serves only reads until more of its previous peers answer")]
-    ReadOnly,
     /// Like [`Self::Preempted`], while that ballot's [`crate::Priority`] asks rivals to wait for its write.
     #[error("has promised a higher ballot, whose writer has priority")]
     PreemptedByPriority(SignedBallot),
@@ -115,9 +111,6 @@ pub(crate) fn escape_text(text: &str) -> String {
 impl Refusal {
     /// Returns whether the same request is likely to succeed after a short delay.
     pub fn is_transient(&self) -> bool {
-        matches!(
-            self,
-            Self::CacheLeased | Self::Syncing | Self::ReadOnly | Self::Behind | Self::Overloaded(_)
-        )
+        matches!(self, Self::CacheLeased | Self::Syncing | Self::Behind | Self::Overloaded(_))
     }
 }

@@ -118,6 +118,7 @@ impl FileRequest {
             | Self::Confirm(_)
             | Self::Commit { .. }
             | Self::PublishRoot { .. }
+            | Self::PublishFinality(_)
             | Self::Recover(_)
             | Self::Pin { .. }
             | Self::Unpin { .. }
@@ -152,6 +153,7 @@ impl FileRequest {
             | Self::Confirm(_)
             | Self::Commit { .. }
             | Self::PublishRoot { .. }
+            | Self::PublishFinality(_)
             | Self::Recover(_)
             | Self::Pin { .. }
             | Self::Unpin { .. }

@@ -147,7 +147,7 @@ impl<'a> QuorumRead<'a> {
             let received = tokio::select! {
                 biased;
                 received = self.round.receive_event_or_hedge(timer, self.hedge_delay) => received,
-                () = file.wait_for_write_back(awaited_version.unwrap_or_default(), true), if awaited_version.is_some() => {
+                () = file.wait_for_write_back(awaited_version.unwrap_or_default()), if awaited_version.is_some() => {
                     let root = file.get_readable_root().expect("the awaited version is readable");
                     event = ReaderEvent::ReadableRoot(self.answers.head.insert(root).clone());
                     continue;

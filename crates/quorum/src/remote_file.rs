@@ -37,7 +37,7 @@ pub(crate) struct Shared {
     /// The share that this handle prefers, so that readers spread over all N.
     pub(crate) first_share: usize,
     pub(crate) state: Mutex<State>,
-    /// Signals that `readable_root` or `confirmed_version` has risen.
+    /// Signals that `readable_root` has risen.
     pub(crate) confirmation: Notify,
     pub(crate) rounds: SharedRounds,
     pub(crate) cache_lease: OnceLock<CacheLeaseSlot>,
@@ -51,8 +51,6 @@ pub(crate) struct State {
     pub(crate) highest_root: Option<Arc<SignedRoot>>,
     /// The highest root that a read may return without writing it back.
     pub(crate) readable_root: Option<Arc<SignedRoot>>,
-    /// The highest version whose root is known to be on a write quorum.
-    pub(crate) confirmed_version: Version,
     pub(crate) penalties: SharePenalties,
     pub(crate) own_writes: OwnWrites,
     pub(crate) holder_audits: Option<HolderAudits>,
@@ -88,7 +86,6 @@ impl RemoteFile {
                 pins: PinnedPlacements::default(),
                 highest_root: None,
                 readable_root: None,
-                confirmed_version: Version(0),
                 penalties: SharePenalties::new(encoding.total_shares()),
                 own_writes: OwnWrites::default(),
                 holder_audits: None,

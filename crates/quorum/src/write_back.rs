@@ -1,12 +1,14 @@
 //! Tracks which roots this handle may return, and drives their write-back.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use truckee_format::{SignedRoot, Version};
-use truckee_protocol::machine::reader::{WriteBack, WriteBackAction, WriteBackEvent};
-use truckee_protocol::{Epoch, FileRequest, Refusal, ShareSet, get_root_version};
+use truckee_format::{SignedRoot, SigningKey, Version};
+use truckee_protocol::machine::reader::WriteBack;
+use truckee_protocol::{
+    Epoch, FileRequest, FinalVersion, Reply, Request, ShareSet, get_root_version,
+};
+use truckee_transport::Lane;
 
 use crate::{Event, Failure, PROPOSAL_STALL_TIMEOUT, RemoteFile, Unavailable};
 
@@ -16,42 +18,38 @@ impl RemoteFile {
         self.0.state.lock().readable_root.clone()
     }
 
-    fn is_written_back(&self, version: Version, is_for_read: bool) -> bool {
-        let state = self.0.state.lock();
-        let readable_version = get_root_version(state.readable_root.as_ref());
-        version <= if is_for_read { readable_version } else { state.confirmed_version }
-    }
-
     /// Waits until another task of this process has written `version` back, or decided it.
-    pub(crate) async fn wait_for_write_back(&self, version: Version, is_for_read: bool) {
+    pub(crate) async fn wait_for_write_back(&self, version: Version) {
         loop {
             let notified = self.0.confirmation.notified();
-            if self.is_written_back(version, is_for_read) {
+            if version <= get_root_version(self.0.state.lock().readable_root.as_ref()) {
                 return;
             }
             notified.await;
         }
     }
 
-    fn mark_readable(&self, root: &Arc<SignedRoot>, is_confirmed: bool) {
+    /// Records that every later read finds `root` or a newer one.
+    pub fn mark_confirmed(&self, root: &Arc<SignedRoot>) {
         let mut state = self.0.state.lock();
-        let is_newer = root.supersedes_root(state.readable_root.as_deref());
-        if is_newer {
+        if root.supersedes_root(state.readable_root.as_deref()) {
             state.readable_root = Some(root.clone());
-        }
-        let is_newly_confirmed = is_confirmed && root.version > state.confirmed_version;
-        if is_newly_confirmed {
-            state.confirmed_version = root.version;
-        }
-        drop(state);
-        if is_newer || is_newly_confirmed {
+            drop(state);
             self.0.confirmation.notify_waiters();
         }
     }
 
-    /// Records that every later read finds `root` or a newer one.
-    pub fn mark_confirmed(&self, root: &Arc<SignedRoot>) {
-        self.mark_readable(root, true);
+    /// Tells the shares that the committed `root` is final, if readers may need that evidence.
+    pub fn publish_finality(&self, root: &SignedRoot, key: &Arc<SigningKey>) {
+        let (placement, file_id) = (self.get_placement(), self.0.file_id);
+        if !placement.needs_finality(root) {
+            return;
+        }
+        let statement = Arc::new(key.sign_record(FinalVersion { file_id, version: root.version }));
+        for member in &placement.members {
+            let request = Request::File(file_id, FileRequest::PublishFinality(statement.clone()));
+            drop(self.0.pool.send(member.server, Lane::Interactive, request, Some(key)));
+        }
     }
 
     /// Writes back the highest root that any server has shown, so that the next read starts from it.
@@ -67,8 +65,7 @@ impl RemoteFile {
     /// Waits until every later read finds `root`. The caller must not report the root before then.
     ///
     /// If this process is committing the root, that commit normally does it. Otherwise the root is
-    /// written back. A reader passes the shares that it knows to have the root; it may return with a
-    /// reduced quorum, which a writer may not.
+    /// written back. A reader passes the shares that it knows to have the root.
     pub async fn wait_until_confirmed(
         &self,
         root: &Arc<SignedRoot>,
@@ -92,12 +89,12 @@ impl RemoteFile {
         };
         tokio::select! {
             biased;
-            () = self.wait_for_write_back(root.version, reader_holders.is_some()) => Ok(()),
+            () = self.wait_for_write_back(root.version) => Ok(()),
             result = write_back => result,
         }
     }
 
-    /// Sends `root` to every share that is not known to have it, until a write quorum has it.
+    /// Sends `root` to the shares until a write quorum has it, or they show that one has had it.
     pub async fn commit_root(
         &self,
         root: &Arc<SignedRoot>,
@@ -114,48 +111,34 @@ impl RemoteFile {
             round.wait_for_busy_servers(quorums.write.into());
             let known_holders = reader_holders.filter(|holders| holders.0 == epoch);
             let holders = known_holders.map_or(ShareSet::default(), |holders| holders.1);
-            let mut machine = WriteBack::new(placement, holders, reader_holders.is_some());
-            let (mut actions, mut timer) = (Vec::new(), None);
-            machine.handle_event(WriteBackEvent::Start, &mut actions);
-            loop {
-                for action in actions.drain(..) {
-                    match action {
-                        WriteBackAction::Commit(shares) => round.send_to_shares(
-                            shares,
-                            &FileRequest::Commit { epoch, root: root.clone() },
-                        ),
-                        WriteBackAction::SetTimer(name) => {
-                            timer = Some(Instant::now() + name.get_duration(Duration::ZERO, 0));
-                        }
-                        WriteBackAction::Confirmed | WriteBackAction::Readable => {
-                            self.mark_readable(root, action == WriteBackAction::Confirmed);
-                            return Ok(());
+            let mut write_back = WriteBack::new(placement, root.version, holders);
+            let request = FileRequest::Commit { epoch, root: root.clone() };
+            round.send_to_shares(write_back.select_recipients(), &request);
+            while !write_back.is_final() {
+                match round.receive_event(None).await {
+                    Event::Reply(index, Reply::Final(finality)) => {
+                        if finality.is_valid_for(&root.file_id) {
+                            write_back.add_reply(index, Some(finality));
+                        } else {
+                            round.record_failure(index, Failure::InvalidReply);
                         }
                     }
-                }
-                let event = match round.receive_event(timer).await {
-                    Event::Reply(index, _) => WriteBackEvent::Committed(index),
-                    Event::Failed(_, Failure::Refused(Refusal::Syncing)) => continue,
-                    Event::Failed(index, Failure::Refused(Refusal::ReadOnly)) => {
-                        WriteBackEvent::Recorded(index)
-                    }
-                    Event::Failed(index, _) => WriteBackEvent::Failure(index),
-                    Event::Timer => {
-                        timer = None;
-                        WriteBackEvent::Timer
-                    }
+                    Event::Reply(index, _) => write_back.add_reply(index, None),
+                    Event::Failed(..) | Event::Timer => {}
                     Event::Moved => continue 'placement,
                     Event::Ended => {
-                        let (needed_count, holders) = (quorums.write.into(), machine.get_holders());
+                        let (needed_count, holders) =
+                            (quorums.write.into(), write_back.get_holders());
                         return Err(round.build_error(
                             "committing the root",
                             needed_count,
                             holders,
                         ));
                     }
-                };
-                machine.handle_event(event, &mut actions);
+                }
             }
+            self.mark_confirmed(root);
+            return Ok(());
         }
     }
 }

@@ -162,6 +162,8 @@ impl ShareHost for LockedShare<'_> {
     }
 
     fn log_root(&mut self, root: &Arc<SignedRoot>) -> Result<(), StoreError> {
+        let is_new_version =
+            self.store.get_latest_root().is_none_or(|it| it.version < root.version);
         let skips_versions = (self.store.get_applied_root())
             .is_some_and(|applied| !applied.deleted && root.version > applied.version.get_next());
         if root.deleted && skips_versions {
@@ -172,7 +174,7 @@ impl ShareHost for LockedShare<'_> {
             self.store.record_root(root.clone())?;
         }
         self.hosted.head_change.notify_waiters();
-        if self.has_pinned_parent() {
+        if self.has_pinned_parent() || (is_new_version && self.lacks_finality()) {
             self.restart_recovery_timer();
         }
         Ok(())

@@ -21,6 +21,12 @@ pub enum Milestone {
     Deletion,
     /// A reader returned a version after writing it back.
     WriteBack,
+    /// A write-back received the writer's statement that its root is final.
+    SignedFinality,
+    /// A write-back received an honest share's own record of that.
+    ObservedFinality,
+    /// After the faults of a run, a read of an unfinished commit needed the silent servers.
+    ReadAwaitedServers,
     /// A manager had to propose a rival's placement.
     RegisterRecovery,
     /// A handover adopted an unfinished write.

@@ -27,7 +27,7 @@ pub enum Property {
     Durability,
     /// Promise 1: no read in any epoch misses a version from which a writer may report an outcome.
     Freshness,
-    /// No read misses a version that a reader has returned, except after a reduced write-back.
+    /// No read misses a version that a reader has returned.
     Linearizability,
     /// Promises 2 and 3: a version has one root.
     SingleWinner,

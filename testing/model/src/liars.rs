@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use truckee_format::{ShareIndex, SignedProposal, Version};
 use truckee_protocol::{
-    AcceptorReport, Confirmation, FileRequest, HeadReply, MembershipState, PlacementRegister, Rank,
-    RecoveryStep, Refusal, Reply, Response, ShareReport, SignedPlacement, SyncState, VoteSubject,
-    get_root_version,
+    AcceptorReport, Confirmation, FileRequest, Finality, HeadReply, MembershipState,
+    PlacementRegister, Rank, RecoveryStep, Refusal, Reply, Response, ShareReport, SignedPlacement,
+    SyncState, VoteSubject, get_root_version,
 };
 
 use crate::records::SIGNATURE;
@@ -74,6 +74,16 @@ impl History {
         (report, register)
     }
 
+    /// Returns the statement that `lie` quotes, or else claims that every version is final.
+    fn forge_finality(&self, lie: Lie) -> Finality {
+        let get_statement = |position: usize| match self.requests[position].get_content() {
+            FileRequest::PublishFinality(statement) => Some(Finality::Signed(statement.clone())),
+            _ => None,
+        };
+        let statement = lie.into_iter().flatten().find_map(get_statement);
+        statement.unwrap_or(Finality::Observed(Version(u64::MAX)))
+    }
+
     /// Returns the response to `request` of the lying member `index` of `placement`.
     pub(crate) fn forge_response(
         &self,
@@ -89,7 +99,9 @@ impl History {
             FileRequest::InstallPlacement { placement, .. } => placement,
             _ => placement,
         };
+        let finality = placement.can_two_racks_block_writes().then(|| self.forge_finality(lie));
         Ok(match request {
+            FileRequest::Commit { .. } => finality.map_or(Reply::Done, Reply::Final),
             FileRequest::Promise { ballot, .. } => {
                 report.promised = Some(ballot.clone());
                 Reply::Promised { report, has_space: true, retained_list: None, unix_ms: 0 }
@@ -126,6 +138,7 @@ impl History {
                     displaced_ballots: Default::default(),
                     shared_ballot: None,
                     leases: Default::default(),
+                    finality,
                     retention: Default::default(),
                 });
                 Reply::PeerShare { report, sync_state: SyncState::Synced, caller_position: None }

@@ -137,6 +137,12 @@ pub enum Mutation {
     NoMemberWait,
     /// A joining share that has seen fewer than W installations counts toward a full write-back.
     ReadOnlyShareCommits,
+    /// A reader returns a root that only R shares have.
+    WriteBackAtReadQuorum,
+    /// One share's unsigned record proves a root final.
+    ObservationCountsAsSigned,
+    /// A share counts a peer without a root among the W holders that make its own final.
+    NonHolderCountsTowardFinality,
     /// The reports of R - 1 previous members suffice for read access, and for exclusion in a handover.
     SmallerHandoverReadQuorum,
     /// A full share votes with the hashes in a recovery before k + f shares have the blocks.

@@ -9,10 +9,10 @@ use std::time::Duration;
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{FileRequest, ShareSet};
 
-use crate::drivers::Process;
 use crate::drivers::reader::ReaderDriver;
 use crate::drivers::recovery::RecoveryDriver;
 use crate::drivers::writer::{DELETER_ID, WriterDriver};
+use crate::drivers::{Channel, Process};
 use crate::liars::Lie;
 use crate::records::PlacementId;
 use crate::run::Run;
@@ -162,11 +162,16 @@ impl Run<'_> {
         [claims.last().map(|(position, _)| position), None, None]
     }
 
+    fn is_writing_back(&self, task: usize) -> bool {
+        !self.state.tasks[task].get_round(Channel::WriteBack).links.is_empty()
+    }
+
     /// Delivers the requests of a task, and lets its shortest timer expire whenever it only waits.
     fn run_task(&mut self, task: usize) -> Result<(), Property> {
         let mut steps = Vec::new();
         for _ in 0..MAX_PASS_COUNT {
             let mut has_advanced = false;
+            let was_writing_back = self.is_writing_back(task);
             self.model.list_task_steps(&self.state, task, &mut steps);
             steps.sort_by_key(|step| *step == TaskStep::FailFetch(None));
             for step in steps.drain(..) {
@@ -190,6 +195,8 @@ impl Run<'_> {
                     _ => false,
                 };
             }
+            // The answer to a poll is progress if it starts a write-back.
+            has_advanced |= self.is_writing_back(task) && !was_writing_back;
             if !has_advanced {
                 self.catch_up_all()?;
                 let timers = self.state.tasks[task].timers.iter().copied();
@@ -238,6 +245,23 @@ impl Run<'_> {
             });
         }
         Ok(waiting.is_empty())
+    }
+
+    /// Delivers the statement for the highest root that a running server has. If no writer has signed one,
+    /// that commit was in flight and a read needs W members, so the silent servers return.
+    fn deliver_finality_or_reconnect(&mut self, id: PlacementId) -> Result<(), Property> {
+        let roots =
+            self.state.nodes.iter().filter_map(|it| it.share.as_ref()?.latest_root.as_ref());
+        let Some(version) = roots.map(|root| root.version).max() else { return Ok(()) };
+        let position = self.state.history.list_requests().position(|(_, request)| {
+            matches!(request, FileRequest::PublishFinality(statement) if statement.version == version)
+        });
+        if let Some(position) = position {
+            return self.run_on_all_servers(ServerStep::Receive(position));
+        }
+        self.coverage.add_milestone(Milestone::ReadAwaitedServers);
+        self.run_on_all_servers(ServerStep::Reconnect)?;
+        self.repair_members(id).map(drop)
     }
 
     fn check_read(&mut self, id: PlacementId) -> Result<(), Property> {
@@ -297,6 +321,9 @@ impl Run<'_> {
             return Err(Property::MoveProgress);
         }
         let Some(availability) = expected.or(promised) else { return Ok(()) };
+        if availability == Availability::Readable && promised.is_none() {
+            self.deliver_finality_or_reconnect(newest)?;
+        }
         // The write starts from the state before the read, so that neither helps the other.
         let (state, step_count) = (self.state.clone(), self.steps.len());
         self.check_read(newest)?;

@@ -68,7 +68,7 @@ fn classify_server_step(state: &State, step: ServerStep) -> StepKind {
         ServerStep::RollBack => (17, -4.0..2.0),
         ServerStep::Reconnect => unreachable!("only the progress check reconnects a server"),
         ServerStep::Receive(position) => match state.history.requests[position].get_content() {
-            FileRequest::PublishRoot { .. } => (18, -10.0..2.0),
+            FileRequest::PublishRoot { .. } | FileRequest::PublishFinality(_) => (18, -10.0..2.0),
             FileRequest::InstallPlacement { .. } => (19, -1.0..4.0),
             _ => (20, -12.0..0.0),
         },

@@ -3,8 +3,12 @@
 
 use std::sync::Arc;
 
-use truckee_format::{FileId, ProposalKind, PublicKey, Signable, Signature, Signed, WriteId};
-use truckee_protocol::{Placement, PlacementCertificate, Quorums, ServerId, SignedPlacement};
+use truckee_format::{
+    FileId, ProposalKind, PublicKey, Signable, Signature, Signed, SignedRoot, WriteId,
+};
+use truckee_protocol::{
+    FinalVersion, Placement, PlacementCertificate, Quorums, ServerId, SignedPlacement,
+};
 
 pub(crate) const FILE_ID: FileId = FileId(PublicKey([0; 32]));
 pub(crate) const SIGNATURE: Signature = Signature([0; 64]);
@@ -15,6 +19,10 @@ pub(crate) type PlacementId = usize;
 
 pub(crate) fn sign_record<T: Signable>(content: T) -> Signed<T> {
     Signed::from_parts(content, SIGNATURE)
+}
+
+pub(crate) fn sign_finality(root: &SignedRoot) -> Arc<Signed<FinalVersion>> {
+    Arc::new(sign_record(FinalVersion { file_id: root.file_id, version: root.version }))
 }
 
 pub(crate) fn build_server_id(server: usize) -> ServerId {

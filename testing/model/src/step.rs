@@ -84,6 +84,7 @@ impl Model {
         match self.get_membership_state(state, server) {
             Some(MembershipState::Joining | MembershipState::Voting) => {
                 !self.is_voting(state, server)
+                    || state.get_share(server).is_some_and(ShareHost::lacks_finality)
             }
             Some(MembershipState::Target) => {
                 state.get_share(server).is_some_and(|share| !share.is_synced())

@@ -158,7 +158,6 @@ impl Transition<'_> {
             (Ok(_), _)
                 | (Err(Refusal::Superseded(_)), Process::Writer(_))
                 | (Err(Refusal::DiskFull), Process::Writer(_) | Process::Recovery(_))
-                | (Err(Refusal::ReadOnly), Process::Reader(_))
                 | (Err(Refusal::NoSuchShare), Process::Repair(_))
         );
         require(

@@ -39,7 +39,8 @@ fn list_milestones_except(excluded: &[Milestone]) -> Vec<Milestone> {
     milestones
         .filter(|milestone| {
             !milestone.needs_restart()
-                && ![FalseHolder, ForgedCertificate, Withdrawal].contains(milestone)
+                && ![ReadAwaitedServers, FalseHolder, ForgedCertificate, Withdrawal]
+                    .contains(milestone)
                 && !excluded.contains(milestone)
         })
         .collect()
@@ -117,7 +118,7 @@ fn default_encoding_is_safe_in_five_racks() {
 
 #[test]
 fn default_encoding_is_safe_in_ten_racks() {
-    check_randomly("10-racks", 4000, &list_milestones_except(&[]));
+    check_randomly("10-racks", 4000, &list_milestones_except(&[SignedFinality, ObservedFinality]));
 }
 
 #[test]
@@ -154,7 +155,11 @@ fn former_members_cannot_certify_a_body_that_one_honest_server_holds() {
 
 #[test]
 fn file_stays_readable_when_two_racks_fail_during_a_drain() {
-    check_randomly("drains", 2000, &[Handover, Release, WriteBack]);
+    check_randomly(
+        "drains",
+        2000,
+        &[Handover, Release, WriteBack, SignedFinality, ObservedFinality, ReadAwaitedServers],
+    );
 }
 
 #[test]

@@ -65,6 +65,7 @@ fn assert_long_listings_are_read(page_delay: Duration, empty_count: usize) {
                 stored_bytes: 0,
                 deleted: false,
                 needs_write_back: false,
+                has_finality: false,
                 has_open_proposal: false,
                 retained_bytes: 0,
                 retention: Default::default(),

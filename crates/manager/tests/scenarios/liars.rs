@@ -278,6 +278,7 @@ fn endless_listing_of_invented_files_is_cut_off() {
                 stored_bytes: 1 << 40,
                 deleted: false,
                 needs_write_back: false,
+                has_finality: false,
                 has_open_proposal: false,
                 retained_bytes: 0,
                 retention: Default::default(),

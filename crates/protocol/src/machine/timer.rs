@@ -41,8 +41,6 @@ pub enum Timer {
     PendingProposal,
     /// A reader's pause before it asks a share for that root again.
     RootPoll,
-    /// A reader's wait for silent shares before it accepts a reduced write-back quorum.
-    ReducedWriteBack,
 
     /// The longest that a share delays a read that awaits a root.
     RootWait,
@@ -89,7 +87,6 @@ impl Timer {
 
             Self::PendingProposal => 2 * hedge_delay,
             Self::RootPoll => Duration::from_millis(5),
-            Self::ReducedWriteBack => Duration::from_secs(1),
 
             Self::RootWait => Duration::from_millis(500),
 

@@ -88,8 +88,6 @@ fn predicates_change_exactly_at_their_thresholds() {
             four_racks.is_recovery_quorum(&encoding, shares.intersection(live), live),
             count >= 7
         );
-        assert!(!ten_racks.is_reduced_write_back_quorum(&encoding, shares));
-        assert_eq!(five_racks.is_reduced_write_back_quorum(&encoding, shares), count >= 5);
     }
 }
 

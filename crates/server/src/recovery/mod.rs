@@ -2,6 +2,7 @@
 
 mod audit;
 mod coordinator;
+mod finality;
 mod pinned_parent;
 
 use std::collections::BTreeMap;
@@ -33,7 +34,8 @@ const SCAN_INTERVAL: Duration = Duration::from_millis(50);
 /// at other servers, and a recovery would preempt it and add to their load.
 const BUSY_RECOVERY_DELAY: Duration = Duration::from_secs(60);
 
-/// The shares that hold a fast proposal or a retained parent, or at which a reader awaits a root.
+/// The shares that hold a fast proposal, a retained parent or a root that may not be final, or at which a
+/// reader awaits a root.
 #[derive(Default)]
 pub(crate) struct WatchList {
     shares: Mutex<BTreeMap<FileId, Arc<HostedShare>>>,
@@ -57,6 +59,8 @@ pub(crate) struct RecoveryState {
     wait_start_time: Option<Instant>,
     /// The consecutive failed attempts.
     failure_count: u32,
+    /// How many more times the share asks its peers whether its latest root is final.
+    remaining_inspection_count: u8,
     /// The members of that epoch that have served invalid blocks for that proposal.
     false_holders: Option<(Epoch, Arc<SignedProposal>, ShareSet)>,
     /// The version for which a reader has started to wait since the last attempt began.
@@ -116,10 +120,14 @@ impl LockedShare<'_> {
         }
     }
 
-    /// Restarts the wait after which the share recovers its pending proposal, or tries to free its
-    /// retained parent.
+    /// Restarts the wait after which the share recovers its pending proposal, tries to free its
+    /// pinned parent, or asks whether its root is final.
     pub(crate) fn restart_recovery_timer(&mut self) {
-        if self.get_pending_proposal().is_some() || self.has_pinned_parent() {
+        self.schedule_finality_inspections();
+        if self.get_pending_proposal().is_some()
+            || self.has_pinned_parent()
+            || self.needs_finality_inspection()
+        {
             self.state.recovery.wait_start_time = Some(Instant::now());
             self.watch_share();
         }
@@ -153,7 +161,9 @@ impl LockedShare<'_> {
             return false;
         }
         let membership_state = self.get_membership_state();
-        if (!self.needs_recovery() && !self.has_pinned_parent())
+        if (!self.needs_recovery()
+            && !self.has_pinned_parent()
+            && !self.needs_finality_inspection())
             || !matches!(membership_state, MembershipState::Voting | MembershipState::Joining)
             || self.hosted.store_share.is_removed()
             || self.check_fork().is_err()
@@ -205,6 +215,7 @@ pub(crate) async fn run_recoveries(server: &Server) {
 }
 
 async fn run_attempt(server: &Server, hosted: Arc<HostedShare>) {
+    hosted.lock(server).start_finality_inspection();
     let has_pinned_parent = hosted.lock(server).has_pinned_parent();
     let is_released =
         !has_pinned_parent || Box::pin(pinned_parent::release_parent(server, &hosted)).await;

@@ -143,6 +143,9 @@ impl Repair<'_> {
         if !self.remote.authenticate_report(&report.acceptor, control.promised.as_ref())
             || roster.has_forged_certifier(&placements, &report.acceptor)
             || !report.leases.is_well_formed()
+            || !report.finality.iter().all(|it| {
+                control.finality.as_ref() == Some(it) || it.is_valid_for(&self.hosted.get_file_id())
+            })
             || !report.retention.is_well_formed()
             || !report.shared_ballot.iter().all(|ballot| {
                 control.lease_control.shared_ballot.as_ref() == Some(ballot)

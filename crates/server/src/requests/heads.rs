@@ -53,8 +53,9 @@ impl LockedShare<'_> {
         report.latest_root.take_if(|_| version <= request.known_version);
         let store = &self.server.store;
         report.fast_votes.acceptance.take_if(|_| !store.is_durable(self.store.get_log_position()));
-        let is_root_durable =
-            access == ReadAccess::Full && store.is_durable(self.store.get_root_log_position());
+        // Logging the evidence advances the root's log position.
+        let is_root_durable = self.get_control().get_finality(version).is_some()
+            || (access == ReadAccess::Full && store.is_durable(self.store.get_root_log_position()));
         let attribute_segment_count = self.store.get_applied_root().map_or(0, |root| {
             root.encoding.count_segments(root.extended_attribute_bytes.into()) as u32
         });

@@ -237,6 +237,7 @@ impl LockedShare<'_> {
             deleted: latest_root.is_some_and(|root| root.deleted)
                 || self.get_control().tombstone.is_some(),
             needs_write_back: latest_root.is_some_and(|root| root.needs_write_back()),
+            has_finality: self.get_control().get_finality(get_root_version(latest_root)).is_some(),
             has_open_proposal: (self.store.get_accepted())
                 .is_some_and(|held| held.body.version > get_root_version(latest_root)),
             is_uploading,

@@ -33,7 +33,9 @@ pub(crate) use root_demand::RootDemand;
 use tokio::time::Instant;
 use truckee_format::{FileId, SignedRoot, View};
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{FileRequest, MembershipState, Refusal, Reply, Request, Role, ServerId};
+use truckee_protocol::{
+    FileRequest, Finality, MembershipState, Refusal, Reply, Request, Role, ServerId,
+};
 use truckee_transport::{Admission, Caller, Handler, NoticeSender, Outcome};
 pub(crate) use uploads::Uploads;
 
@@ -48,6 +50,7 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
         FileRequest::Recover(_) => caller.role == Role::Server,
         FileRequest::Create { .. }
         | FileRequest::Confirm(_)
+        | FileRequest::PublishFinality(_)
         | FileRequest::Promise { .. }
         | FileRequest::PromiseWithLease { .. }
         | FileRequest::Propose { .. }
@@ -285,8 +288,12 @@ impl Server {
             FileRequest::Commit { epoch, root } => {
                 share.compare_with_history(&root)?;
                 share.receive_root(caller, Some(&root))?;
-                share.get_machine().check_commit(epoch)?;
-                Ok(share.answer_after_root_sync(Reply::Done))
+                let reply = share.get_machine().answer_commit(epoch, root.version)?;
+                Ok(share.answer_after_root_sync(reply))
+            }
+            FileRequest::PublishFinality(statement) => {
+                let result = share.get_machine().record_finality(Finality::Signed(statement));
+                result.map(|()| Reply::Done.into()).map_err(convert_store_error)
             }
             FileRequest::PublishRoot { root, .. } => {
                 share.receive_root(caller, Some(&root)).map(|()| Reply::Done.into())

@@ -42,6 +42,9 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
             Scenario { writers: vec![(8, 4); 2], ..add_fast_bodies(majority) }
         }
         NoWriteBack => Scenario { read_count: 8, ..add_creator(2, majority) },
+        WriteBackAtReadQuorum | ObservationCountsAsSigned | NonHolderCountsTowardFinality => {
+            Scenario { read_count: 8, ..add_creator(2, build_grid(2, 5, 1)) }
+        }
         TakeoverDiscardsMissingBlocks | ClassicBodySkipsConfirmation => {
             add_creator_and_rival(Scenario { bodies: Bodies::Classic, ..fast })
         }

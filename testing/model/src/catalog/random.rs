@@ -274,7 +274,7 @@ fn build_full_disk_scenario(seed: u64) -> Scenario {
     scenario
 }
 
-/// Two of 4 to 9 racks fail at any step of a drain. The file must stay readable.
+/// Two of 4 to 9 racks fail at any step of a drain. The file must stay readable, unless a commit is in flight.
 fn build_drain_scenario(seed: u64) -> Scenario {
     let mut generator = Xoshiro256PlusPlus::seed_from_u64(!seed);
     let rack_count = generator.random_range(4..=9);

@@ -230,7 +230,12 @@ impl Process {
         }
         processes.extend((1..model.placements.len()).map(ManagerDriver::new).map(Self::Manager));
         let has_handovers = !scenario.moves.is_empty() && !scenario.writers.is_empty();
-        if has_handovers || scenario.power_loss_count + scenario.rollback_count > 0 {
+        let observes_finality =
+            !model.is_exhaustive && model.get_placement(0).can_two_racks_block_writes();
+        if has_handovers
+            || observes_finality
+            || scenario.power_loss_count + scenario.rollback_count > 0
+        {
             let count = if model.is_exhaustive { 1 } else { 2 };
             processes.extend(vec![Self::Repair(Box::default()); count]);
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use truckee_format::{SignedProposal, SignedRoot};
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::reader::{
-    HeadAnswer, ReadGoal, ReadPlan, Reader, ReaderAction, ReaderEvent, WriteBackEvent,
+    HeadAnswer, ReadGoal, ReadPlan, Reader, ReaderAction, ReaderEvent,
 };
 use truckee_protocol::{
     FastVotes, FileRequest, HeadReply, HeadRequest, Reply, Response, ShareSet, get_root_version,
@@ -103,18 +103,12 @@ impl ReaderDriver {
             (Input::Response(_, response), Phase::WritingBack(write_back)) => {
                 write_back.receive_response(response.get_content(), context)
             }
-            (Input::Timer(_), Phase::WritingBack(write_back)) => {
-                write_back.apply_event(WriteBackEvent::Timer, context)
-            }
             _ => unreachable!("the input is not a reader's"),
         }
         if let Phase::WritingBack(write_back) = &self.phase
-            && write_back.is_readable
+            && write_back.machine.is_final()
         {
-            // A reduced quorum promises nothing to other clients.
-            if write_back.is_confirmed {
-                context.mark_visible(write_back.root.version, Property::Linearizability);
-            }
+            context.mark_visible(write_back.root.version, Property::Linearizability);
             context.mark_milestone(Milestone::WriteBack, true);
             context.mark_milestone(Milestone::CertifiedRead, write_back.root.is_certified());
             self.finish_read(context);
@@ -208,9 +202,11 @@ impl ReaderDriver {
         holders: ShareSet,
         context: &mut Context,
     ) {
-        let placement = context.model.get_placement(self.placement).clone();
-        self.phase =
-            Phase::WritingBack(WriteBackDriver::start(root, placement, Some(holders), context));
+        let mut placement = context.model.get_placement(self.placement).clone();
+        if context.model.has_mutation(Mutation::WriteBackAtReadQuorum) {
+            placement = replace_quorums(&placement, |quorums| quorums.write = quorums.read);
+        }
+        self.phase = Phase::WritingBack(WriteBackDriver::start(root, placement, holders, context));
     }
 
     fn finish_read(&mut self, context: &mut Context) {

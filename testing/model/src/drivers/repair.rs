@@ -281,6 +281,9 @@ impl RepairDriver {
                 (acceptor.accepted, acceptor.fast_votes) = (None, FastVotes::default())
             }
             (SyncSkipsConfirmation, false) => acceptor.fast_votes.confirmation = None,
+            (NonHolderCountsTowardFinality, false) => {
+                acceptor.latest_root = acceptor.latest_root.take().or(share.latest_root.clone())
+            }
             (SyncSkipsRegister, false) => report.register = Default::default(),
             (ReleaseAtAppliedVersion, false)
                 if acceptor.applied_version >= get_root_version(share.applied_root.as_ref()) =>

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use truckee_format::{ShareIndex, SignedProposal, Version};
 use truckee_protocol::machine::share::{MemoryShare, ReadAccess, ShareHost};
 use truckee_protocol::{
-    Confirmation, Epoch, FileRequest, HeadReply, RecoveryRequest, RecoveryStep, Refusal, Reply,
-    Response, SyncState, VotePhase, get_root_version,
+    Confirmation, Epoch, FileRequest, Finality, HeadReply, RecoveryRequest, RecoveryStep, Refusal,
+    Reply, Response, SyncState, VotePhase, get_root_version,
 };
 
 use crate::Mutation;
@@ -123,7 +123,14 @@ impl Model {
             }
             FileRequest::Commit { epoch, root } => {
                 share.get_machine().record_root(root)?;
-                share.get_machine().check_commit(*epoch).map(|()| Reply::Done)
+                if self.has_mutation(Mutation::ReadOnlyShareCommits) {
+                    return share.get_machine().check_read(*epoch).map(|_| Reply::Done);
+                }
+                share.get_machine().answer_commit(*epoch, root.version)
+            }
+            FileRequest::PublishFinality(statement) => {
+                let finality = Finality::Signed(statement.clone());
+                share.get_machine().record_finality(finality).map(|()| Reply::Done)
             }
             FileRequest::ReadHead(request) => {
                 let access = share.get_machine().check_read(request.epoch)?;
@@ -132,8 +139,10 @@ impl Model {
                 (report.promised, report.fast_votes.acceptance, report.applied_version) =
                     Default::default();
                 let version = get_root_version(report.latest_root.as_ref());
-                let is_root_durable = access == ReadAccess::Full
-                    && (storage.is_root_durable || self.has_mutation(Mutation::UnsyncedRootCounts));
+                let is_root_durable = share.control.get_finality(version).is_some()
+                    || access == ReadAccess::Full
+                        && (storage.is_root_durable
+                            || self.has_mutation(Mutation::UnsyncedRootCounts));
                 Ok(Reply::Head(Box::new(HeadReply {
                     grants_cache_lease: false,
                     segment_count: None,

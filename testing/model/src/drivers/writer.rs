@@ -7,7 +7,7 @@ use truckee_format::{Hash, Payload, SignedProposal, SignedRoot, StagingId, Write
 use truckee_protocol::machine::writer::{
     Action, Event, Job, LeasePolicy, Outcome, RecordSource, Write, WriterMachine,
 };
-use truckee_protocol::{FileRequest, Refusal, Reply, Response, get_root_version};
+use truckee_protocol::{FileRequest, Refusal, Reply, Response, ShareSet, get_root_version};
 
 use super::reader::ClientKnowledge;
 use super::write_back::WriteBackDriver;
@@ -15,8 +15,9 @@ use super::writer_host::{Client, Host};
 use super::writer_mutations::EventMutator;
 use super::{Channel, Context, Fetch, Input, Output, build_root_request};
 use crate::hashed::Hashed;
+use crate::hashed::Message;
 use crate::model::Model;
-use crate::records::{PlacementId, get_writer_id, replace_quorums};
+use crate::records::{PlacementId, get_writer_id, replace_quorums, sign_finality};
 use crate::{Milestone, Mutation, Property};
 
 /// The id of the writer that deletes the file once faults stop.
@@ -83,7 +84,9 @@ impl WriterDriver {
         if let Some(event) = self.convert_input(input, context) {
             self.apply_events(VecDeque::from([event]), Vec::new(), context);
         }
-        if let Some(write_back) = self.write_back.take_if(|write_back| write_back.is_confirmed) {
+        if let Some(write_back) =
+            self.write_back.take_if(|write_back| write_back.machine.is_final())
+        {
             let mut actions = Vec::new();
             context.outputs.push(Output::EndRound(Channel::WriteBack));
             self.machine.finish_write_back(&write_back.root, true, &mut actions);
@@ -305,13 +308,18 @@ impl WriterDriver {
         if context.model.has_mutation(Mutation::EarlyAcknowledgement) {
             placement = replace_quorums(&placement, |quorums| quorums.write -= 1);
         }
-        self.write_back = Some(WriteBackDriver::start(root, placement, None, context));
+        self.write_back =
+            Some(WriteBackDriver::start(root, placement, ShareSet::default(), context));
     }
 
     /// Every outcome that a client reports follows this action, so it is what the properties check.
     fn mark_committed(&mut self, root: Arc<SignedRoot>, context: &mut Context) {
         let is_own = get_writer_id(root.write_id) == self.client.id;
         context.mark_visible(root.version, Property::Freshness);
+        if context.model.get_placement(self.client.placement).needs_finality(&root) {
+            let request = FileRequest::PublishFinality(sign_finality(&root));
+            context.outputs.push(Output::Publish(Message::from_content(request)));
+        }
         context.mark_milestone(Milestone::Acknowledgement, is_own);
         context.mark_milestone(Milestone::FastAcknowledgement, is_own && root.is_fast());
         context.mark_milestone(

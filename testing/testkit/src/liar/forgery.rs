@@ -7,7 +7,7 @@ use truckee_format::{
     SignedRoot, SigningKey, Version, compute_segment_hashes,
 };
 use truckee_protocol::{
-    AcceptorReport, FileRequest, HeadReply, LeaseRequest, Refusal, Reply, Response,
+    AcceptorReport, FileRequest, Finality, HeadReply, LeaseRequest, Refusal, Reply, Response,
     get_root_version,
 };
 
@@ -432,7 +432,7 @@ impl Forgery {
             Ok(build_head(Version(0))),
             Ok(build_head(Version(u64::MAX))),
             Err(Refusal::Recovering),
-            Err(Refusal::ReadOnly),
+            Ok(Reply::Final(Finality::Observed(Version(u64::MAX)))),
             Err(Refusal::LeaseRevoked),
             Err(Refusal::NoSuchShare),
             Err(Refusal::Syncing),

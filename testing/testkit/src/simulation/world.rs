@@ -229,22 +229,11 @@ impl World {
 
     /// Returns what the design promises for this plan.
     pub(super) fn get_level(&self) -> Level {
-        let spare_count = self.count_spare_servers();
         let exceeds_fault_model = match self.plan.profile {
             Profile::OldDisks => self.state.lock().verdict_within_bound.is_some(),
             _ => self.plan.unreliable_count > self.plan.encoding.tolerated_liars(),
         };
-        if exceeds_fault_model {
-            Level::Integrity
-        } else if self
-            .files
-            .iter()
-            .all(|file| usize::from(file.quorums.two_rack_shares) <= spare_count)
-        {
-            Level::Linearizable
-        } else {
-            Level::Promises
-        }
+        if exceeds_fault_model { Level::Integrity } else { Level::Linearizable }
     }
 
     /// Fails if `result` shows a lack of servers that the plan's faults do not explain.

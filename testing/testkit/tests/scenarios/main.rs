@@ -19,6 +19,7 @@ mod distant_writer;
 mod edit_cost;
 mod false_holders;
 mod fast_votes;
+mod finality;
 mod forks;
 mod full_disks;
 mod handover;

@@ -30,40 +30,6 @@ pub async fn run_dying_writer(
 }
 
 #[test]
-#[should_panic(expected = "a later read returned an older version")]
-fn reads_are_monotonic_on_five_racks() {
-    run_simulation(async {
-        let grid = start_grid(5, 0);
-        let (file, _) = create_filled_file(&grid, 4 * KIB).await;
-        let mut servers = grid.list_holders(&file);
-        servers.sort_by_key(|server| grid.get_rack(*server));
-        let is_commit = |it: &FileRequest| matches!(it, FileRequest::Commit { root, .. } if root.version.0 == 2);
-        run_dying_writer(&grid, &file, &servers[1..], is_commit).await;
-        // Two racks and one more server are unreachable for each reader.
-        let read_version = async |reachable: &[usize]| {
-            let others =
-                Vec::from_iter(servers.iter().copied().filter(|it| !reachable.contains(it)));
-            let (client, network) = (grid.create_client(), grid.get_network());
-            let nodes = Vec::from_iter(others.iter().map(|server| grid.get_node(*server)));
-            network.block_direction(&[client.process.get_node()], &nodes);
-            client
-                .open_file(file.get_capability())
-                .await
-                .unwrap()
-                .get_status()
-                .await
-                .unwrap()
-                .version
-        };
-        let first_version = read_version(&servers[..5]).await;
-        assert!(
-            read_version(&servers[5..]).await >= first_version,
-            "a later read returned an older version"
-        );
-    });
-}
-
-#[test]
 #[should_panic(expected = "deciding an unfinished write")]
 fn file_stays_readable_with_four_full_disks_and_two_racks_down() {
     run_simulation(async {

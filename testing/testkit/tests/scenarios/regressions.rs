@@ -133,7 +133,9 @@ fn resolution_requires_the_root_on_a_write_quorum() {
         let (file, _) = create_filled_file(&grid, 4 * KIB).await;
         let holders = grid.list_holders(&file);
         let drop_commits = |handler: &dyn Handler, caller: &Caller, request| match request {
-            Request::File(_, FileRequest::Commit { .. }) => drop_request(),
+            Request::File(_, FileRequest::Commit { root, .. }) if root.version.0 == 2 => {
+                drop_request()
+            }
             request => handler.handle_request(caller, request),
         };
         for server in &holders[5..] {

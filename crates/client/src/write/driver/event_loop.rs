@@ -250,6 +250,7 @@ impl Driver {
             }
             Action::MarkCommitted(root) => {
                 context.remote.mark_confirmed(&root);
+                context.remote.publish_finality(&root, context.key.get_signing_key());
                 if !self.machine.is_writing_back() {
                     self.write_back = None;
                 }

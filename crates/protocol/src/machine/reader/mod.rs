@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use truckee_format::{ProposalBody, SegmentRange, ShareIndex, SignedProposal, SignedRoot, Version};
 
-pub use self::write_back::{WriteBack, WriteBackAction, WriteBackEvent};
+pub use self::write_back::WriteBack;
 use super::Timer;
 use crate::{
     AcceptorReport, Evidence, FalseHolders, Rank, ShareSet, SignedPlacement, get_root_version,

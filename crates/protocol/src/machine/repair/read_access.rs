@@ -5,7 +5,7 @@
 
 use super::PeerRound;
 use crate::machine::share::{ReadAccess, ShareHost};
-use crate::{Placement, ShareReport, ShareSet, Takeover, get_root_version};
+use crate::{ShareReport, ShareSet, Takeover, get_root_version};
 
 /// Returns the peers that claim a fast proposal without a root.
 fn select_pending_holders(round: &PeerRound) -> ShareSet {
@@ -21,7 +21,7 @@ pub(super) fn judge_previous_members(
     round: &PeerRound,
     takeover: &Takeover,
 ) -> Option<ReadAccess> {
-    let Placement { quorums, encoding, .. } = round.placement.placement;
+    let quorums = round.placement.quorums;
     // These R members vote no more, and every write quorum has an honest one of them.
     let has_visible_versions = quorums.is_read_quorum(takeover.get_reporters())
         && takeover.get_evidence().find_pending().is_none()
@@ -33,9 +33,7 @@ pub(super) fn judge_previous_members(
     } else if takeover.has_quorum() {
         Some(ReadAccess::Full)
     } else {
-        // Elsewhere two racks leave W members, and reads are linearizable.
-        let keeps_quorum = quorums.is_writable_without(&encoding, quorums.two_rack_shares.into());
-        Some(if keeps_quorum { ReadAccess::ReadsOnly } else { ReadAccess::Reduced })
+        Some(ReadAccess::ReadsOnly)
     }
 }
 

@@ -8,8 +8,9 @@ use truckee_format::{ShareIndex, SignedBallot, SignedProposal, SignedRoot, Versi
 
 use super::control_v1::decode_control_v1;
 use crate::{
-    CastVote, DisplacedBallots, Epoch, FastVotes, Incarnation, LeaseRecord, MembershipState,
-    PlacementRegister, ServerId, SignedPlacement, SignedTombstone, get_root_version,
+    CastVote, DisplacedBallots, Epoch, FastVotes, Finality, Incarnation, LeaseRecord,
+    MembershipState, PlacementRegister, ServerId, SignedPlacement, SignedTombstone,
+    get_root_version,
 };
 
 const CONTROL_VERSION: u8 = 2;
@@ -67,6 +68,8 @@ pub struct Control {
     pub forked_version: Option<Version>,
     /// The leases, and the ballots that fence them.
     pub lease_control: LeaseControl,
+    /// The evidence for the highest version that the share knows to be final.
+    pub finality: Option<Finality>,
 }
 
 impl Control {
@@ -91,6 +94,7 @@ impl Control {
             register: PlacementRegister::default(),
             synced_boot_id: boot_id,
             tombstone: None,
+            finality: None,
             fast_votes: FastVotes::default(),
             hash_only_proposal: None,
             retained_votes: Vec::new(),

@@ -6,6 +6,7 @@
 mod cache_leases;
 mod control;
 mod control_v1;
+mod finality;
 mod leases;
 mod membership;
 mod memory;
@@ -123,6 +124,14 @@ pub trait ShareHost: Sized {
         get_root_version(applied_root) < get_root_version(latest_root)
     }
 
+    /// Returns whether the share has no evidence that its latest root is final, although it needs some.
+    fn lacks_finality(&self) -> bool {
+        let control = self.get_control();
+        self.get_acceptor().latest_root.is_some_and(|root| {
+            control.placement.needs_finality(root) && control.get_finality(root.version).is_none()
+        })
+    }
+
     /// Returns the held proposal if the share's store does not have it.
     fn get_hash_only_proposal(&self) -> Option<&Arc<SignedProposal>> {
         self.get_control().get_hash_only_proposal(self.get_acceptor().latest_root)
@@ -201,6 +210,7 @@ pub trait ShareHost: Sized {
             displaced_ballots: control.lease_control.displaced_ballots.clone(),
             shared_ballot: control.lease_control.shared_ballot.clone(),
             leases: self.build_lease_record(),
+            finality: control.finality.clone(),
             retention: self.build_retention_report(),
         }
     }

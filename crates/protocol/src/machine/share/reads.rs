@@ -6,12 +6,9 @@ use crate::{Epoch, Refusal};
 /// What a share's answers to reads and commits count for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum ReadAccess {
-    /// Reads count toward R, and commits for nothing. So a reader returns only a root that needs no
-    /// write-back, as it does when R members remain outside a move.
-    ReadsOnly,
-    /// They count toward R. The previous placement may still serve reads, so they never count
+    /// Reads count toward R. The previous placement may still serve reads, so commits never count
     /// toward the W holders that make a root final.
-    Reduced,
+    ReadsOnly,
     /// They count like those of a voter.
     Full,
 }
@@ -41,10 +38,9 @@ impl<H: ShareHost> ShareMachine<'_, H> {
     }
 
     /// Fails unless the share may count in `epoch` as one of the W holders of its latest root.
-    pub fn check_commit(&mut self, epoch: Epoch) -> Result<(), Refusal> {
+    pub(super) fn check_commit(&mut self, epoch: Epoch) -> Result<(), Refusal> {
         match self.check_read(epoch)? {
             ReadAccess::Full => Ok(()),
-            ReadAccess::Reduced => Err(Refusal::ReadOnly),
             ReadAccess::ReadsOnly => Err(Refusal::Syncing),
         }
     }

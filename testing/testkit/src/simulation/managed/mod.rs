@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use tokio::time::sleep;
-use truckee_checker::{Level, check_history};
+use truckee_checker::check_history;
 use truckee_manager::{Manager, ManagerOptions};
 use truckee_protocol::{Quorums, Role, Roster, ServerState, select_servers};
 
@@ -211,11 +211,7 @@ async fn run_plan(plan: Plan) -> Result<Report> {
     // A safety violation is reported first, because it can explain a loss of liveness.
     let mut placements = world.observer.list_placements();
     placements.retain(|placement| placement.epoch.0 > 0);
-    let is_reduced = placements.iter().any(|placement| {
-        usize::from(placement.quorums.write + placement.quorums.two_rack_shares)
-            > placement.members.len()
-    });
-    let level = if is_reduced { Level::Promises } else { world.get_level() };
+    let level = world.get_level();
     check_history(&world.build_history(), level)?;
     world.observer.check_invariants(level)?;
     liveness?;
