@@ -11,4 +11,4 @@ sent no valid report. The other reports could not exclude it. Repeating it would
 among those that deny it. A writer that relied on its clock here could replace an acknowledged write. A renewal proves nothing either, since the liar can refuse it.
 We built no fix. The file is writable again once the lease ends.
 
-**Test.** The expected failures `takeover_finishes_with_all_reports` and `managed_write_finishes_under_tolerable_faults`.
+**Test.** The expected failure `takeover_finishes_with_all_reports`. The managed seed's schedule has changed since.
