@@ -23,8 +23,9 @@ Bytes on the loopback interface, including the servers' own traffic, on 12 local
 | Round trips of a redirection's first `close`, in simulation | Up to 8, or 14 at first | 1 |
 
 **Costs.** Every save now keeps space until its version expires or is evicted, also a complete one, a locked update and the truncation of a database's journal. A killed writer costs one more version.
-`truncate -s 0` frees space at once only on servers that have just their reserve left. I had assumed that `ENOSPC` implies that state, but a refused 8 MiB upload is discarded and leaves room. On a full grid `command > file` used to fail before the truncation. Now it empties the file and retains the old version,
-and a shell ignores the `ENOSPC` of its last `close`.
+`truncate -s 0` frees space at once only on nearly full servers. I had assumed that `ENOSPC` implies that only the reserve is free, but a refused upload is discarded and leaves room,
+so the truncation retained. A server now also counts for an hour after it has lacked room, while under a tenth of it is free. On a full grid `command > file` used to fail before the truncation. Now it empties the file and retains the old version,
+and its writes fail. Buffering them let `echo` exit with 0, since a shell ignores the `ENOSPC` of its last `close`.
 
 ## Options
 

@@ -113,6 +113,8 @@ pub struct WriteReceipt {
     pub content_id: ContentId,
     /// The parent of `version`, if the commit has retained it. A resolved write reports none.
     pub retained_version: Option<Version>,
+    /// Whether over f servers had no room for more data. A resolved write reports `false`.
+    pub has_full_servers: bool,
 }
 
 impl Edit {

@@ -69,6 +69,7 @@ impl File {
             size,
             content_id,
             retained_version: None,
+            has_full_servers: false,
         }))
     }
 

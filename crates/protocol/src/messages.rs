@@ -327,6 +327,8 @@ pub enum Reply {
         report: AcceptorReport,
         /// Whether the server has room for more data. A writer does not propose what cannot fit.
         has_space: bool,
+        /// Whether the server has recently lacked room, and still has little.
+        is_nearly_full: bool,
         /// The unverified list of the share's applied root, unless it is empty. Only the first
         /// N - W + 1 shares send it, of which every write quorum has one.
         retained_list: Option<Arc<RetainedList>>,

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
+use tokio::time::Instant;
 use truckee_format::{Entropy, FileId, ShareIndex, SigningKey, encode_to_vec};
 use truckee_protocol::machine::share::{Control, ShareHost};
 use truckee_protocol::{ServerId, ServerStatus, SignedPlacement, SignedTombstone};
@@ -32,6 +34,9 @@ use crate::rollback::{
 use crate::scheduler::Scheduler;
 use crate::share_host::read_control;
 use crate::{ServerError, ServerOptions};
+
+/// How long after it has lacked room a server can count as nearly full.
+const NEARLY_FULL_DURATION: Duration = Duration::from_hours(1);
 
 /// The idle shares whose control records stay decoded.
 const MAX_IDLE_SHARES: usize = 2048;
@@ -65,6 +70,8 @@ pub struct Server {
     pub(crate) repair_queue: mpsc::Sender<Arc<HostedShare>>,
     pub(crate) retained_repairs: RetainedRepairs,
     pub(crate) announcements: Announcements,
+    /// When a request last lacked room.
+    last_full_time: Mutex<Option<Instant>>,
     pub(crate) leases: Leases,
     pub(crate) request_queues: RequestQueues,
     pub(crate) delay_budget: DelayBudget,
@@ -118,6 +125,7 @@ impl Server {
             watch_list: WatchList::default(),
             disk_watchdog: DiskWatchdog::new(disk.clone()),
             announcements: Announcements::open(disk.clone())?,
+            last_full_time: Mutex::default(),
             read_quorums: ReadQuorums::open(disk.clone(), &witness_table)?,
             witness_table,
             empty_servers: EmptyServers::open(disk.clone())?,
@@ -313,6 +321,24 @@ impl Server {
     }
 
     pub(crate) fn has_space(&self) -> bool {
-        self.get_status().accepts_new_shares
+        let has_space = self.get_status().accepts_new_shares;
+        if !has_space {
+            self.record_full_disk();
+        }
+        has_space
+    }
+
+    pub(crate) fn record_full_disk(&self) {
+        *self.last_full_time.lock() = Some(Instant::now());
+    }
+
+    /// A refused upload is discarded, so the server has room again when its user empties a file.
+    pub(crate) fn is_nearly_full(&self) -> bool {
+        let was_full =
+            self.last_full_time.lock().is_some_and(|time| time.elapsed() < NEARLY_FULL_DURATION);
+        was_full && {
+            let StoreUsage { capacity_bytes, free_bytes, .. } = self.store.get_usage();
+            free_bytes <= ServerStatus::compute_reserve(capacity_bytes) + capacity_bytes / 10
+        }
     }
 }

@@ -104,7 +104,13 @@ impl History {
             FileRequest::Commit { .. } => finality.map_or(Reply::Done, Reply::Final),
             FileRequest::Promise { ballot, .. } => {
                 report.promised = Some(ballot.clone());
-                Reply::Promised { report, has_space: true, retained_list: None, unix_ms: 0 }
+                Reply::Promised {
+                    report,
+                    has_space: true,
+                    is_nearly_full: false,
+                    retained_list: None,
+                    unix_ms: 0,
+                }
             }
             FileRequest::Propose { .. } | FileRequest::ProposeHashes { .. } => {
                 match (report.latest_root, report.promised) {

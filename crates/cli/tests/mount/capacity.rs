@@ -10,7 +10,7 @@ use truckee_client::Encoding;
 use crate::common::{Grid, generate_data, wait_until};
 use crate::exits::assert_newest_version_is_restorable;
 use crate::harness::{Mount, assert_errno};
-use crate::shell::run_script;
+use crate::shell::{build_script, run_script};
 
 #[test]
 fn full_grid_reports_its_capacity_and_no_free_space() {
@@ -47,7 +47,7 @@ fn full_grid_reports_its_capacity_and_no_free_space() {
 }
 
 #[test]
-fn redirection_on_a_full_grid_is_restorable_and_its_space_can_be_freed() {
+fn redirection_on_a_full_grid_is_restorable_and_ftruncate_frees_space() {
     let grid =
         Grid::start_with_options(&["--servers", "10", "--racks", "10", "--capacity", "90MiB"]);
     let root = grid.run(&["mkdir"]).expect_text();
@@ -63,18 +63,22 @@ fn redirection_on_a_full_grid_is_restorable_and_its_space_can_be_freed() {
     write_file(0).unwrap();
     assert_errno((1..1000).try_for_each(write_file), Errno::NOSPC);
     let target = format!("{root}/0");
-    // A shell ignores the error of its last `close`.
-    for script in ["echo new > 0 || true", ": > 0"] {
-        run_script(&mount.get_path(""), script);
-        assert!(grid.run(&["get", &target, "-"]).expect_bytes().len() <= "new\n".len());
+    for (script, expected) in [("echo new > 0", "new\n"), (": > 0", "")] {
+        let output = build_script("sh", &mount.get_path(""), script).output().unwrap();
+        grid.assert_contents(
+            &target,
+            if output.status.success() { expected.as_bytes() } else { b"" },
+        );
         assert_newest_version_is_restorable(&grid, &target, &data.repeat(4));
     }
+    grid.run(&["version", "delete", &target, "--all"]).expect_text();
+    wait_until("the refused upload is discarded", || {
+        statvfs(mount.get_path("")).unwrap().f_bavail > 0
+    });
     run_script(&mount.get_path(""), "truncate -s 0 0");
     grid.assert_contents(&target, b"");
-    // A refused upload may have left enough space for that truncation to retain its parent.
-    grid.run(&["version", "delete", &target, "--all"]).expect_text();
     wait_until("the space is free", || {
-        let status = rustix::fs::statvfs(mount.get_path("")).unwrap();
+        let status = statvfs(mount.get_path("")).unwrap();
         status.f_bavail * status.f_frsize > 3 * data.len() as u64
     });
     write_file(1000).unwrap();

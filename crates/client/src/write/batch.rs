@@ -39,6 +39,7 @@ impl QueuedEdit {
 pub(super) struct DecidedBatch {
     pub(super) root: Arc<SignedRoot>,
     retained_version: Option<Version>,
+    has_full_servers: bool,
     /// Each edit's caller, and the file's size after that edit.
     callers: Vec<(oneshot::Sender<Result<WriteReceipt>>, u64)>,
 }
@@ -55,6 +56,7 @@ impl DecidedBatch {
                     size,
                     content_id,
                     retained_version: self.retained_version,
+                    has_full_servers: self.has_full_servers,
                 }),
                 Err(cause) => Err(Error::Indeterminate { pending, cause: cause.clone() }),
             });
@@ -277,7 +279,13 @@ impl<'a> Batch<'a> {
             .inspect(|list| self.context.history.remember_list(&root, list));
         let retained_version = head.filter(|_| body.retains_parent()).map(|head| head.version);
         let callers = self.edits.drain(..).map(|queued| queued.sender).zip(sizes).collect();
-        self.driver.acknowledge_batch(DecidedBatch { root, retained_version, callers });
+        let has_full_servers = self.driver.has_full_servers();
+        self.driver.acknowledge_batch(DecidedBatch {
+            root,
+            retained_version,
+            has_full_servers,
+            callers,
+        });
         Ok(())
     }
 

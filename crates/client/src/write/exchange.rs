@@ -1,6 +1,6 @@
 //! Sends the requests of one round of the writer machine, and authenticates the replies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -51,6 +51,7 @@ pub(super) struct Exchange {
     reserve_shares: ShareSet,
     /// The clock of each share that has promised.
     times_ms: BTreeMap<ShareIndex, u64>,
+    nearly_full_shares: BTreeSet<ShareIndex>,
 }
 
 impl Exchange {
@@ -79,6 +80,7 @@ impl Exchange {
             cached_tree_root: None,
             reserve_shares: ShareSet::default(),
             times_ms: BTreeMap::new(),
+            nearly_full_shares: BTreeSet::new(),
         }
     }
 
@@ -192,13 +194,17 @@ impl Exchange {
         host: &mut Host,
     ) -> Event {
         match (reply, &self.ballot) {
-            (Reply::Promised { mut report, has_space, retained_list, unix_ms }, Some(ballot))
-                if self.remote.authenticate_report(&report, Some(ballot)) =>
-            {
+            (
+                Reply::Promised { mut report, has_space, is_nearly_full, retained_list, unix_ms },
+                Some(ballot),
+            ) if self.remote.authenticate_report(&report, Some(ballot)) => {
                 let history = &host.context.history;
                 if let Some((root, list)) = report.latest_root.as_ref().zip(retained_list) {
                     history.remember_list(root, &list);
                 }
+                self.nearly_full_shares.extend(is_nearly_full.then_some(index));
+                host.has_nearly_full_servers = self.nearly_full_shares.len()
+                    > self.round.get_placement().encoding.tolerated_liars();
                 self.times_ms.insert(index, unix_ms);
                 let times_ms = self.times_ms.values().copied().collect();
                 if let Some(time) = compute_median_time(&self.round.get_placement(), times_ms) {

@@ -106,6 +106,8 @@ pub(super) struct Host {
     pub(super) precondition: Option<VersionPrecondition>,
     pub(super) contention: Contention,
     pub(super) authorship: Authorship,
+    /// Whether over f promises of the last ballot have reported that.
+    pub(super) has_nearly_full_servers: bool,
     /// Whether all edits of the latest batch may use a full server's reserve.
     pub(super) uses_reserve: bool,
     /// The empty bodies that this writer has generated for the latest such version.
@@ -121,6 +123,7 @@ impl Host {
             precondition: None,
             contention: Contention::default(),
             authorship: Authorship::default(),
+            has_nearly_full_servers: false,
             uses_reserve: false,
             empty_bodies: Vec::new(),
             proved_tree: None,

@@ -60,6 +60,11 @@ impl Authorship {
 }
 
 impl Driver {
+    pub(super) fn has_full_servers(&self) -> bool {
+        let placement = self.host.context.remote.get_placement();
+        self.machine.get_session().is_some_and(|session| session.has_full_servers(&placement))
+    }
+
     /// Returns whether `edit`, which is a part of `plan`, retains `head`.
     pub(super) fn should_retain(&self, head: &SignedRoot, plan: &Plan, edit: &Edit) -> bool {
         let is_requested = match edit.retention {
@@ -69,14 +74,12 @@ impl Driver {
             }
             Retention::Always => true,
         };
-        let has_full_servers = || {
-            let placement = self.host.context.remote.get_placement();
-            self.machine.get_session().is_some_and(|session| session.has_full_servers(&placement))
-        };
         is_requested
             && plan.count_replaced_bytes() > 0
             && !self.host.context.settings.get_retention().is_zero()
-            && !(edit.frees_space_if_full && edit.ends_at_size_zero() && has_full_servers())
+            && !(edit.frees_space_if_full
+                && edit.ends_at_size_zero()
+                && (self.host.has_nearly_full_servers || self.has_full_servers()))
     }
 
     /// Returns the list that follows that of `head`: after `change`, or else with `head` retained.

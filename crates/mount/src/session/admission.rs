@@ -142,6 +142,9 @@ impl State {
             return Err(Errno::ENOTCONN.into());
         }
         self.check_writer(handle)?;
+        if matches!(change, Change::Write(_)) && self.get_descriptor(handle)?.lacks_space {
+            return Err(Errno::ENOSPC.into());
+        }
         if !matches!(change, Change::Attributes(_))
             && let Some(reason) = self.find_lost_lock(handle)
         {

@@ -37,6 +37,7 @@ pub(super) struct Commit {
     pub(super) status: FileStatus,
     /// The contents that the batch was applied to, if they are known.
     pub(super) parent: Option<ContentId>,
+    pub(super) has_full_servers: bool,
 }
 
 pub(super) enum AttemptError {
@@ -182,12 +183,12 @@ impl Attempt {
                 (self.pending, self.is_conditional) = (None, was_conditional);
             }
         }
-        let WriteReceipt { version, size, content_id, .. } = match receipt {
+        let WriteReceipt { version, size, content_id, has_full_servers, .. } = match receipt {
             Some(receipt) => receipt,
             None => self.send_edit(write_back).await?,
         };
         let status = FileStatus { version, size, content_id, ..self.base.clone() };
-        Ok(Commit { parent: self.find_parent_contents(&status).await, status })
+        Ok(Commit { parent: self.find_parent_contents(&status).await, status, has_full_servers })
     }
 
     async fn send_edit(&mut self, write_back: &WriteBack) -> Result<WriteReceipt, AttemptError> {

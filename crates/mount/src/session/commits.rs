@@ -167,7 +167,8 @@ impl State {
     }
 
     /// Moves the base to `commit`, the result of the first batch.
-    fn record_commit(&mut self, attempt: &Attempt, Commit { status, parent }: Commit) {
+    fn record_commit(&mut self, attempt: &Attempt, commit: Commit) {
+        let Commit { status, parent, has_full_servers } = commit;
         let mut batch = self.queue.batches.pop_front().expect("an attempt keeps its batch");
         let file_id = self.get_file_id();
         if let Some(parent) = parent {
@@ -189,7 +190,7 @@ impl State {
             self.mark_leases_lost("conflict: another client has changed the file");
         }
         self.base = status;
-        self.record_saved_version(&batch);
+        self.record_saved_version(&batch, has_full_servers);
         if has_own_parent {
             self.advance_pages(attempt.base.content_id, &batch);
         } else {

@@ -79,6 +79,9 @@ pub(crate) struct Descriptor {
     pub(super) retention: RetentionTracker,
     /// The last version that has its changes, other than appends without a lease.
     pub(super) saved_version: Option<Revision>,
+    /// Whether its `O_TRUNC` was committed alone on full servers. Its writes then fail at once, because a
+    /// shell ignores the error of a redirection's last `close`.
+    pub(super) lacks_space: bool,
     /// Whether its `O_TRUNC` found the file empty and is not acknowledged yet. Its first change then
     /// starts the rewrite.
     pub(super) has_deferred_rewrite: bool,
@@ -122,6 +125,7 @@ impl Descriptor {
             killed_holder_pid: None,
             retention: RetentionTracker::default(),
             saved_version: None,
+            lacks_space: false,
             has_deferred_rewrite: false,
             is_blind_writer: false,
             is_closed_by_opener: false,

@@ -11,7 +11,7 @@ use super::batch::{Batch, BatchKind};
 use super::descriptor::Revision;
 use super::event::Change;
 use super::state::State;
-use crate::write::retention::{DescriptorKind, DestructiveChange};
+use crate::write::retention::{DescriptorKind, DestructiveChange, ParentRetention};
 
 impl Change {
     /// Returns how it removes bytes from a file of `size` bytes, of which the first `inherited_size` may
@@ -49,10 +49,14 @@ impl State {
     }
 
     /// Follows the commit of `batch`, whose result is the base.
-    pub(super) fn record_saved_version(&mut self, batch: &Batch) {
+    pub(super) fn record_saved_version(&mut self, batch: &Batch, has_full_servers: bool) {
+        let lacks_space =
+            has_full_servers && self.base.size == 0 && batch.retention == ParentRetention::Always;
         let saved_version = Some(Revision::from(&self.base));
         for handle in batch.writers.keys().filter(|_| batch.kind >= BatchKind::Positional) {
-            self.descriptors.entry(*handle).and_modify(|it| it.saved_version = saved_version);
+            self.descriptors
+                .entry(*handle)
+                .and_modify(|it| (it.saved_version, it.lacks_space) = (saved_version, lacks_space));
         }
     }
 
@@ -65,6 +69,7 @@ impl State {
             size,
             content_id,
             retained_version: None,
+            has_full_servers: false,
         })
     }
 }

@@ -127,10 +127,8 @@ fn redirection_that_fails_on_full_servers_retains_the_old_version() {
         let shell = Process::new(&volume, SURVIVOR_PID);
         let output = shell.open_file("file", O_WRONLY | O_TRUNC).await.unwrap();
         output.flush_file().await.unwrap();
-        assert_eq!(
-            output.write_bytes(0, "new").await.and(output.close_file().await),
-            Err(Errno::ENOSPC)
-        );
+        assert_eq!(output.write_bytes(0, "new").await, Err(Errno::ENOSPC));
+        output.close_file().await.unwrap();
         sleep(5 * SECOND).await;
         assert_eq!(read_versions(mounts, "file").await, ["old"]);
     });

@@ -86,9 +86,16 @@ impl Server {
                 })
             }
             (response, _) => {
-                self.request_metrics.count_response(&response);
+                self.record_response(&response);
                 Outcome::Ready(response)
             }
+        }
+    }
+
+    fn record_response(&self, response: &Response) {
+        self.request_metrics.count_response(response);
+        if matches!(response, Err(Refusal::DiskFull)) {
+            self.record_full_disk();
         }
     }
 
@@ -100,7 +107,7 @@ impl Server {
         let (server, start_time) = (self.clone(), Instant::now());
         let count_response = move |response: &Response| {
             server.request_metrics.durable_latency.record_latency(start_time.elapsed());
-            server.request_metrics.count_response(response);
+            server.record_response(response);
         };
         Outcome::Pending(response.inspect(count_response).boxed())
     }
@@ -130,7 +137,7 @@ impl Server {
                 Box::pin(self.vote_in_recovery(&hosted, request)).await
             }
         };
-        self.request_metrics.count_response(&response);
+        self.record_response(&response);
         response
     }
 }

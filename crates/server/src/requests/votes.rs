@@ -29,6 +29,7 @@ impl LockedShare<'_> {
         Ok(self.answer_durably(Reply::Promised {
             report,
             has_space: self.server.has_space(),
+            is_nearly_full: self.server.is_nearly_full(),
             retained_list: self.select_promised_list(),
             unix_ms: self.server.options.get_unix_ms(),
         }))

@@ -118,7 +118,6 @@ impl CommandClient {
     /// Restores or purges a random entry of the trash of `parent`.
     async fn change_trash(&self, parent: &OpenDirectory, random: &mut Random) -> Result<()> {
         let trash = parent.1.list_trash().await.map_err(convert_error)?;
-        // The model lacks a mount's copies of replaced versions.
         let trashed = random.find_item(&trash).ok_or(Errno::NOENT)?;
         let object = fetch_object_id(&parent.1, &trashed.entry).await.map_err(convert_error)?;
         let build_call = match (random.generate_bool(50), trashed.entry.is_link()) {

@@ -98,7 +98,13 @@ impl Model {
             }
             FileRequest::Promise { epoch, ballot } => {
                 let report = share.get_machine().promise_ballot(*epoch, ballot)?;
-                Ok(Reply::Promised { report, has_space: true, retained_list: None, unix_ms: 0 })
+                Ok(Reply::Promised {
+                    report,
+                    has_space: true,
+                    is_nearly_full: false,
+                    retained_list: None,
+                    unix_ms: 0,
+                })
             }
             FileRequest::Propose { epoch, parent, proposal, .. } => {
                 parent.iter().try_for_each(|root| share.get_machine().record_root(root))?;

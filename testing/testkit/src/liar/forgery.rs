@@ -359,8 +359,13 @@ impl Forgery {
             let (promised, applied_version) = (Some(ballot.clone()), Version(u64::MAX));
             let report =
                 AcceptorReport { promised, latest_root, applied_version, ..Default::default() };
-            *response =
-                Ok(Reply::Promised { report, has_space: true, retained_list: None, unix_ms: 0 });
+            *response = Ok(Reply::Promised {
+                report,
+                has_space: true,
+                is_nearly_full: false,
+                retained_list: None,
+                unix_ms: 0,
+            });
         } else if let Some(report) = response.as_mut().ok().and_then(get_report) {
             (report.promised, report.accepted, report.fast_votes) = Default::default();
         } else if let (Err(_), Some(reply)) = (&response, self.build_acknowledgement()) {

@@ -338,6 +338,7 @@ fn lease_taken_while_promisers_catch_up_is_reported_as_a_lease() {
                         Outcome::Ready(Ok(Reply::Promised {
                             report,
                             has_space: true,
+                            is_nearly_full: false,
                             retained_list: None,
                             unix_ms: 0,
                         }))
