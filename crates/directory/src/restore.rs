@@ -148,3 +148,44 @@ impl Directory {
         Ok(trash.into_iter().map(build_item).collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use truckee_testkit::{SimulatedGrid, run_simulation};
+
+    use crate::tree::Tree;
+    use crate::{Attributes, Directories, FileKind, Precondition};
+
+    /// Only mounts of earlier releases have stored copies.
+    #[test]
+    fn restored_tree_leaves_a_copy_in_the_trash() {
+        run_simulation(Box::pin(async {
+            let grid = SimulatedGrid::start(Default::default());
+            let directories = Directories::new((*grid.create_client()).clone(), Default::default());
+            let attributes = Attributes::new(FileKind::Directory);
+            let root = directories.create_root(attributes).await.unwrap();
+            let (_, queue) = root.create_directory(b"queue", attributes).await.unwrap();
+            for name in [b"done", b"copy"] {
+                queue.create_file(name, Attributes::new(FileKind::File), "1").await.unwrap();
+                queue.remove_file(name, Precondition::Any).await.unwrap();
+            }
+            let mut trashed = queue
+                .list_trash()
+                .await
+                .unwrap()
+                .into_iter()
+                .find(|it| it.entry.name == b"copy")
+                .unwrap();
+            let (id, sealer) = (trashed.id, queue.get_sealer().unwrap().clone());
+            trashed.is_copy = true;
+            let mark_as_copy = move |tree: &mut Tree| tree.put_trashed_entry(&trashed, &sealer);
+            queue.apply_change(mark_as_copy).await.unwrap();
+            root.remove_directory(b"queue").await.unwrap();
+
+            root.restore_tree(root.list_trash().await.unwrap()[0].id, b"queue").await.unwrap();
+            let entries = queue.list_entries(b"", 9).await.unwrap();
+            assert_eq!(Vec::from_iter(entries.into_iter().map(|entry| entry.name)), [b"done"]);
+            queue.restore_entry(id, b"copy").await.unwrap();
+        }));
+    }
+}
