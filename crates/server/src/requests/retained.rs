@@ -72,6 +72,11 @@ impl LockedShare<'_> {
         staging_id: StagingId,
         version: Version,
     ) -> Answered {
+        if self.store.get_retained_root(version).is_some()
+            && self.build_retention_report().missing_versions.contains(&version)
+        {
+            return Err(Refusal::Damaged);
+        }
         // The root that retains the applied version may arrive only with the proposal.
         let is_applied = version == self.store.get_applied_version() && !self.is_behind();
         let base = if is_applied { StagingBase::Applied } else { StagingBase::Retained(version) };

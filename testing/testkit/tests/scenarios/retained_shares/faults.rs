@@ -1,12 +1,14 @@
 //! Retained versions survive lost racks, liars, restarts, outages, rot and full disks.
 
 use tokio::time::{Instant, sleep};
-use truckee_client::{Edit, Version};
+use truckee_client::{Edit, Error, Retention, Version};
 use truckee_quorum::RemoteFile;
 use truckee_testkit::{Lie, PowerLoss, run_simulation};
 
 use super::fixture::{FILE_BYTES, Fixture, SETTLING_TIME, SWEEP_TIME};
-use crate::support::{KIB, MIB, RACK_COUNTS, reopen_file, start_grid, wait_until_current};
+use crate::support::{
+    KIB, MIB, RACK_COUNTS, assert_contents, reopen_file, start_grid, wait_until_current,
+};
 
 #[test]
 fn acknowledged_versions_survive_a_power_loss_and_then_two_racks() {
@@ -194,5 +196,21 @@ fn fetch_of_a_replaced_list_does_not_wait_for_silent_servers() {
             remote.fetch_retained_list(&root, SETTLING_TIME).await.unwrap_err();
             assert!(start_time.elapsed() < SETTLING_TIME);
         }
+    });
+}
+
+#[test]
+fn version_that_is_known_to_be_damaged_cannot_replace_the_latest() {
+    run_simulation(async {
+        let fixture = Fixture::start(10).await;
+        let edit = Edit::new().set_size(0).retain_parent(Retention::Always);
+        fixture.file.commit(edit).await.unwrap();
+        sleep(SETTLING_TIME).await;
+        fixture.holders[..8].iter().for_each(|server| fixture.rot_records(*server));
+        sleep(5 * SWEEP_TIME).await;
+        fixture.file.write(0, "latest").await.unwrap();
+        let result = fixture.file.restore_version(Version(1), Edit::new()).await;
+        assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+        assert_contents(&fixture.file, b"latest").await;
     });
 }
