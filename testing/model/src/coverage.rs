@@ -81,9 +81,25 @@ pub enum Milestone {
     FinalWrite,
     /// A writer replaced its own proposal, which full disks had refused.
     Withdrawal,
+    /// A share copied a retained version that it had missed.
+    RetainedVersionFetched,
+    /// A share freed a retained version at its expiry.
+    RetainedVersionExpired,
+    /// A former member freed a share that had a retained version.
+    RetainedVersionReleased,
 }
 
 impl Milestone {
+    /// Returns whether only a scenario that retains versions reaches the milestone.
+    pub fn needs_retention(self) -> bool {
+        matches!(
+            self,
+            Self::RetainedVersionFetched
+                | Self::RetainedVersionExpired
+                | Self::RetainedVersionReleased
+        )
+    }
+
     /// Returns whether only a scenario with restarts reaches the milestone.
     pub fn needs_restart(self) -> bool {
         matches!(

@@ -45,7 +45,9 @@ impl Model {
         root: &SignedRoot,
     ) -> bool {
         let shares = self.get_placement(id).get_all_shares();
-        root.size == 0 || self.has_suppliers(state, id, shares, |share| holds_version(share, root))
+        root.size == 0
+            || root.deleted
+            || self.has_suppliers(state, id, shares, |share| holds_version(share, root))
     }
 
     pub(crate) fn can_fetch_proposal(
@@ -71,7 +73,7 @@ impl Transition<'_> {
             .chain(std::iter::once(&control.placement))
             .map(|source| get_placement_id(source));
         require(sources.any(|id| self.model.can_fetch_version(self.state, id, &root)))?;
-        require(root.size == 0 || share.has_space(root.version))?;
+        require(root.size == 0 || root.deleted || share.has_space(root.version))?;
         // A certificate carries its parent's root, which a server applies first.
         let held_version = share.accepted.as_ref().map(|held| held.body.version);
         let pinned_parent = held_version
@@ -81,12 +83,8 @@ impl Transition<'_> {
                     && version.get_next() == root.version
             })
             .or(share.pinned_parent);
-        let share = MemoryShare {
-            applied_root: Some(root),
-            accepted: None,
-            pinned_parent,
-            ..share.clone()
-        };
+        let mut share = MemoryShare { pinned_parent, ..share.clone() };
+        self.model.install_root(self.state, &mut share, &root);
         self.log_share(server, store_share(share));
         Some(())
     }

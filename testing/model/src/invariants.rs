@@ -25,6 +25,9 @@ pub enum Property {
     /// lie, were wiped or rolled back, or are lost count against that margin. With full disks, a version
     /// that is only returned needs k + f - L shares.
     Durability,
+    /// Promise 1: so do W - L shares of each version that it retains, until a later root drops that
+    /// version or two honest servers' clocks have passed its expiry.
+    RetainedDurability,
     /// Promise 1: no read in any epoch misses a version from which a writer may report an outcome.
     Freshness,
     /// No read misses a version that a reader has returned.
@@ -119,7 +122,10 @@ impl Model {
             if history.placements.iter().any(|id| self.can_read_miss_root(state, *id, root)) {
                 return Some(state.visibility.property);
             }
-            (!self.is_durable(state)).then_some(Property::Durability)
+            if !self.is_durable(state) {
+                return Some(Property::Durability);
+            }
+            (!self.are_retained_versions_durable(state)).then_some(Property::RetainedDurability)
         })
     }
 
@@ -227,19 +233,24 @@ impl Model {
         max_count: u8,
         is_holder: HolderPredicate,
     ) -> bool {
-        let quorums = state.history.placements.iter().map(|id| self.placements[*id].quorums);
-        let counts = quorums.map(|it| it.write.min(max_count).saturating_sub(it.two_rack_shares));
-        let required_count = counts.min();
+        let required_count = self.compute_required_share_count(state, max_count);
         let mut roots = state.history.roots.iter().filter(|root| root.version >= version);
         roots.any(|root| {
             root.deleted
                 || root.size == 0
-                || Some(self.count_durable_shares(state, root, is_holder) as u8) >= required_count
+                || self.count_durable_shares(state, root, is_holder) >= required_count
         })
     }
 
+    /// Returns W or `max_count`, less the shares in two racks, in the placement where that is lowest.
+    pub(crate) fn compute_required_share_count(&self, state: &State, max_count: u8) -> usize {
+        let quorums = state.history.placements.iter().map(|id| self.placements[*id].quorums);
+        let counts = quorums.map(|it| it.write.min(max_count).saturating_sub(it.two_rack_shares));
+        counts.min().unwrap_or(0).into()
+    }
+
     /// Counts the share indexes of `root` that outlive a power loss and the worst pair of racks.
-    fn count_durable_shares(
+    pub(crate) fn count_durable_shares(
         &self,
         state: &State,
         root: &SignedRoot,

@@ -145,7 +145,7 @@ impl History {
                     shared_ballot: None,
                     leases: Default::default(),
                     finality,
-                    retention: Default::default(),
+                    retention: self.forge_retention_report(),
                 });
                 Reply::PeerShare { report, sync_state: SyncState::Synced, caller_position: None }
             }

@@ -31,6 +31,7 @@ mod progress;
 mod random;
 mod ranges;
 mod records;
+mod retention;
 mod run;
 mod scenario;
 mod servers;

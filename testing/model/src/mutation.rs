@@ -159,4 +159,20 @@ pub enum Mutation {
     NoHashVotes,
     /// An audit takes W acceptances of a fast proposal for its decision.
     AuditNeedsOnlyAcceptances,
+    /// A deletion or truncation that retains its parent needs only that parent's root.
+    RetentionWithoutParent,
+    /// A catch-up frees the applied version although the new root lists it.
+    CatchUpDropsAppliedVersion,
+    /// A catch-up frees the accepted proposal although the new root lists its version.
+    CatchUpDropsAcceptedVersion,
+    /// A former member frees its data once its successors have the latest version.
+    ReleaseIgnoresRetainedVersions,
+    /// A former member frees its data once the file is deleted.
+    ReleaseAtDeletion,
+    /// A former member takes a version that over f members lack for unrecoverable.
+    MissingVersionIsUnrecoverable,
+    /// A share frees a retained version by its own clock alone.
+    ExpiryByOwnClock,
+    /// A share frees a retained version by the clocks of over f peers, against its own.
+    ExpiryByPeerClocks,
 }

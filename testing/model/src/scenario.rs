@@ -85,6 +85,10 @@ pub struct Scenario {
     pub has_deletion: bool,
     /// Whether that write only truncates the file to size 0.
     pub truncates_instead: bool,
+    /// Whether writes retain their parents, except each writer's third to last.
+    pub retains_versions: bool,
+    /// The servers whose clocks are past the expiry of every retained version. Two honest ones end it.
+    pub expired_clock_servers: Vec<usize>,
     /// The number of reads by one reader, which remembers nothing between them.
     pub read_count: u8,
     /// The number of reads by the first writer's client, which knows its own proposal and roots. If

@@ -106,6 +106,7 @@ impl Transition<'_> {
             ServerStep::ReceiveForgery(position) => self.forge_certificates(server, position)?,
             ServerStep::CatchUp => self.catch_up(server)?,
             ServerStep::Reconnect => unreachable!("a server with a share is not silent"),
+            ServerStep::FetchRetainedVersion => self.fetch_retained_version(server)?,
             ServerStep::SyncLog => {
                 require(node.synced_share.is_some())?;
                 self.sync_log(server);

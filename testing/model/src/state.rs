@@ -155,6 +155,7 @@ impl State {
         for &server in &model.placements[0].members {
             let mut share = MemoryShare::new(model.get_placement(0), model.servers[server].index);
             share.full_version = model.get_full_version(server);
+            share.unix_ms = model.get_unix_ms(server);
             let last_incarnation = share.control.incarnation;
             let share = (!model.servers[server].is_liar).then(|| store_share(share));
             nodes[server] =

@@ -2,7 +2,7 @@
 
 use truckee_protocol::MembershipState;
 use truckee_protocol::machine::Timer;
-use truckee_protocol::machine::share::ShareHost;
+use truckee_protocol::machine::share::{MemoryShare, ShareHost};
 
 use crate::drivers::{Channel, Fetch, Process};
 use crate::liars::{EMPTY_LIE, Lie};
@@ -52,6 +52,7 @@ pub(crate) enum ServerStep {
     /// Receives a forged certificate for the proposal at this position of the history.
     ReceiveForgery(usize),
     CatchUp,
+    FetchRetainedVersion,
     SyncLog,
     /// Loses the share: an empty disk, an expired creation, or one that never arrived.
     Wipe,
@@ -83,8 +84,15 @@ impl Model {
     pub(crate) fn needs_repair(&self, state: &State, server: usize) -> bool {
         match self.get_membership_state(state, server) {
             Some(MembershipState::Joining | MembershipState::Voting) => {
+                // A sweep inspects the peers at any time, which matters only to an expiry.
+                let may_expire = |share: &MemoryShare| {
+                    !self.scenario.expired_clock_servers.is_empty()
+                        && !share.build_retention_report().stored_versions.is_empty()
+                };
                 !self.is_voting(state, server)
-                    || state.get_share(server).is_some_and(ShareHost::lacks_finality)
+                    || state
+                        .get_share(server)
+                        .is_some_and(|it| it.lacks_finality() || may_expire(it))
             }
             Some(MembershipState::Target) => {
                 state.get_share(server).is_some_and(|share| !share.is_synced())
@@ -103,6 +111,7 @@ impl Model {
         let can_roll_back = state.rollback_count < scenario.rollback_count;
         let steps = [
             (!state.history.roots.is_empty(), ServerStep::CatchUp),
+            (scenario.retains_versions, ServerStep::FetchRetainedVersion),
             (count_nodes(|node| node.was_wiped) < scenario.wipe_count, ServerStep::Wipe),
             (count_nodes(|node| node.is_lost) < scenario.loss_count, ServerStep::Die),
             (can_lose_power, ServerStep::SyncLog),

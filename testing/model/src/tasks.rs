@@ -43,11 +43,14 @@ impl Model {
         }
         let (placement, index) = (self.get_placement(id), self.servers[server].index);
         let claims = lie.map(|position| position.map(|position| &state.history.requests[position]));
-        self.answers.get_or_compute((request, id, index, claims), || {
-            let response =
-                state.history.forge_response(request.get_content(), placement, index, lie);
-            Answer { response: Message::from_content(response), share: None }
-        })
+        self.answers.get_or_compute(
+            (request, id, index, claims, state.history.forge_retention_report()),
+            || {
+                let response =
+                    state.history.forge_response(request.get_content(), placement, index, lie);
+                Answer { response: Message::from_content(response), share: None }
+            },
+        )
     }
 }
 
@@ -128,6 +131,7 @@ impl Transition<'_> {
                 member.incarnation,
                 share.boot_id,
             );
+            share.unix_ms = model.get_unix_ms(server);
             let node = self.state.get_node_mut(server);
             node.last_incarnation = member.incarnation;
             node.share = (!model.servers[server].is_liar).then(|| store_share(share));

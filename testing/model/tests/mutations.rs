@@ -24,6 +24,24 @@ fn random_runs_catch_every_mutation() {
 }
 
 #[test]
+fn each_retention_rule_is_needed_for_durability() {
+    use Mutation::*;
+    for mutation in [
+        RetentionWithoutParent,
+        CatchUpDropsAppliedVersion,
+        CatchUpDropsAcceptedVersion,
+        ReleaseIgnoresRetainedVersions,
+        ReleaseAtDeletion,
+        MissingVersionIsUnrecoverable,
+        ExpiryByOwnClock,
+        ExpiryByPeerClocks,
+    ] {
+        let property = find_property(|_| build_mutated_scenario(mutation));
+        assert_eq!(property, Some(Property::RetainedDurability), "{mutation:?}");
+    }
+}
+
+#[test]
 fn exhaustive_search_catches_mutations() {
     for (name, mutation) in [
         ("classic-race", Mutation::TakeoverDiscardsEarly),

@@ -33,12 +33,13 @@ fn check_randomly(name: &str, seed_count: u64, expected_milestones: &[Milestone]
     assert_reached(name, coverage, expected_milestones);
 }
 
-/// Returns the milestones that need no restart, false holder, forgery or withdrawal, except `excluded`.
+/// Returns the milestones that need no restart, retention, false holder, forgery or withdrawal, except `excluded`.
 fn list_milestones_except(excluded: &[Milestone]) -> Vec<Milestone> {
     let milestones = Milestone::value_variants().iter().copied();
     milestones
         .filter(|milestone| {
             !milestone.needs_restart()
+                && !milestone.needs_retention()
                 && ![ReadAwaitedServers, FalseHolder, ForgedCertificate, Withdrawal]
                     .contains(milestone)
                 && !excluded.contains(milestone)
@@ -196,6 +197,21 @@ fn full_disks_leave_a_file_readable_and_deletable() {
 #[test]
 fn truncation_may_follow_a_version_that_full_disks_lack() {
     check_randomly("truncations", 3000, &[Recovery, Conflict, FinalWrite]);
+}
+
+#[test]
+fn retained_versions_stay_durable_until_they_are_dropped_or_expire() {
+    check_exhaustively("retention", &[Recovery, Deletion, RetainedVersionFetched]);
+    let milestones = [
+        RetainedVersionFetched,
+        RetainedVersionExpired,
+        RetainedVersionReleased,
+        Deletion,
+        CertifiedRoot,
+        SecondMove,
+        FinalWrite,
+    ];
+    check_randomly("retained-versions", 6000, &milestones);
 }
 
 #[test]

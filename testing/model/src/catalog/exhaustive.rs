@@ -52,6 +52,13 @@ pub fn list_exhaustive_scenarios() -> Vec<(&'static str, Scenario)> {
             },
         ),
         ("move", add_release(add_creator(1, majority()))),
+        (
+            "retention",
+            add_retention(Scenario {
+                has_deletion: true,
+                ..add_writers(&[(2, 0), (1, 1)], majority())
+            }),
+        ),
         ("power-loss", Scenario { power_loss_count: 1, ..add_creator(2, fast()) }),
         (
             "rollback-1-of-6",
@@ -89,6 +96,7 @@ pub fn list_large_exhaustive_scenarios() -> Vec<(&'static str, Scenario)> {
             Scenario { wipe_count: 1, loss_count: 1, ..add_creator_and_rival(build_grid(2, 5, 1)) },
         ),
         ("move-with-liar", add_move(&[0], add_creator(1, fast()))),
+        ("retention-and-move", add_retention(add_release(add_creator(2, majority())))),
         ("classic-move", add_release(add_creator(1, build_majority_grid()))),
         ("classic-move-1-of-4", add_move(&[0], add_creator(1, build_grid(1, 4, 0)))),
         ("classic-versions-and-read", Scenario { read_count: 1, ..add_creator(2, classic()) }),

@@ -34,6 +34,10 @@ fn add_fast_bodies(grid: Scenario) -> Scenario {
     Scenario { bodies: Bodies::Fast, ..grid }
 }
 
+fn add_retention(grid: Scenario) -> Scenario {
+    Scenario { retains_versions: true, ..grid }
+}
+
 /// The creator writes `write_count` versions.
 fn add_creator(write_count: u8, grid: Scenario) -> Scenario {
     Scenario { writers: vec![(write_count, 0)], has_creator: true, ..grid }

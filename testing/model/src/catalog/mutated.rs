@@ -142,6 +142,33 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
         SyncSkipsConfirmation => {
             add_rollbacks(1, add_creator(1, add_fast_bodies(build_grid(2, 8, 1))))
         }
+
+        RetentionWithoutParent => Scenario {
+            writers: vec![(1, 4), (1, 4)],
+            has_deletion: true,
+            ..add_retention(add_full_disks(2, 1, add_fast_bodies(majority)))
+        },
+        CatchUpDropsAppliedVersion => Scenario {
+            recovery_count: 3,
+            read_count: 4,
+            has_deletion: true,
+            ..add_retention(add_full_disks(2, 2, add_creator(2, add_fast_bodies(majority))))
+        },
+        CatchUpDropsAcceptedVersion => Scenario {
+            recovery_count: 3,
+            read_count: 4,
+            ..add_retention(add_full_disks(1, 1, add_creator(2, add_fast_bodies(majority))))
+        },
+        ReleaseIgnoresRetainedVersions | MissingVersionIsUnrecoverable | ReleaseAtDeletion => {
+            Scenario {
+                has_release: true,
+                has_deletion: mutation == ReleaseAtDeletion,
+                ..add_retention(add_move(&[0, 1], add_creator(2, add_fast_bodies(majority))))
+            }
+        }
+        ExpiryByOwnClock | ExpiryByPeerClocks => {
+            Scenario { expired_clock_servers: vec![0], ..add_retention(add_creator(2, fast)) }
+        }
     };
     Scenario { mutation: Some(mutation), ..scenario }
 }

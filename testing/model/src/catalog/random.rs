@@ -12,7 +12,7 @@ use crate::{Availability, Bodies, Move, Rollbacks, Scenario};
 pub type ScenarioBuilder = fn(u64) -> Scenario;
 
 /// The named families of random scenarios.
-pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 20] = [
+pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 21] = [
     ("small-grids", build_small_scenario),
     ("4-racks", |seed| build_default_scenario(4, seed)),
     ("5-racks", |seed| build_default_scenario(5, seed)),
@@ -30,6 +30,7 @@ pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 20] = [
     ("legacy-proposals", |seed| Scenario { bodies: Bodies::Legacy, ..draw_any_scenario(seed) }),
     ("drains", build_drain_scenario),
     ("replacements", |seed| Scenario { replaces_retired_shares: true, ..draw_any_scenario(seed) }),
+    ("retained-versions", build_retention_scenario),
     ("full-disks", build_full_disk_scenario),
     ("truncations", |seed| Scenario {
         has_deletion: true,
@@ -295,5 +296,27 @@ fn build_drain_scenario(seed: u64) -> Scenario {
         expected_availability: Some(Availability::Readable),
         racks,
         ..build_grid(3, 10, 2)
+    }
+}
+
+/// Writes retain their parents amid any faults. No clock, one clock or all are past the expiry.
+fn build_retention_scenario(seed: u64) -> Scenario {
+    let mut generator = Xoshiro256PlusPlus::seed_from_u64(seed.rotate_left(16));
+    let builders = [
+        draw_any_scenario,
+        build_power_loss_scenario,
+        build_rollback_scenario,
+        build_full_disk_scenario,
+    ];
+    let scenario = builders[generator.random_range(0..builders.len())](seed);
+    let share_count = scenario.racks.len();
+    let clock_count = [0, 0, 1, share_count][generator.random_range(0..4)];
+    Scenario {
+        retains_versions: true,
+        expired_clock_servers: draw_servers(&mut generator, share_count, clock_count),
+        has_deletion: generator.random_bool(0.4),
+        truncates_instead: generator.random_bool(0.5),
+        replaces_retired_shares: generator.random_bool(0.5),
+        ..scenario
     }
 }

@@ -9,14 +9,15 @@ use truckee_protocol::machine::repair::{
 };
 use truckee_protocol::machine::share::{MemoryShare, ShareHost};
 use truckee_protocol::{
-    AcceptorReport, Epoch, FastVotes, FileRequest, MembershipState, Placement, Refusal, Reply,
-    ShareReport, SyncState, get_root_version,
+    AcceptorReport, CopyState, Epoch, FastVotes, FileRequest, MembershipState, Placement, Refusal,
+    Reply, ShareReport, SyncState, get_root_version,
 };
 
 use super::{Channel, Context, Fetch, Input, Output};
 use crate::hashed::Hashed;
 use crate::model::Model;
 use crate::records::{PlacementId, get_placement_id, replace_quorums};
+use crate::retention::EXPIRY_UNIX_MS;
 use crate::{Milestone, Mutation};
 
 #[derive(Clone, Hash)]
@@ -58,6 +59,21 @@ impl RepairDriver {
         share: &mut MemoryShare,
         context: &mut Context,
     ) {
+        let (stored_versions, unix_ms) =
+            (share.build_retention_report().stored_versions, share.unix_ms);
+        if context.model.has_mutation(Mutation::ExpiryByPeerClocks) {
+            share.unix_ms = EXPIRY_UNIX_MS;
+        }
+        self.run_machine(input, share, context);
+        share.unix_ms = unix_ms;
+        let is_expired = |version| share.retained_copies.get(version) == Some(&CopyState::Expired);
+        context.mark_milestone(
+            Milestone::RetainedVersionExpired,
+            stored_versions.iter().any(is_expired),
+        );
+    }
+
+    fn run_machine(&mut self, input: &Input, share: &mut MemoryShare, context: &mut Context) {
         let mut actions = Vec::new();
         let mut event = match input {
             Input::StartRepair => {
@@ -121,7 +137,12 @@ impl RepairDriver {
                         actions,
                     )))
                 }
-                (MembershipState::Retired, _) => {
+                (MembershipState::Retired, mutation) => {
+                    if mutation == Some(Mutation::ReleaseAtDeletion)
+                        && share.latest_root.iter().any(|root| root.deleted)
+                    {
+                        share.retained_copies.clear();
+                    }
                     let reason = match context.model.scenario.replaces_retired_shares {
                         true => FreeingReason::Unusable,
                         false => FreeingReason::Moved(share.index),
@@ -219,6 +240,11 @@ impl RepairDriver {
             RepairAction::Release(control) => {
                 share.control = *control;
                 (share.accepted, share.latest_root, share.applied_root) = (None, None, None);
+                context.mark_milestone(
+                    Milestone::RetainedVersionReleased,
+                    !share.retained_copies.is_empty(),
+                );
+                (share.retained_list, share.retained_copies) = Default::default();
                 context.outputs.extend([Output::SyncLog, Output::Reach(Milestone::Release)]);
             }
             RepairAction::Finish(outcome) => {
@@ -285,6 +311,13 @@ impl RepairDriver {
                 acceptor.latest_root = acceptor.latest_root.take().or(share.latest_root.clone())
             }
             (SyncSkipsRegister, false) => report.register = Default::default(),
+            (ReleaseIgnoresRetainedVersions, _) => report.retention.missing_versions.clear(),
+            (MissingVersionIsUnrecoverable, _) => {
+                report.retention.unrecoverable_versions = report.retention.missing_versions.clone()
+            }
+            (ExpiryByOwnClock, _) => {
+                report.retention.expired_versions = share.build_retention_report().expired_versions
+            }
             (ReleaseAtAppliedVersion, false)
                 if acceptor.applied_version >= get_root_version(share.applied_root.as_ref()) =>
             {

@@ -13,6 +13,7 @@ use crate::Mutation;
 use crate::hashed::{Hashed, Message};
 use crate::model::Model;
 use crate::records::{SIGNATURE, build_server_id};
+use crate::retention::decode_list;
 
 #[derive(Clone)]
 pub(crate) struct Answer {
@@ -74,7 +75,7 @@ impl Model {
                 {
                     (report.accepted, report.fast_votes) = Default::default();
                 }
-                // Without full disks, the retained version would only multiply the states.
+                // Without full disks, the pinned parent would only multiply the states.
                 if !self.has_full_disks() || self.has_mutation(Mutation::ParentIsNotRetained) {
                     share.pinned_parent = None;
                 }
@@ -97,7 +98,11 @@ impl Model {
                 Ok(build_inspection_reply(share))
             }
             FileRequest::Promise { epoch, ballot } => {
-                let report = share.get_machine().promise_ballot(*epoch, ballot)?;
+                let mut report = share.get_machine().promise_ballot(*epoch, ballot)?;
+                if self.has_mutation(Mutation::RetentionWithoutParent) {
+                    report.applied_version = get_root_version(report.latest_root.as_ref());
+                    report.is_catch_up_blocked = false;
+                }
                 Ok(Reply::Promised {
                     report,
                     has_space: true,
@@ -191,6 +196,15 @@ impl Model {
         match (self.scenario.mutation, &result) {
             (Some(Mutation::AcceptWithoutPromise), Ok(())) => share.control.promised = promised,
             (Some(Mutation::AcceptWithoutParent), Err(Refusal::Behind)) => return Ok(()),
+            (Some(Mutation::RetentionWithoutParent), Err(Refusal::Behind))
+                if proposal.body.deleted || proposal.body.size == 0 =>
+            {
+                let (mut current, root) =
+                    (share.clone(), share.latest_root.as_ref().ok_or(Refusal::Behind)?);
+                current.apply_root(root, decode_list(root));
+                current.get_machine().accept_hashes(epoch, proposal)?;
+                share.control = current.control;
+            }
             (Some(Mutation::AdoptionCountsAsAcceptance), Err(Refusal::Preempted(_)))
                 if held.as_ref() == Some(proposal)
                     && share.control.fast_votes.acceptance.is_none() =>

@@ -18,6 +18,7 @@ use crate::hashed::Hashed;
 use crate::hashed::Message;
 use crate::model::Model;
 use crate::records::{PlacementId, get_writer_id, replace_quorums, sign_finality};
+use crate::retention::retain_parent;
 use crate::{Milestone, Mutation, Property};
 
 /// The id of the writer that deletes the file once faults stop.
@@ -162,7 +163,16 @@ impl WriterDriver {
         let body = self.client.generate_body(session.head.as_ref(), context);
         self.write_id = Some(body.write_id);
         let needs_space = context.model.scenario.withdraws_writes && !body.discards_contents();
-        Event::Propose(Arc::new(Write { body, needs_space, ignores_leases: false }))
+        let write = Write { body, needs_space, ignores_leases: false };
+        let retains_parent = context.model.scenario.retains_versions
+            && self.client.id != DELETER_ID
+            && self.client.remaining_write_count != 2;
+        let parent = session.head.as_ref().filter(|parent| retains_parent && parent.size > 0);
+        let placement = context.model.get_placement(self.client.placement);
+        let retaining_write = parent
+            .map(|parent| Write { body: retain_parent(&write.body, parent), ..write })
+            .filter(|write| session.check_admission(placement, write).is_ok());
+        Event::Propose(Arc::new(retaining_write.unwrap_or(write)))
     }
 
     fn convert_response(&mut self, response: &Response, context: &mut Context) -> Event {
