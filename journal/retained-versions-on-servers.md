@@ -65,5 +65,6 @@ could no longer be deleted. The client already refused such a write in `check_ad
 ## Other mistakes
 
 - A catch-up that did not fit was not repeated for an hour, even after `version delete` had removed the version in its way. A new list digest now ends that pause.
+- It also kept a listed applied version past its expiry, which only applied lists were checked for. A model tester found that. The catch-up now asks its peers by the same rule.
 - The pause after a failed copy was four times its duration. Waiting for silent peers costs nothing, yet it caused pauses of up to an hour. The pause now follows the discarded bytes.
 - [A fetch of a replaced list waited for silent servers](bugs/new-superseded-fetch-waits-for-silent-servers.md).

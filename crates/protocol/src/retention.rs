@@ -1,7 +1,7 @@
 //! What a share reports of the versions in its retained list.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use truckee_format::{MAX_RETAINED_VERSIONS, RetainedList, Version};
+use truckee_format::{Encoding, MAX_RETAINED_VERSIONS, RetainedList, Version};
 
 /// The state of one share's copy of a listed version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -53,6 +53,19 @@ impl RetentionReport {
             }
         }
         report
+    }
+
+    /// Returns whether the retained `version` may be freed: it has expired by this report and by over f
+    /// `peer_reports`, so the clocks of two honest servers agree.
+    pub fn is_expiry_agreed<'a>(
+        &self,
+        version: Version,
+        encoding: &Encoding,
+        peer_reports: impl IntoIterator<Item = &'a Self>,
+    ) -> bool {
+        let witnesses =
+            peer_reports.into_iter().filter(|it| it.expired_versions.contains(&version));
+        self.expired_versions.contains(&version) && witnesses.count() > encoding.tolerated_liars()
     }
 
     /// Returns whether no field is longer than a retained list.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use truckee_format::{NodeId, SignedRoot, Version, View};
+use truckee_format::{NodeId, RetainedEntry, SignedRoot, Version, View};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{Fork, MAX_ROOT_COUNT, MembershipState};
 use truckee_quorum::{RemoteFile, TreeSource, TreeWalk, VersionPin};
@@ -18,6 +18,8 @@ use super::sink::{CopyPurpose, Sink};
 use super::{FETCH_TIMEOUT, Repair, RepairError, RepairResult, SpaceShortage};
 
 const MAX_PIN_ATTEMPT_COUNT: usize = 8;
+/// The pause after a copy that did not fit because the peers did not confirm an expiry.
+const EXPIRY_RETRY_MS: u64 = 60_000;
 const PIN_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Repair<'_> {
@@ -64,8 +66,9 @@ impl Repair<'_> {
                 return Ok(());
             }
             let free_bytes = self.server.get_status().free_bytes;
-            if share.state.space_shortage.is_some_and(|last| last.is_persisting(free_bytes, &root))
-            {
+            if share.state.space_shortage.is_some_and(|last| {
+                last.is_persisting(free_bytes, &root, self.server.options.get_unix_ms())
+            }) {
                 return Err(StoreError::DiskFull.into());
             }
             share.state.space_shortage = None;
@@ -148,7 +151,13 @@ impl Repair<'_> {
             remote.get_placement().find_share_index(&self.server.id).into_iter().collect();
         let store_share = &self.hosted.store_share;
         sink.superseded_version = (root.version > applied_version).then_some(applied_version);
-        sink.retains_superseded_version = list.find_entry(applied_version).is_some();
+        let unix_ms = self.server.options.get_unix_ms();
+        let has_expired = Box::pin(self.confirm_expiry(&list, applied_version)).await;
+        let kept_entry = list.find_entry(applied_version).filter(|_| !has_expired);
+        sink.retains_superseded_version = kept_entry.is_some();
+        let expiry_unix_ms = kept_entry
+            .and_then(RetainedEntry::get_expiry_unix_ms)
+            .map(|expiry| if expiry > unix_ms { expiry } else { unix_ms + EXPIRY_RETRY_MS });
         let difference =
             Difference::new(&mut sink, View::Version(applied_version), damaged_nodes).await?;
         let walk = TreeWalk::from_root(remote, &source);
@@ -164,6 +173,7 @@ impl Repair<'_> {
                 free_bytes,
                 file_bytes: root.size,
                 retained_digest: root.retained_digest,
+                expiry_unix_ms,
             });
         }
         result?;
@@ -176,13 +186,17 @@ impl Repair<'_> {
             return Err(RepairError::Outdated);
         }
         share.offer_retained_list(list)?;
-        Ok(match sink.staging_id {
+        match sink.staging_id {
             Some(staging_id) => share.install_staging(root.clone(), staging_id),
             None if root.version <= reserve_version => {
                 share.install_using_reserve(root.clone(), &sink.changes, &sink.runs)
             }
             None => share.install(root.clone(), &sink.changes, &sink.runs),
-        }?)
+        }?;
+        if has_expired {
+            share.expire_retained(applied_version)?;
+        }
+        Ok(())
     }
 
     /// Copies the roots that the share has missed, newest first.

@@ -42,14 +42,17 @@ pub(crate) struct SpaceShortage {
     pub(super) file_bytes: u64,
     /// The digest of that version's retained list. Another list may free space.
     pub(super) retained_digest: Hash,
+    /// When the applied version expires, if the copy had to keep it.
+    pub(super) expiry_unix_ms: Option<u64>,
 }
 
 impl SpaceShortage {
     /// Returns whether a copy of `root` would probably fail with `free_bytes` too.
-    pub(super) fn is_persisting(&self, free_bytes: u64, root: &Root) -> bool {
+    pub(super) fn is_persisting(&self, free_bytes: u64, root: &Root, unix_ms: u64) -> bool {
         self.time.elapsed() < RETRY_INTERVAL
             && root.size >= self.file_bytes
             && root.retained_digest == self.retained_digest
+            && self.expiry_unix_ms.is_none_or(|expiry| unix_ms < expiry)
             && free_bytes < 2 * self.staged_bytes
             && free_bytes <= self.free_bytes + self.free_bytes / 16
     }

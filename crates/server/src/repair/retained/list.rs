@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
-use truckee_format::{RetainedList, SignedRoot};
-use truckee_quorum::RemoteFile;
+use tokio::time::Instant;
+use truckee_format::{RetainedList, SignedRoot, Version};
+use truckee_protocol::{CopyState, FileRequest, Reply, RetentionReport};
+use truckee_quorum::{Event, RemoteFile, Round};
 use truckee_store::RetainedState;
+use truckee_transport::Lane;
 
 use crate::prefetch::Prefetch;
 use crate::repair::{FETCH_TIMEOUT, Repair, RepairResult};
@@ -30,6 +33,37 @@ impl Repair<'_> {
             versions.into_iter().try_for_each(|version| store.expire_retained(version))?;
         }
         Ok(list)
+    }
+
+    /// Returns whether the peers confirm the expiry of `version` in `list`, which the share has not applied.
+    pub(in crate::repair) async fn confirm_expiry(
+        &self,
+        list: &RetainedList,
+        version: Version,
+    ) -> bool {
+        let own =
+            RetentionReport::new(list, self.server.options.get_unix_ms(), |_| CopyState::Missing);
+        if !own.expired_versions.contains(&version) {
+            return false;
+        }
+        let placement = self.remote.get_placement();
+        let own_share = placement.find_share_index(&self.server.id).into_iter().collect();
+        let mut round =
+            Round::new(&self.remote, Lane::Interactive, Instant::now() + FETCH_TIMEOUT / 10)
+                .with_single_attempt(&placement);
+        round.send_to_shares(
+            placement.get_all_shares().difference(own_share),
+            &FileRequest::Inspect,
+        );
+        let mut reports = Vec::new();
+        while !own.is_expiry_agreed(version, &placement.encoding, &reports) {
+            match round.receive_event(None).await {
+                Event::Reply(_, Reply::PeerShare { report, .. }) => reports.push(report.retention),
+                Event::Ended => return false,
+                _ => {}
+            }
+        }
+        true
     }
 
     /// Records the roots of the listed versions whose blocks the share has under a certified root, or as

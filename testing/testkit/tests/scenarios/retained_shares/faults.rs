@@ -1,7 +1,7 @@
 //! Retained versions survive lost racks, liars, restarts, outages, rot and full disks.
 
 use tokio::time::{Instant, sleep};
-use truckee_client::{Edit, Error, Retention, Version};
+use truckee_client::{DEFAULT_VERSION_RETENTION, Edit, Error, Retention, Version};
 use truckee_quorum::RemoteFile;
 use truckee_testkit::{Lie, PowerLoss, run_simulation};
 
@@ -146,6 +146,21 @@ fn full_share_catches_up_once_the_version_in_its_way_is_deleted() {
             fixture.assert_versions_sound().await;
         });
     }
+}
+
+#[test]
+fn full_share_catches_up_once_its_applied_version_has_expired() {
+    run_simulation(async {
+        let (mut fixture, server) = stop_nearly_full_server(0).await;
+        fixture.save_range(0, 32 * MIB).await;
+        sleep(SETTLING_TIME).await;
+        fixture.grid.start_server(server);
+        sleep(SETTLING_TIME).await;
+        fixture.grid.get_wall_clock().advance_time(DEFAULT_VERSION_RETENTION);
+        fixture.versions.clear();
+        sleep(SWEEP_TIME).await;
+        fixture.assert_versions_sound().await;
+    });
 }
 
 #[test]
