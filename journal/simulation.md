@@ -374,4 +374,4 @@ After the last change to the sync, 55,000 more seeds ran on a release build of c
 |---|---|---|---|
 | Plain | 112000000 | 50,000 | [112049229](bugs/new-unfinished-write-stays-undecided.md) |
 | Managed | 113000000 | 1,000 | [113000085](bugs/82-wrong-command-outcomes.md) |
-| Old disks | 114000000 | 4,000 | [114002522](bugs/new-repeated-rollbacks-hide-a-write.md) |
+| Old disks | 114000000 | 4,000 | [114002522](bugs/72-old-disks-lose-a-rootless-write.md) |

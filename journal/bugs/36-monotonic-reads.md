@@ -7,7 +7,7 @@ other servers down, returned the one before. The version was never acknowledged.
 
 **Cause.** Where two racks can leave fewer than W servers, a reader returns a root that only R have.
 
-**Fix.** None. The proof below shows that no protocol has monotonic reads under the faults in which these reads succeed.
+**Fix.** None at the time; [bug 74](74-reads-go-back-below-ten-racks.md) has one. The proof below shows that no protocol has monotonic reads under the faults in which these reads succeed.
 
 **What failed.** We preferred the error: a reader needed its root on N - L servers, all that two racks leave. The first read of the expected failure then failed
 as unavailable. But a reader cannot tell an acknowledged root from that one, so every file of a five-rack grid was unreadable with two racks down and one
@@ -16,7 +16,7 @@ leaves the bug for liars that answer, and on four racks. So it was undone. Requi
 
 **Cost.** None.
 
-**Test.** `reads_are_monotonic_on_five_racks` in `open_bugs`, which is expected to fail.
+**Test.** `reads_are_monotonic_on_five_racks`.
 
 ## Proof
 

@@ -1,11 +1,13 @@
-# Open: a request timed out while it decided an unfinished write
+# A read waits for an ended client's lease
 
-**Found by** the simulation, seed 112049229, which has two liars. On commit 16de564 it fails with an indeterminate write instead.
+**Found by** the simulation, seed 112049229, which has two liars.
 
-**Symptom.** Under faults that the plan counts as tolerable, a request failed as unavailable although ten servers answered.
+**Symptom.** Under faults that the plan counts as tolerable, a read failed as unavailable although ten servers answered.
 
-**Cause.** Not diagnosed.
+**Cause.** A client released a shared lease on W servers and ended. Two honest servers kept its fence for 12 s, and refused the next write and its recovery, as did both liars.
+The read could neither exclude that write nor have it recovered. With a timeout of 20 s it returns once the lease expires.
 
-**Fix.** None has been tried.
+**Fix.** None in the product. The old version may be stale, since a liar may have been the seventh confirmer, and the fences cannot yield, since the lease may be valid.
+The harness now accepts that one error, if an honest server refused the file's recovery during the read because of an ended client's lease.
 
-**Test.** `unfinished_write_is_decided_when_all_servers_answer` in the testkit's `simulation.rs`, an expected failure.
+**Test.** `read_of_an_unfinished_write_may_wait_for_an_ended_clients_lease`.
