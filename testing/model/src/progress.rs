@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{FileRequest, ShareSet};
+use truckee_protocol::{FileRequest, Finality, ShareSet};
 
 use crate::drivers::reader::ReaderDriver;
 use crate::drivers::recovery::RecoveryDriver;
@@ -137,6 +137,7 @@ impl Run<'_> {
                     == self.model.encoding.needed_shares()
             })
         });
+        // The scenario draws their order at random, so any of them may be the first.
         match self.model.scenario.silent_servers[..] {
             [server, _, _] if is_ambiguous && self.state.power_loss_count > 0 => Some(server),
             _ => None,
@@ -247,12 +248,17 @@ impl Run<'_> {
         Ok(waiting.is_empty())
     }
 
-    /// Delivers the statement for the highest root that a running server has. If no writer has signed one,
-    /// that commit was in flight and a read needs W members, so the silent servers return.
+    /// Changes nothing if the running members have evidence for their highest root. Otherwise any
+    /// statement in flight arrives. Without one, the commit was in flight, so the silent servers return.
     fn deliver_finality_or_reconnect(&mut self, id: PlacementId) -> Result<(), Property> {
         let roots =
             self.state.nodes.iter().filter_map(|it| it.share.as_ref()?.latest_root.as_ref());
         let Some(version) = roots.map(|root| root.version).max() else { return Ok(()) };
+        let members = self.model.placements[id].members.iter();
+        let records = members.filter_map(|it| self.state.get_share(*it)?.control.finality.as_ref());
+        if Finality::from_records(&self.model.encoding, version, records).is_some() {
+            return Ok(());
+        }
         let position = self.state.history.list_requests().position(|(_, request)| {
             matches!(request, FileRequest::PublishFinality(statement) if statement.version == version)
         });

@@ -205,12 +205,13 @@ impl Transition<'_> {
         let (round, scenario) = (task.get_round(Channel::Main), &self.model.scenario);
         let placement = &self.model.placements[round.placement];
         let (mut has_silent_member, mut has_old_disk) = (false, false);
-        let (mut unanswered_count, mut fault_count) = (0, 0);
+        let (mut unanswered_count, mut fault_count, mut denier_count) = (0, 0, 0);
         for (link, &member) in round.links.iter().zip(&placement.members) {
             let node = &self.state.nodes[member];
             has_old_disk |=
                 node.was_rolled_back && node.share.iter().any(|share| !share.is_synced());
             fault_count += u8::from(self.model.servers[member].is_liar || node.is_faulty());
+            denier_count += usize::from(self.model.servers[member].is_liar || node.was_rolled_back);
             if ![server, peer].contains(&member) && link.last_response.is_none() {
                 unanswered_count += 1;
                 has_silent_member |= !node.is_lost;
@@ -220,10 +221,14 @@ impl Transition<'_> {
         let lacks_holders =
             !has_silent_member && fault_count + scenario.needed_shares > placement.quorums.write;
         let needs_proposals = scenario.writers.len() > 1 || scenario.bodies != Bodies::Classic;
+        let (quorums, encoding) = (placement.quorums, &self.model.encoding);
+        let reaches_bound = denier_count + encoding.total_shares()
+            >= quorums.get_restart_quorum(encoding) + usize::from(quorums.write);
         let is_large_outage = scenario.rollbacks == Rollbacks::UndetectedInLargeOutage;
         (lacks_holders && needs_proposals)
             || (is_large_outage
                 && has_old_disk
+                && reaches_bound
                 && unanswered_count <= placement.quorums.two_rack_shares)
     }
 }

@@ -56,10 +56,7 @@ fn find_earliest(first: Option<Instant>, second: Option<Instant>) -> Option<Inst
 }
 
 /// Returns the writes that were reported as applied, and those of killed writers that were read.
-fn list_applied_writes<'a>(
-    operations: &[&'a Operation],
-    is_linearizable: bool,
-) -> Result<Vec<AppliedWrite<'a>>, String> {
+fn list_applied_writes<'a>(operations: &[&'a Operation]) -> Result<Vec<AppliedWrite<'a>>, String> {
     let mut first_read_times = HashMap::<Tag, Instant>::new();
     for operation in operations {
         let Action::Read { runs, .. } = &operation.action else { continue };
@@ -86,7 +83,7 @@ fn list_applied_writes<'a>(
             !is_conditional || version == expected_version,
             "promise 3: the version does not follow base_version: {operation:?}"
         );
-        let visible_time = find_earliest(reported_time, read_time.filter(|_| is_linearizable));
+        let visible_time = find_earliest(reported_time, read_time);
         writes.push(AppliedWrite { operation, tag, version, is_conditional, visible_time });
     }
     Ok(writes)
@@ -200,18 +197,16 @@ impl<'a> FileModel<'a> {
     }
 }
 
-/// Returns the first violation. With `is_linearizable`, a read or a conflict also obliges later
-/// operations to observe its version. Otherwise only a write that is reported as applied does.
-pub fn check_file(operations: &[&Operation], is_linearizable: bool) -> Result<(), String> {
+/// Returns the first violation. A read or a conflict also obliges later
+/// operations to observe its version.
+pub fn check_file(operations: &[&Operation]) -> Result<(), String> {
     let sector_count = operations.iter().map(|operation| operation.sectors.end).max().unwrap_or(0);
-    let writes = list_applied_writes(operations, is_linearizable)?;
+    let writes = list_applied_writes(operations)?;
     let model = FileModel::from_writes(writes, sector_count);
     let mut reports = Vec::new();
     for operation in operations {
-        if is_linearizable || (operation.is_write() && operation.is_success()) {
-            let version = model.get_reported_version(operation)?;
-            reports.extend(version.map(|version| (operation.end_time, version)));
-        }
+        let version = model.get_reported_version(operation)?;
+        reports.extend(version.map(|version| (operation.end_time, version)));
     }
     let timeline = Timeline::from_reports(reports);
     model.check_write_versions(&timeline)?;
@@ -262,7 +257,7 @@ mod tests {
     #[track_caller]
     fn assert_verdict(operations: &[&Operation], expected_violation: Option<&str>) {
         let first = build_write(0..1, 0..2, 1, None, build_applied(Some(1)));
-        match (check_file(&[&[&first], operations].concat(), true), expected_violation) {
+        match (check_file(&[&[&first], operations].concat()), expected_violation) {
             (Ok(()), None) => {}
             (Err(violation), Some(expected)) if violation.contains(expected) => {}
             (verdict, expected) => panic!("expected {expected:?}, got {verdict:?}"),

@@ -14,7 +14,10 @@ use crate::availability::Expectation;
 use crate::grid::{SERVER_COUNT, get_client_node};
 use crate::proxy::Node;
 use crate::scenario::Scenario;
-use crate::workload::CLIENTS;
+use crate::workload::{CLIENTS, FILE_COUNT};
+
+/// The time in which a writer with W acceptances sends its root.
+const ROOT_DELIVERY_DURATION: Duration = Duration::from_secs(3);
 
 /// A victim count of 2 is the most that every page promises availability for.
 #[derive(Clone, Copy, Debug, PartialEq, strum::VariantArray)]
@@ -123,6 +126,20 @@ impl Scenario {
         self.grid.start_stopped_servers();
     }
 
+    /// Cuts the clients off from `victims`, and waits until the servers have finished the commits in
+    /// flight. A file with an unfinished commit is unreadable while fewer than W servers run.
+    fn stop_commits(&mut self, victims: &[Node]) {
+        let clients = list_other_nodes(&Vec::from_iter(0..SERVER_COUNT));
+        self.grid.proxy.block_both_directions(victims, &clients);
+        sleep(ROOT_DELIVERY_DURATION);
+        self.wait_for_operations("every file is read without a write quorum", |operations| {
+            (0..FILE_COUNT).all(|file_index| {
+                let mut reads = operations.iter().filter(|it| !it.is_write() && it.is_success());
+                reads.any(|read| read.file_index == file_index)
+            })
+        });
+    }
+
     /// Kills, pauses or isolates each of `servers`.
     fn disable_servers(&mut self, servers: &[Node]) {
         for server in servers.chunks(1) {
@@ -153,8 +170,12 @@ impl Scenario {
             }
             Fault::KilledRacks => {
                 let victims = self.select_two_racks(servers);
+                if victims.len() > 2 {
+                    self.stop_commits(&victims);
+                }
                 self.grid.kill_servers(&victims);
                 if victims.len() > 2 {
+                    self.grid.proxy.unblock_all_directions();
                     return Expectation::ReadsAvailable;
                 }
             }

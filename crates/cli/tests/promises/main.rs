@@ -53,13 +53,7 @@ fn check_promises(topology: Topology, short_form_faults: &[Fault]) {
 #[test]
 fn promises_hold_on_twelve_racks() {
     use Fault::*;
-    let topology = Topology {
-        rack_count: 12,
-        share_count: 10,
-        write_quorum: 7,
-        read_quorum: 6,
-        is_linearizable: true,
-    };
+    let topology = Topology { rack_count: 12, share_count: 10, write_quorum: 7, read_quorum: 6 };
     let faults = [
         KilledServers,
         OneWayPartitions,
@@ -75,13 +69,7 @@ fn promises_hold_on_twelve_racks() {
 #[test]
 fn promises_hold_on_six_racks() {
     use Fault::*;
-    let topology = Topology {
-        rack_count: 6,
-        share_count: 11,
-        write_quorum: 9,
-        read_quorum: 5,
-        is_linearizable: false,
-    };
+    let topology = Topology { rack_count: 6, share_count: 11, write_quorum: 9, read_quorum: 5 };
     let faults = [
         KilledRacks,
         NoWriteQuorum,

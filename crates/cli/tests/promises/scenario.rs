@@ -33,8 +33,6 @@ pub struct Topology {
     pub share_count: usize,
     pub write_quorum: usize,
     pub read_quorum: usize,
-    /// With fewer than 10 racks, the next client may not see an unacknowledged version.
-    pub is_linearizable: bool,
 }
 
 pub struct Scenario {
@@ -116,7 +114,7 @@ impl Scenario {
 
     /// Waits until the operations that start from now on satisfy `condition`.
     #[track_caller]
-    fn wait_for_operations(
+    pub fn wait_for_operations(
         &mut self,
         description: &str,
         condition: impl Fn(&[&Operation]) -> bool,
@@ -262,7 +260,7 @@ impl Scenario {
         let verdicts = (0..FILE_COUNT).map(|file_index| {
             let operations: Vec<_> =
                 operations.iter().filter(|it| it.file_index == file_index).collect();
-            check_file(&operations, self.topology.is_linearizable)
+            check_file(&operations)
         });
         let verdicts = verdicts.chain([check_availability(&operations, &self.rounds)]);
         let violations: Vec<_> = verdicts.filter_map(Result::err).collect();

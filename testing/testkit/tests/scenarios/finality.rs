@@ -19,7 +19,11 @@ use crate::support::{
 /// The time in which every share has asked its peers about a root without a statement.
 const INSPECTION_DURATION: Duration = Duration::from_secs(4);
 
-pub fn is_finality_statement(request: &FileRequest) -> bool {
+pub fn is_second_commit(request: &FileRequest) -> bool {
+    matches!(request, FileRequest::Commit { root, .. } if root.version == Version(2))
+}
+
+fn is_finality_statement(request: &FileRequest) -> bool {
     matches!(request, FileRequest::PublishFinality(_))
 }
 
@@ -44,9 +48,7 @@ async fn interrupt_commit(grid: &SimulatedGrid) -> (File, Vec<usize>) {
     servers.sort_by_key(|server| grid.get_rack(*server));
     let nodes = Vec::from_iter(servers.iter().map(|server| grid.get_node(*server)));
     grid.get_network().block_direction(&nodes[..5], &nodes[5..]);
-    let is_commit =
-        |it: &FileRequest| matches!(it, FileRequest::Commit { root, .. } if root.version.0 == 2);
-    run_dying_writer(grid, &file, &servers[1..], is_commit).await;
+    run_dying_writer(grid, &file, &servers[1..], is_second_commit).await;
     (file, servers)
 }
 
@@ -156,5 +158,19 @@ fn shares_that_start_one_at_a_time_gain_evidence_without_any_client() {
         }
         kill_servers(&grid, &servers[..4]);
         assert_contents(&reopen_file(&grid, &file).await, FIRST).await;
+    });
+}
+
+#[test]
+fn shares_finish_a_dead_writers_commit_so_that_it_is_readable_without_two_racks() {
+    run_simulation(async {
+        let grid = start_grid(5, 0);
+        let (file, _) = create_filled_file(&grid, 4 * KIB).await;
+        let (mut unreached, remaining) =
+            (grid.list_servers(), list_servers_outside_two_racks(&grid));
+        unreached.retain(|server| *server != remaining[0]);
+        run_dying_writer(&grid, &file, &unreached, is_second_commit).await;
+        sleep(2 * INSPECTION_DURATION).await;
+        assert_eq!(read_version(&grid, &file, &remaining).await, Some(Version(2)));
     });
 }

@@ -8,12 +8,13 @@ use truckee_client::{Error, LeaseMode};
 use truckee_format::Version;
 use truckee_protocol::{FileRequest, Refusal, Reply, Request};
 use truckee_quorum::{RemoteFile, VersionPin};
-use truckee_server::ServerOptions;
 use truckee_testkit::run_simulation;
 use truckee_transport::{Caller, Handler, Outcome};
 
 use crate::raw_writer::RawWriter;
-use crate::support::{drop_request, drop_requests, map_response, reopen_file};
+use crate::support::{
+    drop_request, drop_requests, map_response, reopen_file, start_grid_without_member_wait,
+};
 
 /// Makes the promises of four shares show `version` as applied, for one second.
 fn report_lagging_shares(writer: &RawWriter, version: Version) {
@@ -140,7 +141,7 @@ fn write_outlasts_the_fences_of_a_dead_client_while_two_servers_are_down() {
 #[test]
 fn truncation_that_hash_votes_have_decided_survives_three_other_acceptors() {
     run_simulation(async {
-        let writer = RawWriter::start().await;
+        let writer = RawWriter::from_grid(start_grid_without_member_wait(16, 0)).await;
         let (grid, client) = (&writer.grid, writer.grid.create_client());
         for (index, server) in writer.holders.iter().enumerate() {
             let refuse_request =
@@ -163,7 +164,7 @@ fn truncation_that_hash_votes_have_decided_survives_three_other_acceptors() {
             grid.set_interceptor(*server, None);
             grid.start_server(*server);
         }
-        sleep(ServerOptions::default().member_wait_timeout).await;
+        sleep(Duration::from_secs(10)).await;
         assert_eq!(reopen_file(grid, &writer.file).await.get_status().await.unwrap().size, 0);
     });
 }
