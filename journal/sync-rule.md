@@ -31,6 +31,7 @@ A power loss is correlated, so four or five disks with volatile caches can drop 
 |---|---|
 | Wait before skipping a proposal that a report shows | Not enough. With five old disks, the first seven servers show no proposal at all |
 | Also wait while over L members are silent, and at least k | Covers five. Two racks down on ten racks hold fewer than k copies, so waiting for them gains nothing |
+| Count those silent members | Below ten racks it never applied, since T = N - L allows at most L. On five racks, four old disks and four late servers gave a stale read in 3 of 3 runs. The wait now counts their racks |
 | End the wait once every member has answered | Wrong. In model seed 5028 of `volatile-caches`, all ten answered, a fetch timed out, and six non-holders allowed the skip. The wait now repeats the fetch |
 | Wait for any uncovered proposal with k holders | 2 of 3,000 simulation seeds stalled for the minute. R synced peers let the share vote without adopting, so no attempt could end the wait. That case is exempt now |
 

@@ -240,6 +240,7 @@ impl Server {
             share.restore_leases();
             // A proposal that survived a restart may be acknowledged.
             share.restart_recovery_timer();
+            share.schedule_finality_inspections();
         }
         Ok(share)
     }

@@ -174,7 +174,10 @@ impl ShareHost for LockedShare<'_> {
             self.store.record_root(root.clone())?;
         }
         self.hosted.head_change.notify_waiters();
-        if self.has_pinned_parent() || (is_new_version && self.lacks_finality()) {
+        if is_new_version {
+            self.schedule_finality_inspections();
+        }
+        if self.has_pinned_parent() {
             self.restart_recovery_timer();
         }
         Ok(())

@@ -59,8 +59,8 @@ pub(crate) struct RecoveryState {
     wait_start_time: Option<Instant>,
     /// The consecutive failed attempts.
     failure_count: u32,
-    /// How many more times the share asks its peers whether its latest root is final.
-    remaining_inspection_count: u8,
+    /// When the share asks its peers whether its latest root is final.
+    inspection_schedule: Option<finality::InspectionSchedule>,
     /// The members of that epoch that have served invalid blocks for that proposal.
     false_holders: Option<(Epoch, Arc<SignedProposal>, ShareSet)>,
     /// The version for which a reader has started to wait since the last attempt began.
@@ -120,14 +120,10 @@ impl LockedShare<'_> {
         }
     }
 
-    /// Restarts the wait after which the share recovers its pending proposal, tries to free its
-    /// pinned parent, or asks whether its root is final.
+    /// Restarts the wait after which the share recovers its pending proposal, or tries to free its
+    /// pinned parent.
     pub(crate) fn restart_recovery_timer(&mut self) {
-        self.schedule_finality_inspections();
-        if self.get_pending_proposal().is_some()
-            || self.has_pinned_parent()
-            || self.needs_finality_inspection()
-        {
+        if self.get_pending_proposal().is_some() || self.has_pinned_parent() {
             self.state.recovery.wait_start_time = Some(Instant::now());
             self.watch_share();
         }
@@ -161,15 +157,18 @@ impl LockedShare<'_> {
             return false;
         }
         let membership_state = self.get_membership_state();
-        if (!self.needs_recovery()
-            && !self.has_pinned_parent()
-            && !self.needs_finality_inspection())
+        let needs_attempt = self.needs_recovery() || self.has_pinned_parent();
+        let has_inspections = self.poll_finality_inspections(is_busy);
+        if (!needs_attempt && !has_inspections)
             || !matches!(membership_state, MembershipState::Voting | MembershipState::Joining)
             || self.hosted.store_share.is_removed()
             || self.check_fork().is_err()
         {
             self.state.recovery.is_watched = false;
             self.server.watch_list.shares.lock().remove(&self.hosted.get_file_id());
+            return false;
+        }
+        if !needs_attempt {
             return false;
         }
         let can_vote = membership_state == MembershipState::Voting && self.is_synced();
@@ -215,7 +214,6 @@ pub(crate) async fn run_recoveries(server: &Server) {
 }
 
 async fn run_attempt(server: &Server, hosted: Arc<HostedShare>) {
-    hosted.lock(server).start_finality_inspection();
     let has_pinned_parent = hosted.lock(server).has_pinned_parent();
     let is_released =
         !has_pinned_parent || Box::pin(pinned_parent::release_parent(server, &hosted)).await;
@@ -251,6 +249,7 @@ async fn run_attempt(server: &Server, hosted: Arc<HostedShare>) {
     if outcome == RecoveryOutcome::Excluded
         && !has_new_reader
         && state.last_writer_time == last_writer_time
+        && state.inspection_schedule.is_none()
     {
         state.is_watched = false;
         let mut shares = server.watch_list.shares.lock();

@@ -9,8 +9,8 @@ use truckee_server::ServerOptions;
 use truckee_testkit::run_simulation;
 
 use crate::old_disks::{
-    ACKNOWLEDGED, FIRST, assert_unavailable, create_current_file, fetch_sync_status, kill_servers,
-    start_servers, trust_disks,
+    ACKNOWLEDGED, FIRST, assert_unavailable, create_current_file, fetch_sync_status, hide_write,
+    kill_servers, start_servers, trust_disks,
 };
 use crate::restarts::{abandon_proposal, is_proposal_fetch};
 use crate::rollback_limits::hide_rootless_write;
@@ -32,6 +32,23 @@ fn four_or_five_old_disks_lose_no_write_if_all_members_return_in_time() {
             let file = reopen_file(&grid, &file).await;
             assert_contents(&file, ACKNOWLEDGED).await;
             assert_eq!(file.write(0, "rival").await.unwrap().version, Version(4));
+        });
+    }
+}
+
+/// The first servers number T = N - L, and the intact holders are in more than two racks.
+#[test]
+fn old_disks_at_the_bound_hide_no_write_below_ten_racks_if_all_members_return_in_time() {
+    for (rack_count, missed_count, old_count) in [(5, 2, 4), (4, 1, 3)] {
+        run_simulation(async {
+            let grid = start_grid(rack_count, 0);
+            let (file, mut holders) = create_current_file(&grid).await;
+            holders.sort();
+            let (missed, others) = holders.split_at(missed_count);
+            hide_write(&grid, &file, missed, &others[..old_count]).await;
+            assert_unavailable(&grid, &file).await;
+            grid.start_stopped_servers();
+            assert_contents(&reopen_file(&grid, &file).await, ACKNOWLEDGED).await;
         });
     }
 }
