@@ -25,7 +25,8 @@ We considered treating the roots of earlier releases as final, or as final on N 
 
 - Logging the statement advances the position that makes a root "durable". Another client's read directly after an edit then took two round trips. A share with evidence now counts as a holder.
 - At first a share only asked. A dead writer's root on one server then stayed without evidence until the peers' sweeps, for minutes. The share now forwards it.
-- Its timer was that of recoveries, which every accepted proposal restarts and a busy server extends to 60 s. A read in the promise check then failed for 30 s. It has its own timer now.
+- Its timer was that of recoveries, which every accepted proposal restarts and a busy server extends to 60 s. It has its own timer now.
+- A reader asked each holder once, so it missed evidence that arrived a second later, and failed after 30 s in the promise check. It now asks twice a second.
 - `resolve` acknowledged a write without a statement, so a read on five servers failed. It now sends one if it has the key.
 - The model's fair schedule had relied on the removed timer to continue a read after a poll (`restarts`, seed 1538).
 

@@ -1,6 +1,7 @@
 //! Tracks which roots this handle may return, and drives their write-back.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use truckee_format::{SignedRoot, SigningKey, Version};
@@ -11,6 +12,9 @@ use truckee_protocol::{
 use truckee_transport::Lane;
 
 use crate::{Event, Failure, PROPOSAL_STALL_TIMEOUT, RemoteFile, Unavailable};
+
+/// A reader's pause before it asks a holder again for evidence that the root is final.
+const EVIDENCE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl RemoteFile {
     /// Returns the highest root that this handle's readers may return with no write-back.
@@ -111,6 +115,8 @@ impl RemoteFile {
             round.wait_for_busy_servers(quorums.write.into());
             let known_holders = reader_holders.filter(|holders| holders.0 == epoch);
             let holders = known_holders.map_or(ShareSet::default(), |holders| holders.1);
+            let polls_for_evidence =
+                reader_holders.is_some() && placement.can_two_racks_block_writes();
             let mut write_back = WriteBack::new(placement, root.version, holders);
             let request = FileRequest::Commit { epoch, root: root.clone() };
             round.send_to_shares(write_back.select_recipients(), &request);
@@ -123,7 +129,12 @@ impl RemoteFile {
                             round.record_failure(index, Failure::InvalidReply);
                         }
                     }
-                    Event::Reply(index, _) => write_back.add_reply(index, None),
+                    Event::Reply(index, _) => {
+                        write_back.add_reply(index, None);
+                        if polls_for_evidence {
+                            round.schedule_request(index, request.clone(), EVIDENCE_POLL_INTERVAL);
+                        }
+                    }
                     Event::Failed(..) | Event::Timer => {}
                     Event::Moved => continue 'placement,
                     Event::Ended => {

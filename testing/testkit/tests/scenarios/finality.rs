@@ -170,7 +170,7 @@ fn shares_finish_a_dead_writers_commit_so_that_it_is_readable_without_two_racks(
             (grid.list_servers(), list_servers_outside_two_racks(&grid));
         unreached.retain(|server| *server != remaining[0]);
         run_dying_writer(&grid, &file, &unreached, is_second_commit).await;
-        sleep(2 * INSPECTION_DURATION).await;
+        // The read begins before any share has evidence.
         assert_eq!(read_version(&grid, &file, &remaining).await, Some(Version(2)));
     });
 }
