@@ -10,4 +10,4 @@ The members of the first placement still had the data.
 **Why it is open.** The model's targets start without data, and its progress check [allows for that](../model-check.md) only in writes. A real manager
 first waits until its targets have applied the latest version. So this is probably a gap of the model, and we changed neither it nor the product.
 
-**Test.** None reaches it. The schedules of both seeds changed with the [evidence for final roots](../final-roots.md), which did not fix it.
+**Test.** The expected failure `second_move_finishes_before_the_first_has_copied_the_data`. The first seeds' schedules have changed, so it runs seed 5846 of `rollbacks`.

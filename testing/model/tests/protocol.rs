@@ -256,8 +256,9 @@ fn certified_root_of_an_earlier_epoch_blocks_no_read_with_fewer_than_r_honest_me
     replay_seed("small-grids", 1_003_539);
 }
 
-/// This seed no longer reaches journal/bugs/new-second-move-outran-the-data.md, which is open.
+/// Open: journal/bugs/new-second-move-outran-the-data.md.
 #[test]
+#[should_panic(expected = "MoveProgress is violated")]
 fn second_move_finishes_before_the_first_has_copied_the_data() {
-    replay_seed("small-grids", 1_045_360);
+    replay_seed("rollbacks", 5846);
 }
