@@ -90,7 +90,9 @@ fn seven_servers_wait_only_after_an_unclean_stop_and_status_names_the_other_thre
     }
     let start_server = |server| {
         let mut command = grid.build_command(&["server", "--config"]);
-        ServerProcess(command.arg(get_config_path(server)).stderr(Stdio::inherit()).spawn().unwrap())
+        ServerProcess(
+            command.arg(get_config_path(server)).stderr(Stdio::inherit()).spawn().unwrap(),
+        )
     };
     let is_readable = || grid.run(&["get", &target, "-"]).stdout == b"contents";
     let mut processes = Vec::from_iter(servers[..7].iter().map(start_server));

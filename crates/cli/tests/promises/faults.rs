@@ -25,6 +25,8 @@ pub enum Fault {
     /// The manager must move all shares off the two servers.
     KilledServers,
     KilledRacks,
+    /// Below ten racks, a file whose commit is in flight may be unreadable, so only answers are checked.
+    KilledRacksDuringCommits,
     PausedServers,
     IsolatedServers,
     /// One server can only send, and another can only receive.
@@ -178,6 +180,10 @@ impl Scenario {
                     self.grid.proxy.unblock_all_directions();
                     return Expectation::ReadsAvailable;
                 }
+            }
+            Fault::KilledRacksDuringCommits => {
+                self.grid.kill_servers(&self.select_two_racks(servers));
+                return Expectation::Unspecified;
             }
             Fault::PausedServers => {
                 victims.iter().for_each(|server| self.grid.get_server(*server).pause_threads());
