@@ -135,8 +135,7 @@ impl Mount {
         root.list_entries(b"", 1).await?;
 
         let mut config = Config::default();
-        config.n_threads =
-            Some(if fuse::dispatch::has_ordered_calls() { 1 } else { REQUEST_THREAD_COUNT });
+        config.n_threads = Some(REQUEST_THREAD_COUNT);
         config.acl = if options.allows_other_users { SessionACL::All } else { SessionACL::Owner };
         config.mount_options = vec![
             MountOption::FSName("truckee".into()),

@@ -189,9 +189,6 @@ impl File {
         run_round(&self.shared, LeaseRequest::Break(Arc::new(claim)), Some(key)).await.1?;
         // A break's record ends. This ballot shows it to a paused holder after that.
         if let Ok(lease) = self.acquire_lease(LeaseMode::Exclusive).await {
-            if std::env::var_os("TRUCKEE_TRIAL_DELAYED_GRANT").is_some() {
-                tokio::time::sleep(std::time::Duration::from_secs(13)).await;
-            }
             lease.release().await;
         }
         Ok(())

@@ -42,24 +42,7 @@ const STATFS_BLOCK_BYTES: u32 = 4096;
 const STATFS_FILE_COUNT: u64 = u32::MAX as u64;
 const GENERATION: Generation = Generation(0);
 
-pub(crate) fn has_ordered_calls() -> bool {
-    std::env::var_os("TRUCKEE_TRIAL_ORDERED_CALLS").is_some()
-}
-
-/// The unanswered requests, by descriptor, thread and end offset.
-type CallTails = Arc<Mutex<HashMap<(FileHandle, u32, u64), CancellationToken>>>;
-
-struct CallGuard(CallTails, (FileHandle, u32, u64), CancellationToken);
-
-impl Drop for CallGuard {
-    fn drop(&mut self) {
-        self.0.lock().remove(&self.1);
-        self.2.cancel();
-    }
-}
-
 pub(crate) struct Dispatcher {
-    call_tails: CallTails,
     volume: Arc<Volume>,
     size_probe: Arc<SizeProbe>,
     runner: RequestRunner,
@@ -134,28 +117,6 @@ impl Dispatcher {
             runner,
             parallel_writers: Arc::default(),
             interrupts: Arc::default(),
-            call_tails: Arc::default(),
-        }
-    }
-
-    /// Waits for the reply to the request of the same thread that ends at `offset`.
-    fn wait_for_predecessor(
-        &self,
-        handle: FileHandle,
-        caller: ThreadId,
-        offset: u64,
-        length: u32,
-    ) -> impl Future<Output = CallGuard> + use<> {
-        let (tails, key) =
-            (&mut *self.call_tails.lock(), (handle, caller.0, offset + u64::from(length)));
-        let predecessor = tails.get(&(handle, caller.0, offset)).cloned();
-        let guard = CallGuard(self.call_tails.clone(), key, CancellationToken::new());
-        tails.insert(key, guard.2.clone());
-        async move {
-            if let Some(predecessor) = predecessor {
-                predecessor.cancelled().await;
-            }
-            guard
         }
     }
 
@@ -253,13 +214,8 @@ impl Filesystem for Dispatcher {
         }
         // With this capability Linux sends the requests of one asynchronous call at once, and releases
         // the inode's lock before their replies. `journal/mount-asynchronous-calls.md` has its gain.
-        if !has_ordered_calls() {
-            config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
-        }
-        let factor = if std::env::var_os("TRUCKEE_TRIAL_LARGE_REQUESTS").is_some() { 8 } else { 1 };
-        config
-            .set_max_write(factor * MAX_REQUEST_BYTES as u32)
-            .expect("the size is within fuser's limit");
+        config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
+        config.set_max_write(MAX_REQUEST_BYTES as u32).expect("the size is within fuser's limit");
         config.set_max_background(MAX_BACKGROUND_REQUESTS).expect("the count is not 0");
         Ok(())
     }
@@ -470,9 +426,7 @@ impl Filesystem for Dispatcher {
         if let (ThreadId::UNMAPPED, Some(owner)) = (caller, owner) {
             self.volume.record_unmapped_reader(handle, owner);
         }
-        let turn = self.wait_for_predecessor(handle, caller, offset, length);
         self.run_request(async move |volume| {
-            let _guard = turn.await;
             // The kernel names an owner in every read but those that fill its page cache.
             let result = match owner {
                 Some(_) => volume.read_file(handle, offset, length, caller).await,
@@ -500,9 +454,7 @@ impl Filesystem for Dispatcher {
         }
         let (length, data) = (data.len() as u32, Bytes::copy_from_slice(data));
         let is_parallel = self.parallel_writers.has_descriptor(handle);
-        let turn = self.wait_for_predecessor(handle, caller, offset, length);
         self.run_interruptible(request, async move |volume, _| {
-            let _guard = turn.await;
             let write = pin!(volume.write_file(handle, offset, data, (flags, write_flags), caller));
             let result = if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
                 // Each acknowledgement reports a refused page. Linux would give an error to any call

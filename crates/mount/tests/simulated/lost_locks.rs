@@ -199,36 +199,3 @@ fn commit_in_flight_does_not_arrive_after_a_lock_break() {
         assert_eq!(contents, "old");
     });
 }
-
-#[test]
-fn delayed_commit_precedes_the_next_holder() {
-    let mut late_delays = Vec::new();
-    for delay_seconds in [1, 5, 10, 12, 14, 16, 20, 40] {
-        run_with_page_cache(async |mounts| {
-            let network = mounts.fixture.grid.get_network();
-            let nodes = network.list_nodes();
-            let (server_nodes, mount_nodes) = nodes.split_at(nodes.len() - 2);
-            let _lock_file = lock_locally(mounts).await;
-            let file = mounts.open_file("file", O_RDWR).await;
-            file.write_bytes(1, "X").await.unwrap();
-            let take_over_lock = async {
-                // The servers have renewed the lease of `lock`, so the local mount sends the commit.
-                sleep(ROUND_TRIP * 3 / 4).await;
-                network.block_direction(&mount_nodes[..1], server_nodes);
-                sleep(SECOND / 10).await;
-                mounts.open_with_library("lock").await.break_leases().await.unwrap();
-                lock_remotely(mounts).await;
-                mounts.read_remotely("file").await
-            };
-            let heal_partitions = async {
-                sleep(delay_seconds * SECOND).await;
-                network.heal_partitions();
-            };
-            let (_, seen, ()) = join!(file.sync_file(), take_over_lock, heal_partitions);
-            sleep(30 * SECOND).await;
-            let contents = mounts.read_remotely("file").await;
-            late_delays.extend((contents != seen).then_some(delay_seconds));
-        });
-    }
-    assert_eq!(late_delays, [0; 0]);
-}
