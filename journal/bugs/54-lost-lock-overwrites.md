@@ -30,8 +30,12 @@ committing to, and every taker of the lock to fence them. That was not built.
 No check in the holder can close the rest, because its last message can be delayed after the last check. The data file's servers receive the same messages whether or not
 the lock was broken meanwhile. Fencing only the files on which another client has a lease would miss appends, which take none, and a paused holder, whose leases have expired.
 
+**A delayed grant.** `lock break` now holds the exclusive lease for 13 s: the 6 s for which a commit relies on a renewal, and a request's default timeout. I expected a longer network delay to defeat it.
+In the simulation, commits that were delayed by 1 and 5 s arrived late without it, and none of 1 to 40 s did with it. Those of 10 s or more arrived late in neither, for a reason that was not traced.
+The breaker takes the first position in the queue before the break, or a waiter would get the lease. No server rule changes, and the command takes 13 s longer.
+This relies on a bound, so it proves nothing for a longer `--timeout`, or for a lease that expires.
+
 **Cost.** While one write lock cannot be renewed, the mount commits to no existing file. While one is lost, appends fail too.
 While a mount holds a write lock, each commit to another file, rename and removal takes one more round trip, with a request for each locked file. A read lock costs its holder the same.
 
-**Test.** `lost_locks.rs` in `crates/mount/tests/simulated`. Its `commit_in_flight_does_not_arrive_after_a_lock_break` is an
-expected failure for the commit that is already in flight. It blocks the network after the commit's renewal.
+**Test.** `lost_locks.rs` in `crates/mount/tests/simulated`. Its `commit_in_flight_does_not_arrive_after_a_lock_break` blocks the network after the commit's renewal, and checks that the commit is late without the delay.

@@ -26,7 +26,7 @@ enum Action {
         #[arg(long)]
         json: bool,
     },
-    /// Ends a file's leases. Their holders get errors from then on. Needs the write capability
+    /// Ends a file's leases. Their holders get errors from then on. Waits 13 s for their changes in flight. Needs the write capability
     Break {
         /// A capability, @FILE or ALIAS:path
         target: Target,
@@ -54,7 +54,10 @@ impl Arguments {
             Action::Break { target } => {
                 let file = open_target(client, &target).await?;
                 let holders = file.list_leases().await?;
-                file.break_leases().await?;
+                match holders.is_empty() {
+                    true => file.break_leases().await?,
+                    false => file.break_locks().await?,
+                }
                 for holder in holders {
                     print_message(format_args!("ended the lease of {holder}"));
                 }

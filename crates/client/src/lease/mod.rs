@@ -181,17 +181,22 @@ impl File {
         result.map(|()| round.list_claims().iter().any(|claim| claim.fence_version.0 != 0))
     }
 
-    /// Revokes every lease on the file. It needs a write capability.
+    /// Revokes every lease on the file. It needs a write capability. For a file whose locks may protect
+    /// others, use [`File::break_locks`].
     pub async fn break_leases(&self) -> Result<()> {
-        let key = self.get_write_key()?.get_signing_key();
-        let claim =
-            self.shared.identity.build_claim(LeaseMode::Exclusive, LeaseClaim::FIRST_TICKET)?;
-        run_round(&self.shared, LeaseRequest::Break(Arc::new(claim)), Some(key)).await.1?;
+        self.request_break().await?;
         // A break's record ends. This ballot shows it to a paused holder after that.
         if let Ok(lease) = self.acquire_lease(LeaseMode::Exclusive).await {
             lease.release().await;
         }
         Ok(())
+    }
+
+    async fn request_break(&self) -> Result<()> {
+        let key = self.get_write_key()?.get_signing_key();
+        let claim =
+            self.shared.identity.build_claim(LeaseMode::Exclusive, LeaseClaim::FIRST_TICKET)?;
+        run_round(&self.shared, LeaseRequest::Break(Arc::new(claim)), Some(key)).await.1
     }
 
     fn find_signing_key(&self) -> Option<&Arc<SigningKey>> {

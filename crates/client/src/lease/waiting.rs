@@ -16,6 +16,11 @@ use crate::{Error, File, Lease, Result};
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The least time between two polls, however many notices arrive.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// How long a mount's change can follow the loss of a lock that protects it: the 6 s for which it relies on
+/// a renewal, and the default timeout of a request.
+const PROTECTED_CHANGE_DURATION: Duration = Duration::from_secs(13);
+/// The first position in a queue, which no ordinary waiter takes.
+const BREAK_TICKET: u64 = LeaseClaim::FIRST_TICKET + 1;
 
 /// A position in the queue of a file's servers. Dropping it gives the position up.
 struct QueuePosition<'a> {
@@ -60,7 +65,7 @@ impl<'a> QueuePosition<'a> {
                 LeaseRequest::Wait { claim: self.build_claim()?, is_upgrade: self.is_upgrade };
             match run_round(&self.file.shared, request, self.file.find_signing_key()).await {
                 (round, Ok(())) if !has_ticket => {
-                    self.ticket = round.get_next_ticket();
+                    self.ticket = round.get_next_ticket().max(BREAK_TICKET + 1);
                     continue;
                 }
                 (round, Ok(())) if round.get_wait_state() != WaitState::Blocked => {
@@ -90,6 +95,24 @@ impl Drop for QueuePosition<'_> {
 }
 
 impl File {
+    /// Like [`File::break_leases`], but then holds the exclusive lease for 13 s, ahead of all waiters. So a
+    /// change to another file that a lock's holder has already sent arrives before the next holder's reads.
+    pub async fn break_locks(&self) -> Result<()> {
+        let key = self.get_write_key()?.get_signing_key();
+        let mut position = QueuePosition::new(self, LeaseMode::Exclusive, false);
+        position.ticket = BREAK_TICKET;
+        let request = LeaseRequest::Wait { claim: position.build_claim()?, is_upgrade: false };
+        run_round(&self.shared, request, Some(key)).await.1?;
+        self.request_break().await?;
+        let lease = self.acquire_with_ticket(LeaseMode::Exclusive, position.ticket).await;
+        drop(position);
+        if let Ok(lease) = lease {
+            sleep(PROTECTED_CHANGE_DURATION).await;
+            lease.release().await;
+        }
+        Ok(())
+    }
+
     /// Like [`File::acquire_lease`], but waits for other clients' leases until `deadline`, if any.
     ///
     /// Waiters are served in order. Once a lease has refused the call, an outage does not end it.

@@ -1,10 +1,13 @@
 //! A lost lock on one file stops the commits to the files that it may protect.
 
+use std::time::Duration;
+
 use fuser::Errno;
 use fuser::LockType::{Unlock, Write};
 use libc::{O_APPEND, O_RDWR};
 use tokio::join;
 use tokio::time::sleep;
+use truckee_client::File;
 use truckee_testkit::Node;
 
 use crate::page_cache::{SECOND, TwoMounts, run_with_page_cache};
@@ -171,31 +174,64 @@ fn append_that_a_suspend_interrupts_is_not_repeated_under_the_next_holder() {
     });
 }
 
-/// Bug 54: no commit is conditional on the lease of another file.
-#[test]
-#[should_panic(expected = "a commit arrived under the next holder of the lock")]
-fn commit_in_flight_does_not_arrive_after_a_lock_break() {
+/// Returns whether a commit that the network delays by `delay` arrives after the next holder's read.
+fn has_late_commit(
+    delay: Duration,
+    (has_waiter, is_paused): (bool, bool),
+    break_lock: impl AsyncFn(&File) -> truckee_client::Result<()>,
+) -> bool {
+    let mut is_late = false;
     run_with_page_cache(async |mounts| {
         let network = mounts.fixture.grid.get_network();
         let nodes = network.list_nodes();
         let (server_nodes, mount_nodes) = nodes.split_at(nodes.len() - 2);
         let _lock_file = lock_locally(mounts).await;
-        let file = mounts.open_file("file", O_RDWR).await;
-        file.write_bytes(1, "X").await.unwrap();
-        let take_over_lock = async {
-            // The servers have renewed the lease of `lock`, so the local mount sends the commit.
-            sleep(ROUND_TRIP * 3 / 4).await;
-            network.block_direction(&mount_nodes[..1], server_nodes);
-            sleep(SECOND / 10).await;
-            mounts.open_with_library("lock").await.break_leases().await.unwrap();
-            lock_remotely(mounts).await;
-            assert_eq!(mounts.read_remotely("file").await, "old");
-            network.heal_partitions();
+        let (file, locked_file) =
+            (mounts.open_file("file", O_RDWR).await, mounts.open_with_library("lock").await);
+        let commit_write = async {
+            sleep(SECOND).await;
+            file.write_bytes(1, "X").await.unwrap();
+            let delay_commit = async {
+                // The servers have renewed the lease of `lock`, so the local mount sends the commit.
+                sleep(ROUND_TRIP * 3 / 4).await;
+                network.block_direction(&mount_nodes[..1], server_nodes);
+                sleep(SECOND / 10).await;
+                network.set_paused(mount_nodes[0], is_paused);
+                let heal_network = async {
+                    sleep(delay).await;
+                    network.heal_partitions();
+                    sleep(SECOND).await;
+                    network.set_paused(mount_nodes[0], false);
+                };
+                join!(break_lock(&locked_file), heal_network).0.unwrap();
+            };
+            _ = join!(file.sync_file(), delay_commit);
         };
-        _ = join!(file.sync_file(), take_over_lock);
+        let read_under_lock = async {
+            sleep(if has_waiter { Duration::ZERO } else { 3 * SECOND / 2 }).await;
+            lock_remotely(mounts).await;
+            mounts.read_remotely("file").await
+        };
+        let ((), contents) = join!(Box::pin(commit_write), Box::pin(read_under_lock));
         sleep(30 * SECOND).await;
-        let contents = mounts.read_remotely("file").await;
-        assert_ne!(contents, "oXd", "a commit arrived under the next holder of the lock");
-        assert_eq!(contents, "old");
+        is_late = mounts.read_remotely("file").await != contents;
     });
+    is_late
+}
+
+#[test]
+fn commit_in_flight_does_not_arrive_after_a_lock_break() {
+    for (has_waiter, is_paused) in [(false, false), (true, false), (true, true)] {
+        let conditions = (has_waiter, is_paused);
+        assert!(
+            has_late_commit(2 * SECOND, conditions, File::break_leases),
+            "no commit is in flight"
+        );
+        for delay in [2, 5, 10, 14, 40].map(Duration::from_secs) {
+            assert!(
+                !has_late_commit(delay, conditions, File::break_locks),
+                "{delay:?}, {conditions:?}"
+            );
+        }
+    }
 }
