@@ -83,3 +83,44 @@ fn failed_write_removes_no_data_of_another_mount() {
         );
     }
 }
+
+/// Copies `f` in asynchronous reads of 100 bytes. Another mount saves `new_size` bytes of 2 before the read
+/// with `save_index`. Returns the copy.
+fn copy_across_save(new_size: usize, save_index: usize, has_pages: bool) -> Vec<u8> {
+    let (grid, root) = start_grid();
+    let [saver, copier] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    fs::write(saver.get_path("f"), [1; 500]).unwrap();
+    let (input, mut context) = (File::open(copier.get_path("f")).unwrap(), AioContext::new());
+    if has_pages {
+        rustix::fs::sendfile(tempfile::tempfile().unwrap(), &input, None, 1).unwrap();
+    }
+    let (mut copy, mut buffer) = (Vec::new(), [0; 100]);
+    for index in 0.. {
+        if index == save_index {
+            fs::write(saver.get_path("f"), vec![2; new_size]).unwrap();
+        }
+        if index > 0 && !has_pages && new_size < 500 {
+            copier.get_path("f").metadata().and_then(|_| input.metadata()).unwrap();
+        }
+        match context.read_at(&input, &mut buffer, copy.len() as u64).unwrap() {
+            0 => break,
+            byte_count => copy.extend(&buffer[..byte_count]),
+        }
+    }
+    copy
+}
+
+#[test]
+fn copy_has_the_size_of_its_version() {
+    assert_eq!(copy_across_save(900, 0, false), [2; 900]);
+    assert_eq!(copy_across_save(200, 1, false), [1; 500]);
+}
+
+/// A known bug: Linux has one size for the old pages and for asynchronous reads, and sends no request past it.
+#[test]
+#[should_panic(expected = "the copy ends at the size of the cached pages")]
+fn copy_beside_older_pages_has_the_size_of_its_version() {
+    let copy = copy_across_save(900, 0, true);
+    assert_ne!(copy, [2; 500], "the copy ends at the size of the cached pages");
+    assert_eq!(copy, [2; 900]);
+}

@@ -7,6 +7,7 @@ use fuser::{Errno, FileHandle, Whence};
 use truckee_client::ReadSource;
 
 use crate::errno::Result;
+use crate::inode::Node;
 use crate::inode::contents::Contents;
 use crate::kernel::ThreadId;
 use crate::open_file::OpenFile;
@@ -41,6 +42,15 @@ impl Volume {
         base.record_read(offset, data.len(), contents, session.get_size());
         let drop_flag = drop_flag.or_else(|| open_file.find_rewrite_drop_flag());
         base.record_rewrite_read(offset, drop_flag.filter(|_| !reader.is_pinned()));
+        if !reader.is_pinned() && data.len() == length as usize {
+            let size = match session.is_current(view.get_status()) {
+                true => session.get_size(),
+                false => contents.size,
+            };
+            if bytes.end < size {
+                session.raise_size_for_read(handle, &open_file.node, size).await;
+            }
+        }
         if open_file.can_write {
             session.record_read(handle, bytes, view);
         }
@@ -73,8 +83,9 @@ impl Volume {
         let (contents, data) = session.read_pages((handle, caller), reader, bytes).await?;
         // A page read at offset 0 is no reload: a readahead or a store may have caused it.
         open_file.check_read_offset(offset.max(1))?;
-        open_file.join_pass(contents, caller)?;
+        open_file.join_pass(contents, Some(caller))?;
         let other_readers = self.list_other_readers(&open_file);
+        other_readers.iter().try_for_each(|other| other.join_pass(contents, None))?;
         if session.inspect_state(|state| state.has_dropped_pages(node.number) && !state.has_locks())
         {
             other_readers.iter().try_for_each(|other| other.check_read_offset(offset.max(1)))?;
@@ -91,6 +102,26 @@ impl Volume {
             }
         }
         Ok(data)
+    }
+
+    /// Returns whether a pass through `node` is to finish in a rewritten version of more than `size` bytes.
+    /// With `counts_listings`, one that has only made seeks counts at any size.
+    pub(crate) fn has_conflicting_pass(
+        &self,
+        node: &Node,
+        size: u64,
+        counts_listings: bool,
+    ) -> bool {
+        let session = self.write_back.find_session(node.get_file_id());
+        let handles = session
+            .map_or(Vec::new(), |it| it.inspect_state(|state| state.list_outdated_handles()));
+        let mut open_files =
+            handles.into_iter().flat_map(|handle| self.open_files.get_handle(handle));
+        open_files.any(|it| {
+            it.node.number == node.number
+                && (it.find_superseded_size() > Some(size)
+                    || (counts_listings && it.has_superseded_listing()))
+        })
     }
 
     /// Returns the descriptors that may see the pages which `reader` fetches, with no request of their own.
@@ -123,7 +154,10 @@ impl Volume {
                 return Ok(if is_data { offset } else { size });
             }
             session.flush_under_inode_lock(handle, FlushScope::Ready).await?;
-            return Ok(open_file.seek_in_pass(offset, is_data).await?.ok_or(Errno::ENXIO)?);
+            let result = open_file.seek_in_pass(offset, is_data).await?;
+            let size = open_file.find_superseded_size().unwrap_or_else(|| session.get_size());
+            session.raise_size_for_read(handle, &open_file.node, size).await;
+            return Ok(result.ok_or(Errno::ENXIO)?);
         }
         Ok(extents.find_offset(offset, is_data).await?.ok_or(Errno::ENXIO)?)
     }

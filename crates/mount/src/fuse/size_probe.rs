@@ -175,7 +175,7 @@ impl Volume {
     }
 
     /// Answers a probing thread's request for the attributes of inode `number`. It asks no server.
-    pub(crate) fn describe_node(&self, number: INodeNo) -> Result<FileAttr> {
+    pub fn describe_node(&self, number: INodeNo) -> Result<FileAttr> {
         if number == DIRECTORY_NUMBER {
             let root = self.describe_node(INodeNo::ROOT)?;
             return Ok(FileAttr { ino: number, uid: self.user_id, perm: 0o100, ..root });
@@ -188,7 +188,7 @@ impl Volume {
         let snapshot = match self.write_back.find_session(node.get_file_id()) {
             Some(session) => {
                 let snapshot = session.build_attributes(attributes);
-                InodeAttributes { size: session.get_kernel_size(number, snapshot.size), ..snapshot }
+                InodeAttributes { size: session.get_probe_size(number, snapshot.size), ..snapshot }
             }
             None => InodeAttributes { size, attributes, ..InodeAttributes::default() },
         };

@@ -170,7 +170,8 @@ impl Volume {
         }
         let file_attr = self.build_file_attr(&node, snapshot);
         if let Some(session) = session {
-            if handle.is_some() && node.get_pin().is_none() && !session.has_pages(number) {
+            let had_pages = session.has_pages(number);
+            if handle.is_some() && node.get_pin().is_none() && !had_pages {
                 Box::pin(node.report_growth(&session, file_attr.size)).await?;
             }
             let size = file_attr.size;
@@ -191,6 +192,12 @@ impl Volume {
             let request = build_request(size);
             Box::pin(session.prepare_size_reply(request)).await?;
             session.record_known_size(request, handle);
+            // The kernel would adopt the reply, and end an asynchronous pass at its size.
+            if !(request.is_seek || follows_lookup || had_pages)
+                && self.has_conflicting_pass(&node, size, false)
+            {
+                self.kernel.invalidate_attributes(number)?;
+            }
         }
         Ok(file_attr)
     }

@@ -66,6 +66,8 @@ impl Volume {
         (node.is_renamed_to(location, is_owner) && (is_owner || !may_be_mapped))
             || (!modes.is_empty() && has_unpinned_readers)
             || self.has_old_pages(node, snapshot)
+            // A new descriptor's size and pages would reach a copy of the older version.
+            || (modes.iter().all(|(.., can_write)| !can_write) && self.has_conflicting_pass(node, snapshot.size, true))
     }
 
     /// Gives the file of `entry` a new node if it is closed and has another entry. That stands in for an

@@ -248,9 +248,29 @@ impl OpenFile {
         }
     }
 
+    /// Returns whether another client is known to have rewritten the file since `view`.
+    fn is_rewritten(&self, view: &VersionView) -> bool {
+        !self.session.is_current(view.get_status())
+            && Attributes::from_metadata(&self.session.get_base().metadata).rewrite_time
+                != get_rewrite_time(view)
+    }
+
+    /// Returns whether a pass that has only made seeks has a rewritten version.
+    pub(crate) fn has_superseded_listing(&self) -> bool {
+        let has_listing = self.passes.current.lock().as_ref().is_some_and(|pass| !pass.has_data);
+        has_listing && self.find_superseded_size().is_some()
+    }
+
+    /// Returns the size of the version of an unfinished pass, if that was rewritten.
+    pub(crate) fn find_superseded_size(&self) -> Option<u64> {
+        let (view, end) =
+            self.passes.current.lock().as_ref().map(|it| (it.view.clone(), it.end))?;
+        Some(view.get_status().size).filter(|size| end < *size && self.is_rewritten(&view))
+    }
+
     /// Precedes the reply to `reader` with pages of `contents`. A copy takes their extents from any pass that
     /// has only made seeks, so that pass must keep their version. Fails with `ESTALE` if it has an older one.
-    pub(crate) fn join_pass(&self, contents: Contents, reader: ThreadId) -> Result<()> {
+    pub(crate) fn join_pass(&self, contents: Contents, reader: Option<ThreadId>) -> Result<()> {
         let mut pass = match self.passes.current.lock().as_mut().filter(|pass| !pass.has_data) {
             None => return Ok(()),
             Some(pass) if pass.view.get_status().content_id == contents.content_id => {
@@ -259,10 +279,8 @@ impl OpenFile {
             }
             Some(pass) => pass.clone(),
         };
-        let rewrite_time =
-            Attributes::from_metadata(&self.session.get_base().metadata).rewrite_time;
-        pass.is_superseded = rewrite_time != get_rewrite_time(&pass.view);
-        match pass.is_superseded && !self.end_pass_at_barrier(&pass, Some(reader))? {
+        pass.is_superseded = self.is_rewritten(&pass.view);
+        match pass.is_superseded && !self.end_pass_at_barrier(&pass, reader)? {
             true => Err(Errno::ESTALE.into()),
             false => Ok(()),
         }
@@ -392,7 +410,9 @@ impl OpenFile {
             && offset == 0
             && time.elapsed() < MAX_START_DELAY
         {
-            self.store_pass(begin_pass(&view, status_epoch));
+            // Its program may copy cached pages with no request.
+            let depends_on_extents = self.session.has_pages(self.node.number);
+            self.store_pass(Pass { depends_on_extents, ..begin_pass(&view, status_epoch) });
         }
         let (mut pass, mut result) =
             match self.find_pass(None, |it| it.is_continued_by_seek(offset))? {

@@ -62,6 +62,10 @@ pub(crate) struct Descriptor {
     /// The ranges by which other clients have grown the file, and which no call has shown to it.
     pub(super) unseen_growth: RangeSet<u64>,
     pub(super) opened_version: Version,
+    /// The size that a probe for one of its reads must give the kernel, or 0.
+    pub(super) required_size: u64,
+    /// The size of its last such probe.
+    pub(super) probed_size: u64,
     /// Whether its last write has failed, and no truncation has followed.
     pub(super) has_failed_write: bool,
     /// It reads `base`, for a comparison of those ranges. The pin keeps that possible.
@@ -115,6 +119,8 @@ impl Descriptor {
             used_ranges: RangeSet::new(),
             unseen_growth: RangeSet::new(),
             opened_version: view.get_status().version,
+            required_size: 0,
+            probed_size: 0,
             has_failed_write: false,
             base_view: Some(view),
             base_pin: None,

@@ -1,12 +1,13 @@
-//! Rule 3 for the page cache: the kernel's size of an inode and its pages belong to one version.
+//! Rule 3: the kernel's size of an inode and the bytes that it limits belong to one version.
 //!
 //! `sendfile`, `copy_file_range` and mappings end at that size, and send no request for it. So no page is
 //! returned until the kernel has reported the size of its version, and no `fstat` returns another size.
+//! An asynchronous read at or past that size returns nothing, also without a request.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use fuser::{Errno, INodeNo};
+use fuser::{Errno, FileHandle, INodeNo};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{sleep, timeout};
 
@@ -18,6 +19,8 @@ use crate::inode::Node;
 
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// The probes for one read. It succeeds without them, since most reads are synchronous.
+const MAX_READ_PROBE_COUNT: usize = 8;
 const PAGE_USER_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 impl Session {
@@ -81,6 +84,46 @@ impl Session {
             Err(Errno::ESTALE.into())
         };
         verification.get_or_try_init(verify_size).await.copied()
+    }
+
+    /// Returns the size that a probe gives the kernel for `inode`, whose file has `size`.
+    pub(crate) fn get_probe_size(&self, inode: INodeNo, size: u64) -> u64 {
+        let required_size = self.inspect_state(|state| {
+            let sizes = state.list_descriptors(inode).map(|it| it.required_size);
+            sizes.max().filter(|_| !state.pages.contains_key(&inode))
+        });
+        required_size.map_or_else(|| self.get_kernel_size(inode, size), |it| it.max(size))
+    }
+
+    /// Precedes the reply to a read or seek through `handle` that ends before the `size` of its version.
+    /// Raises the kernel's size to that, unless `node` has pages.
+    pub(crate) async fn raise_size_for_read(&self, handle: FileHandle, node: &Node, size: u64) {
+        let probed_size = self.inspect_state(|state| {
+            let descriptor = state.get_descriptor(handle).ok()?;
+            (descriptor.opened_version < state.last_foreign_change.version)
+                .then_some(descriptor.probed_size)
+        });
+        let may_be_smaller = probed_size.is_some_and(|probed_size| {
+            let reply_count = if probed_size == size { 1 } else { usize::MAX };
+            node.state.lock().recent_sizes.iter().take(reply_count).any(|it| *it < size)
+        });
+        if !may_be_smaller {
+            return;
+        }
+        let set_required_size = |required_size| {
+            let descriptors = &mut self.state.lock().descriptors;
+            descriptors
+                .entry(handle)
+                .and_modify(|it| (it.required_size, it.probed_size) = (required_size, size));
+        };
+        set_required_size(size);
+        for _ in (0..MAX_READ_PROBE_COUNT).take_while(|_| !self.has_pages(node.number)) {
+            if !matches!(self.write_back.kernel.refresh_size(node.number).await, Ok(Some(it)) if it < size)
+            {
+                break;
+            }
+        }
+        set_required_size(0);
     }
 
     /// Delays the first `fstat` after an `open` while other processes use pages of another size, because `cp`
