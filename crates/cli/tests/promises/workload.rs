@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
@@ -290,6 +291,8 @@ impl Worker {
 /// The running threads of all [`CLIENTS`].
 pub struct Workload {
     pub nbd_export: Arc<NbdExport>,
+    /// The configuration of each client.
+    pub config_paths: Vec<PathBuf>,
     interfaces: Vec<Arc<dyn Interface>>,
     threads: Vec<JoinHandle<()>>,
     is_stopping: Arc<AtomicBool>,
@@ -304,7 +307,7 @@ impl Workload {
         racer_count: usize,
     ) -> Self {
         let racer_locks = Arc::new((0..racer_count).map(|_| FairMutex::default()).collect());
-        let (mut interfaces, mut threads) = (Vec::new(), Vec::new());
+        let (mut interfaces, mut threads, mut config_paths) = (Vec::new(), Vec::new(), Vec::new());
         let (mut nbd_export, is_stopping) = (None, Arc::default());
         for (client_index, spec) in CLIENTS.iter().enumerate() {
             let settings = ClientSettings {
@@ -338,9 +341,10 @@ impl Workload {
                 threads.extend(workers.map(|it| thread::spawn(move || it.run_operations())));
             }
             interfaces.push(interface);
+            config_paths.push(settings.config_path);
         }
         let nbd_export = nbd_export.expect("a client is the NBD export");
-        Self { nbd_export, interfaces, threads, is_stopping }
+        Self { nbd_export, config_paths, interfaces, threads, is_stopping }
     }
 
     pub fn assert_threads_running(&self) {

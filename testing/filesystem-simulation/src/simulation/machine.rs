@@ -19,7 +19,7 @@ pub(super) struct Machine {
     pub(super) process: truckee_testkit::Process,
     pub(super) commands: CommandClient,
     client: Arc<Client>,
-    superblock: Arc<Superblock>,
+    pub(super) superblock: Arc<Superblock>,
     killed: CancellationToken,
 }
 
@@ -44,7 +44,8 @@ impl Machine {
             allows_other_users: false,
             hides_versions: false,
         };
-        let volume = Volume::new(root.clone(), "/mount".into(), options, Arc::new(SimulatedKernel));
+        let kernel = Arc::<SimulatedKernel>::default();
+        let volume = Volume::new(root.clone(), "/mount".into(), options, kernel.clone());
         let (process, killed) = (grid_client.process, CancellationToken::new());
         let (collector, kill_guard) =
             (root.clone().run_trash_collector(), killed.clone().drop_guard());
@@ -58,7 +59,7 @@ impl Machine {
             recorder: recorder.clone(),
             root: (root_id, root),
         };
-        let superblock = Arc::new(Superblock::new(volume.into()));
+        let superblock = Arc::new(Superblock::new(volume.into(), kernel));
         Ok(Self { process, commands, client, superblock, killed })
     }
 

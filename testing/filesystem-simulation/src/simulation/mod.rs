@@ -2,14 +2,18 @@
 
 mod audit;
 mod commands;
+mod data_calls;
 mod faults;
 mod kernel;
+mod large_files;
 mod machine;
+mod page_cache;
 mod runner;
 mod saves;
 mod scenario;
 mod system_calls;
 
+pub use large_files::run_large_file_seed;
 pub use runner::{Report, Summary, run_seed, run_seeds};
 pub use saves::run_save_seed;
 

@@ -33,12 +33,12 @@ pub(super) struct OpenFile {
     flags: OpenFlags,
 }
 
-fn convert_failure(Failure(errno): Failure) -> Errno {
+pub(super) fn convert_failure(Failure(errno): Failure) -> Errno {
     Errno::from_raw_os_error(errno.code())
 }
 
 /// Repeats `request` once after `ESTALE`, as Linux does for each call that takes a path.
-async fn retry_stale<T, F>(request: impl Fn() -> F) -> Result<T>
+pub(super) async fn retry_stale<T, F>(request: impl Fn() -> F) -> Result<T>
 where
     F: Future<Output = RequestResult<T>>,
 {

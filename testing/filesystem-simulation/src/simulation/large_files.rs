@@ -1,0 +1,94 @@
+//! Runs the programs of [`crate::large_files`] on simulated mounts. Odd seeds have faults.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use futures::future::{join, try_join_all};
+use rustix::io::Errno;
+use tempfile::TempDir;
+use tokio::time::sleep;
+use truckee_directory::{Attributes, Directories, DirectoryOptions, FileKind};
+use truckee_mount::ThreadId;
+use truckee_testkit::{GridOptions, SimulatedGrid, run_simulation};
+
+use super::data_calls::SimulatedDataCalls;
+use super::faults::inject_fault;
+use super::machine::Machine;
+use crate::checker::ROOTS;
+use crate::large_files::{Ledger, Program, Role};
+use crate::workload::Recorder;
+
+const ROUND_COUNT: usize = 3;
+const STEPS_PER_ROUND: usize = 6;
+
+async fn simulate_programs(seed: u64, ledger: &Arc<Ledger>) -> Result<()> {
+    let grid = SimulatedGrid::start(GridOptions { seed, ..GridOptions::default() });
+    let directories =
+        Directories::new((*grid.create_client()).clone(), DirectoryOptions::default());
+    let root = directories.create_root(Attributes::new(FileKind::Directory)).await?;
+    let (recorder, recovery_directory) =
+        (Recorder::default(), TempDir::with_prefix("truckee-recovery-")?);
+    let start_machine = || {
+        Machine::start(
+            &grid,
+            &recorder,
+            (ROOTS[0], root.get_capability()),
+            recovery_directory.path(),
+        )
+    };
+    let create_program = |machine: &Machine| {
+        let calls = SimulatedDataCalls {
+            superblock: machine.superblock.clone(),
+            caller: ThreadId(recorder.allocate_number()),
+        };
+        Program::new(calls, ledger.clone(), grid.fork_generator())
+    };
+    let mut machines = try_join_all((0..Role::MOUNT_COUNT).map(|_| start_machine())).await?;
+    Box::pin(create_program(&machines[0]).create_files()).await?;
+    let has_faults = seed % 2 == 1;
+    for _ in 0..ROUND_COUNT {
+        let run_program = async |(role, index): (Role, usize)| {
+            let (mut program, mut random, mut result) =
+                (create_program(&machines[index]), grid.fork_generator(), Ok(()));
+            let run_steps = async {
+                let step_count =
+                    if let Role::Updater = role { STEPS_PER_ROUND } else { 4 * STEPS_PER_ROUND };
+                for _ in 0..step_count {
+                    sleep(random.generate_delay(10)).await;
+                    match (role, Box::pin(program.run_step(role)).await) {
+                        // A save between a listing of extents and the first page read refuses that read.
+                        (Role::Reader, Err(Errno::STALE)) => {}
+                        (_, step_result) => result = result.and(step_result),
+                    }
+                }
+            };
+            machines[index].run_until_killed(run_steps).await;
+            if has_faults {
+                Ok(())
+            } else {
+                result.with_context(|| format!("a step of {role:?} has failed without a fault"))
+            }
+        };
+        let run_fault = async {
+            if has_faults {
+                inject_fault(&grid, &machines, grid.fork_generator()).await;
+            }
+        };
+        join(try_join_all(Role::ASSIGNMENTS.map(|it| Box::pin(run_program(it)))), run_fault)
+            .await
+            .0?;
+        for machine in machines.iter_mut().filter(|machine| !machine.process.is_alive()) {
+            *machine = start_machine().await?;
+        }
+    }
+    Ok(())
+}
+
+/// Runs and checks the programs of `seed`. Returns the number of checked reads of each category.
+pub fn run_large_file_seed(seed: u64) -> Result<BTreeMap<String, usize>> {
+    let ledger = Arc::default();
+    let result = run_simulation(Box::pin(simulate_programs(seed, &ledger)));
+    let check_counts = ledger.get_check_counts()?;
+    result.map(|()| check_counts)
+}
