@@ -23,7 +23,10 @@ const ROUND_COUNT: usize = 3;
 const STEPS_PER_ROUND: usize = 6;
 
 async fn simulate_programs(seed: u64, ledger: &Arc<Ledger>) -> Result<()> {
-    let grid = SimulatedGrid::start(GridOptions { seed, ..GridOptions::default() });
+    let mut options = GridOptions { seed, ..GridOptions::default() };
+    // One record would fill a simulated store's overlay, which then keeps no replaced version until it is pinned.
+    (options.server.store.overlay_bytes, options.server.store.log_bytes) = (192 << 20, 64 << 20);
+    let grid = SimulatedGrid::start(options);
     let directories =
         Directories::new((*grid.create_client()).clone(), DirectoryOptions::default());
     let root = directories.create_root(Attributes::new(FileKind::Directory)).await?;
