@@ -31,6 +31,9 @@ A barrier forbids the old version, and the rest of a split call or of a copy for
 Both need another client's change of what was read. Threads outside the PID namespace cannot be told apart, so they get the second row.
 A lock through the same descriptor used to give them the latest version, which could mix another thread's call.
 
+An `fstat` names no descriptor. My first version let any `fstat` of the process end its listings of extents. The promise check's readers are threads, and its first run had
+over 20 sparse copies with another version's holes. Now only the opening thread's `fstat` does, or one of an inode with a single descriptor. One of another inode does not count, and the rest give `ESTALE`.
+
 ## Pages
 
 The kernel answers from cached pages, so an epoch cannot stop it. An owner's first lock on a file therefore asks for the latest version of each other file that
@@ -38,3 +41,5 @@ its process may have open for reading, and drops stale pages and sizes. That is 
 
 The pages of an unrelated process stay. Dropping them would mix its `sendfile` copy, and refusing them would kill it with `SIGBUS`.
 For the same reason another process's write leaves them, if they are in an older inode.
+I first missed that it may share an inode with the locker: a tester's idle descriptor and lock file mixed a bystander's copy. A descriptor that has read no page now leaves them.
+If both have read pages, the lock wins, and the copy mixes as on a local disk.

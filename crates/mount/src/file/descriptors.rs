@@ -143,7 +143,7 @@ impl Volume {
             if open_file.can_write {
                 self.check_unpinned(node)?;
             }
-            open_file.session.refresh_pages(node.number).await;
+            open_file.session.refresh_opened_pages(node.number, access).await;
             open_file.record_flags(flags);
             if has_flag(flags, OFlags::TRUNC) {
                 open_file.begin_rewrite(caller).await?;

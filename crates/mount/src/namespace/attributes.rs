@@ -179,7 +179,16 @@ impl Volume {
             let own_handles = session.inspect_state(|it| it.list_thread_handles(number, caller));
             let handles = session.inspect_state(|it| it.list_outdated_handles());
             for open_file in handles.iter().flat_map(|it| self.open_files.get_handle(*it)) {
-                open_file.observe_status(caller, snapshot.version);
+                // An `fstat` names no descriptor.
+                let is_same_inode = open_file.node.number == number;
+                let is_own = handle == Some(open_file.handle)
+                    || session.inspect_state(|state| state.is_opened_by(open_file.handle, caller))
+                    || (is_same_inode
+                        && !follows_lookup
+                        && self.list_access_modes(&node).len() == 1);
+                if is_own || is_same_inode {
+                    open_file.observe_status(caller, snapshot.version, is_own);
+                }
             }
             for open_file in own_handles.iter().flat_map(|it| self.open_files.get_handle(*it)) {
                 if is_sparse_status

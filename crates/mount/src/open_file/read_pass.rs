@@ -226,14 +226,15 @@ impl OpenFile {
         let is_in_call =
             split_caller.is_some_and(|it| !self.session.has_call_ended(it, pass.epoch));
         match source {
-            BarrierSource::Bystander if pass.has_data => Err(Errno::ESTALE.into()),
+            BarrierSource::Bystander => Err(Errno::ESTALE.into()),
             _ if is_in_call => Err(Errno::EINTR.into()),
             _ => Ok(true),
         }
     }
 
-    /// Follows a reply to `caller` with the attributes of `version`.
-    pub(crate) fn observe_status(&self, caller: ThreadId, version: Option<Version>) {
+    /// Follows a reply to `caller` with the attributes of `version`. `is_own` is whether the descriptor's
+    /// user is known to have asked.
+    pub(crate) fn observe_status(&self, caller: ThreadId, version: Option<Version>, is_own: bool) {
         let is_older = |view: &VersionView| version.is_none_or(|it| view.get_status().version < it);
         let has_older_start =
             self.passes.last_status.lock().as_ref().is_some_and(|it| is_older(&it.0));
@@ -243,7 +244,10 @@ impl OpenFile {
             .lock()
             .as_ref()
             .is_some_and(|it| !it.has_data && is_older(&it.view));
-        if has_older_start || has_older_pass {
+        if is_own {
+            self.passes.last_status.lock().take_if(|_| has_older_start);
+            self.passes.current.lock().take_if(|_| has_older_pass);
+        } else if has_older_start || has_older_pass {
             self.session.add_status_barrier(caller, self.base.process.pid);
         }
     }

@@ -74,9 +74,9 @@ pub(super) struct FileBarriers {
 /// Who has set a barrier.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum BarrierSource {
-    /// A writer, or a process that may have the reading descriptor.
+    /// A writer, or a locking process that may have the reading descriptor.
     Participant,
-    /// Another process, which has locked the file.
+    /// Another process that has locked the file, or a thread whose `fstat` may have used another descriptor.
     Bystander,
 }
 
@@ -97,7 +97,7 @@ impl Session {
         file.writing_threads.0.put(caller.0, file.last_write);
     }
 
-    /// Follows an `fstat` by `caller` that has outdated a pass without data, in a descriptor of `opener_pid`.
+    /// Follows an `fstat` by `caller` that may have outdated a pass without data, in a descriptor of `opener_pid`.
     pub(crate) fn add_status_barrier(&self, caller: ThreadId, opener_pid: u32) {
         // The caller may exit before the read, and then has no known ancestors.
         let kernel = &*self.write_back.kernel;
@@ -133,7 +133,9 @@ impl Session {
             true => Some(Vec::new()),
             false => self.barriers.lock().status_processes.list_later_ids(epoch),
         };
-        let Some(pids) = lockers.zip(observers).filter(|_| !self.has_write_after(epoch)) else {
+        let Some((lockers, observers)) =
+            lockers.zip(observers).filter(|_| !self.has_write_after(epoch))
+        else {
             return Some(BarrierSource::Participant);
         };
         let kernel = &*self.write_back.kernel;
@@ -145,9 +147,11 @@ impl Session {
                     ancestors.take_while(|it| *it != opener_pid).any(|it| it == pid)
                 })
         };
-        if pids.0.into_iter().chain(pids.1).any(may_have_descriptor) {
+        if lockers.into_iter().any(may_have_descriptor) {
             return Some(BarrierSource::Participant);
         }
-        (self.barriers.lock().last_lock > epoch).then_some(BarrierSource::Bystander)
+        let is_locked = self.barriers.lock().last_lock > epoch;
+        (is_locked || observers.into_iter().any(may_have_descriptor))
+            .then_some(BarrierSource::Bystander)
     }
 }

@@ -98,6 +98,10 @@ pub(crate) struct Descriptor {
     pub(super) mapped_base: Option<Revision>,
     /// The thread of its first read into the page cache.
     pub(super) page_reader: Option<ThreadId>,
+    /// Whether it may have used cached pages with no request.
+    pub(super) may_share_pages: bool,
+    /// Whether another process's `fstat` has replaced those, so that it must not continue in the new ones.
+    pub(super) has_lost_pages: bool,
 }
 
 impl Descriptor {
@@ -138,6 +142,8 @@ impl Descriptor {
             close_time: None,
             mapped_base: None,
             page_reader: None,
+            may_share_pages: false,
+            has_lost_pages: false,
         }
     }
 

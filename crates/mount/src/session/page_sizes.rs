@@ -130,7 +130,7 @@ impl Session {
     /// and `cat` give up if it fails. Returns whether it did.
     pub(crate) async fn wait_for_page_users(self: &Arc<Self>, request: SizeRequest) -> bool {
         let mut has_waited = false;
-        while self.inspect_state(|state| state.should_delay_status(request, has_waited)) {
+        while self.inspect_state(|state| state.should_delay_status(request)) {
             sleep(PAGE_USER_POLL_INTERVAL).await;
             has_waited = true;
         }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use fuser::{FileHandle, INodeNo};
+use fuser::{Errno, FileHandle, INodeNo};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 use truckee_client::{ContentId, FileStatus, Prefetcher, ReadSource, VersionView};
@@ -142,9 +142,9 @@ impl State {
     }
 
     /// Returns whether the pages of `inode` may stay at a version that another client has replaced.
-    fn can_keep_stale_pages(&self, inode: INodeNo) -> bool {
+    pub(super) fn can_keep_stale_pages(&self, inode: INodeNo) -> bool {
         let has_pin = self.pages.get(&inode).is_some_and(|pages| pages.pinned_reader.is_some());
-        let is_awaited = self.redirected_opens.values().any(|target| *target == inode);
+        let is_awaited = self.redirected_opens.values().any(|target| *target == Some(inode));
         self.can_keep_pages(inode) || (has_pin && !is_awaited && !self.follows_lock(inode))
     }
 
@@ -195,6 +195,11 @@ impl State {
         caller: ThreadId,
         bytes: Range<u64>,
     ) -> Result<PageRead> {
+        let descriptor = self.edit_descriptor(handle)?;
+        descriptor.has_lost_pages &= bytes.start > 0 && !descriptor.has_locked;
+        if descriptor.has_lost_pages {
+            return Err(Errno::ESTALE.into());
+        }
         let Descriptor { inode, can_write, ref mut page_reader, .. } =
             *self.edit_descriptor(handle)?;
         page_reader.get_or_insert(caller);
@@ -209,6 +214,7 @@ impl State {
     pub(super) fn record_mappings(&mut self, read: PageRead) {
         let Some(pages) = self.pages.get(&read.inode) else { return };
         for (handle, descriptor) in &mut self.descriptors {
+            descriptor.may_share_pages |= descriptor.inode == read.inode && descriptor.can_read;
             let can_map_for_writing = descriptor.can_read && descriptor.can_write;
             if descriptor.inode == read.inode && (*handle == read.handle || can_map_for_writing) {
                 descriptor.mapped_base.get_or_insert(pages.revision);
@@ -377,7 +383,8 @@ impl State {
             || !self.can_keep_stale_pages(inode)
             || self.is_only_page_reader(inode, caller, true)
             || self.list_descriptors(inode).all(is_opener)
-            || self.list_descriptors(inode).all(|it| it.page_reader.is_none())
+            || (self.list_descriptors(inode).all(|it| it.page_reader.is_none())
+                && !(follows_lookup && self.may_have_copier(request)))
             || (!follows_lookup
                 && self.list_descriptors(inode).any(|it| it.can_write && it.process == *process))
     }
@@ -402,16 +409,25 @@ impl State {
         self.meets_other_size(request) && !self.needs_latest_pages(request)
     }
 
-    /// Returns whether `request` waits for the end of such a conflict. Once it `has_waited`, it also waits for
-    /// the descriptors that may be copying cached pages without a request.
-    pub(super) fn should_delay_status(&self, request: SizeRequest, has_waited: bool) -> bool {
-        let may_copy = |(handle, it): (&FileHandle, &Descriptor)| {
-            it.inode == request.inode && !self.open_times.contains_key(handle)
-        };
-        self.meets_other_size(request)
+    /// Returns whether `request`, the first after an `open`, waits for the end of such a conflict, or for
+    /// other descriptors that may be copying cached pages.
+    pub(super) fn should_delay_status(&self, request: SizeRequest) -> bool {
+        !(request.is_seek || request.follows_lookup)
+            && self.has_stale_pages(request.inode)
             && self.find_opened_handle(request).is_some()
             && (self.has_size_conflict(request)
-                || (has_waited && self.descriptors.iter().any(may_copy)))
+                || (self.may_have_copier(request) && self.needs_latest_pages(request)))
+    }
+
+    /// Returns whether another thread's descriptor may be copying the cached pages of the inode of `request`.
+    fn may_have_copier(&self, request: SizeRequest) -> bool {
+        self.descriptors.iter().any(|(handle, it)| {
+            it.inode == request.inode
+                && it.thread != request.caller
+                && it.may_share_pages
+                && !it.can_write
+                && !self.open_times.contains_key(handle)
+        })
     }
 
     /// Serves `request`. Returns the inodes whose pages the kernel must drop, with their old sizes.
@@ -427,12 +443,25 @@ impl State {
             .retain(|(thread, time)| *thread != caller && time.elapsed() < MAX_REPLY_DELAY);
         self.size_replies.truncate(1);
         self.size_replies.insert(0, (caller, Instant::now()));
+        for it in self.descriptors.values_mut().filter(|it| it.thread == caller) {
+            it.has_lost_pages = false;
+        }
         let mut old_sizes = Vec::new();
         let stale_inodes = self.pages.keys().copied().filter(|inode| self.has_stale_pages(*inode));
         for inode in Vec::from_iter(stale_inodes) {
             let old_size = self.pages[&inode].revision.size;
             if inode == target && self.needs_latest_pages(request) {
                 self.pages.remove(&inode);
+                let process = self.write_back.kernel.get_process_id(caller);
+                for it in self
+                    .descriptors
+                    .values_mut()
+                    .filter(|it| it.inode == inode && it.process != process)
+                {
+                    it.has_lost_pages |= std::mem::take(&mut it.may_share_pages)
+                        && !it.can_write
+                        && it.page_reader.is_none();
+                }
                 // A notification would discard the reply, whose new size makes the kernel drop the pages.
                 if old_size == size || self.size_replies.len() > 1 {
                     old_sizes.push((inode, old_size));
@@ -467,12 +496,20 @@ impl State {
         self.has_stale_pages(descriptor.inode) || (descriptor.can_write && has_stale_base)
     }
 
-    /// Forgets the stale pages of the descriptors that `predicate` selects, and returns their inodes.
+    /// Forgets the stale pages of the descriptors that `predicate` selects, and returns their inodes. One that has
+    /// read no page leaves them to the other descriptors that may be copying them.
     pub(super) fn take_selected_pages(
         &mut self,
         predicate: impl Fn(&Descriptor) -> bool,
     ) -> BTreeSet<INodeNo> {
-        self.remove_pages(|state, it| state.has_stale_pages(it.inode) && predicate(it))
+        self.remove_pages(|state, it| {
+            let is_bystander = |other: &Descriptor| {
+                (other.may_share_pages || other.page_reader.is_some()) && !predicate(other)
+            };
+            state.has_stale_pages(it.inode)
+                && predicate(it)
+                && (it.page_reader.is_some() || !state.list_descriptors(it.inode).any(is_bystander))
+        })
     }
 
     /// Forgets the stale pages that follow a lock, and returns their inodes.

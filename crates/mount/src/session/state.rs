@@ -70,8 +70,8 @@ pub(crate) struct State {
     pub(super) lock_followers: BTreeSet<FileHandle>,
     /// When each descriptor was opened, until its thread's first `fstat`.
     pub(super) open_times: BTreeMap<FileHandle, Instant>,
-    /// The threads that repeat an `open`, each with the inode that its lookup is to find.
-    pub(super) redirected_opens: BTreeMap<u32, INodeNo>,
+    /// The threads that repeat an `open`, each writer with the inode that its lookup must find.
+    pub(super) redirected_opens: BTreeMap<u32, Option<INodeNo>>,
     /// For each inode whose size in the kernel has been current, `last_foreign_change` at that time.
     pub(super) size_versions: BTreeMap<INodeNo, Version>,
     pub(super) overwrites: Overwrites,
@@ -401,6 +401,11 @@ impl State {
     pub(crate) fn list_access_modes(&self, inode: INodeNo) -> Vec<(FileHandle, bool, bool)> {
         let descriptors = self.descriptors.iter().filter(|(_, other)| other.inode == inode);
         descriptors.map(|(handle, other)| (*handle, other.can_read, other.can_write)).collect()
+    }
+
+    pub(crate) fn is_opened_by(&self, handle: FileHandle, thread: ThreadId) -> bool {
+        thread != ThreadId::UNMAPPED
+            && self.get_descriptor(handle).is_ok_and(|it| it.thread == thread)
     }
 
     /// Returns the descriptors that were opened before another client's last change.

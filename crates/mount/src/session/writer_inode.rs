@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use fuser::OpenAccMode;
+use fuser::{INodeNo, OpenAccMode};
 
 use super::Session;
 use super::descriptor::Descriptor;
@@ -45,13 +45,27 @@ impl State {
         if self.redirected_opens.len() == MAX_REDIRECT_COUNT {
             self.redirected_opens.pop_first();
         }
-        self.redirected_opens.insert(caller.0, target.number);
+        self.redirected_opens
+            .insert(caller.0, (access != OpenAccMode::O_RDONLY).then_some(target.number));
         Some(target)
     }
 }
 
 impl Session {
-    /// Returns the node that `caller` must open with `access` instead of `node`. Its pages are current.
+    /// Drops the stale pages of `inode` for an `open` with `access`. A reader leaves them to any copy in progress.
+    pub(crate) async fn refresh_opened_pages(
+        self: &Arc<Self>,
+        inode: INodeNo,
+        access: OpenAccMode,
+    ) {
+        if access != OpenAccMode::O_RDONLY
+            || !self.inspect_state(|state| state.can_keep_stale_pages(inode))
+        {
+            self.refresh_pages(inode).await;
+        }
+    }
+
+    /// Returns the node that `caller` must open with `access` instead of `node`.
     pub(crate) async fn redirect_open(
         self: &Arc<Self>,
         node: &Node,
@@ -59,7 +73,7 @@ impl Session {
         caller: ThreadId,
     ) -> Option<Arc<Node>> {
         let target = self.update_pages(|state| state.redirect_open(node, access, caller))?;
-        self.refresh_pages(target.number).await;
+        self.refresh_opened_pages(target.number, access).await;
         Some(target)
     }
 }

@@ -201,3 +201,33 @@ fn lock_by_another_thread_ends_a_split_call_without_mixing_versions() {
         });
     }
 }
+
+#[test]
+fn fstat_through_a_later_descriptor_leaves_a_listing_at_its_version() {
+    for [opener_pid, other_pid] in [[OPENER, CHILD], [UNMAPPED; 2]] {
+        run_with_open_file(opener_pid, async |opener, file, remote| {
+            Access::ExtentListing.run_step(&file, 0).await.unwrap();
+            save_version(remote, "b").await;
+            Process::new(opener.volume, other_pid)
+                .open_file("f", O_RDONLY)
+                .await
+                .unwrap()
+                .get_size()
+                .await
+                .unwrap();
+            assert_eq!(Access::ExtentListing.run_step(&file, 1).await, Ok(b'a'));
+        });
+    }
+}
+
+#[test]
+fn lock_file_of_a_process_with_an_idle_descriptor_leaves_a_copy_at_its_version() {
+    run_with_open_file(OPENER, async |opener, file, remote| {
+        let stranger = Process::new(opener.volume, STRANGER);
+        let _idle_file = stranger.open_file("f", O_RDONLY).await.unwrap();
+        Access::PageCache.run_step(&file, 0).await.unwrap();
+        save_version(remote, "b").await;
+        stranger.open_file("lock", O_RDWR).await.unwrap().lock_file().await;
+        assert_eq!(Access::PageCache.run_step(&file, 1).await, Ok(b'a'));
+    });
+}
