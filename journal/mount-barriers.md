@@ -16,7 +16,8 @@ Only the last was built.
 | List the locker's descriptors in `/proc` | It needs the right to trace, and fails for callers in another PID namespace |
 | A barrier records an epoch, which a reader checks only before it answers from a replaced version | Chosen. An ordinary read loads one counter |
 
-A process *may have* a descriptor if it descends from the opener, or if it is the reader or an ancestor of the reader below the opener. That errs toward fresh reads.
+A process *may have* a descriptor if it descends from the opener, or if it is the reader or an ancestor of the reader below the opener. Only the second kind and the opener are known to.
+I first gave the latest version after any descendant's lock, and a tester's child without the descriptor mixed its parent's copy.
 
 ## Where two rules meet
 
@@ -25,8 +26,8 @@ A barrier forbids the old version, and the rest of a split call or of a copy for
 | The barrier comes from | A request that may continue a call | A pass that has returned data |
 |---|---|---|
 | The reading thread, whose call has therefore ended | The latest version | The latest version |
-| Another thread that may have the descriptor, or a writer | `EINTR` once, which Linux turns into a short count within a call | The latest version |
-| An unrelated process that locks the file | `EINTR` once, or the pass's error | `ESTALE` once |
+| Another thread that is known to have the descriptor, or a writer | `EINTR` once, which Linux turns into a short count within a call | The latest version |
+| Another descendant, or an unrelated process that locks the file | `EINTR` once, or the pass's error | `ESTALE` once |
 
 Both need another client's change of what was read. Threads outside the PID namespace cannot be told apart, so they get the second row.
 A lock through the same descriptor used to give them the latest version, which could mix another thread's call.

@@ -74,9 +74,9 @@ pub(super) struct FileBarriers {
 /// Who has set a barrier.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum BarrierSource {
-    /// A writer, or a locking process that may have the reading descriptor.
+    /// A writer, or a locking process that is known to have the reading descriptor.
     Participant,
-    /// Another process that has locked the file, or a thread whose `fstat` may have used another descriptor.
+    /// Any other locking process, or a thread whose `fstat` may have used another descriptor.
     Bystander,
 }
 
@@ -139,19 +139,22 @@ impl Session {
             return Some(BarrierSource::Participant);
         };
         let kernel = &*self.write_back.kernel;
-        // A descendant of the opener may have inherited it. So may the reader from any ancestor.
-        let may_have_descriptor = |pid: u32| {
-            list_ancestor_pids(kernel, pid).any(|it| it == opener_pid)
+        // The reader has inherited it through each ancestor below the opener.
+        let has_descriptor = |pid: &u32| {
+            *pid == opener_pid
                 || reader.is_some_and(|reader| {
                     let ancestors = list_ancestor_pids(kernel, kernel.get_process_id(reader).pid);
-                    ancestors.take_while(|it| *it != opener_pid).any(|it| it == pid)
+                    ancestors.take_while(|it| *it != opener_pid).any(|it| it == *pid)
                 })
         };
-        if lockers.into_iter().any(may_have_descriptor) {
+        if lockers.iter().any(has_descriptor) {
             return Some(BarrierSource::Participant);
         }
+        let may_have_descriptor = |pid: &u32| {
+            has_descriptor(pid) || list_ancestor_pids(kernel, *pid).any(|it| it == opener_pid)
+        };
         let is_locked = self.barriers.lock().last_lock > epoch;
-        (is_locked || observers.into_iter().any(may_have_descriptor))
+        (is_locked || lockers.iter().chain(&observers).any(may_have_descriptor))
             .then_some(BarrierSource::Bystander)
     }
 }

@@ -106,6 +106,15 @@ fn list_stale_reads(
                 {
                     result = access.run_step(&file, 1).await;
                 }
+                // The child may have closed its copy, and its lock must not mix the parent's pass.
+                if pids == [OPENER, CHILD, OPENER]
+                    && matches!(
+                        (access, result),
+                        (Access::Pass | Access::ExtentListing, Err(Errno::ESTALE))
+                    )
+                {
+                    result = access.run_step(&file, 1).await;
+                }
                 if result != Ok(b'b') {
                     cases.push(format!("{pids:?}, {access:?}: {result:?}"));
                 }
