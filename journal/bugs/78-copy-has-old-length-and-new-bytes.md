@@ -12,7 +12,7 @@ This works in both directions, so it replaces the notification, two deliberate f
 
 The lookup that changes the size then waits for the page that is being read. So a second lookup reports the result, under another name.
 
-**What failed.** The suggested fix, the notification beside idle writers too, was rejected for the byte that it overwrites. A stress test of 3,000 copies did not reproduce the padding before the fix. The kernel of the file system simulation, which ignores every short read, does.
+**What failed.** The suggested fix, the notification beside idle writers too, was rejected for the byte that it overwrites. A stress test of 3,000 copies did not reproduce the padding before the fix. So no test was seen to fail for it. The kernel of the file system simulation ignores every short read, and pads no copy now.
 
 **Two more causes.** A tester still got 13 wrong copies of 1,311 beside an idle writer. Any `open` then dropped stale pages, also under another copy; now only a writer's does.
 And a copier that had found all its pages cached did not count as their user. Each descriptor that was open at a page read now delays another's first `fstat` for up to 5 s, and its page reads fail once that has moved the pages.
