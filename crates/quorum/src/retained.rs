@@ -26,8 +26,8 @@ impl TreeSource {
 }
 
 impl RemoteFile {
-    /// Returns the retained list of `root`. Shares keep only the list of
-    /// their applied root, so after a failure [`Self::get_highest_root`] may have a later one.
+    /// Returns the retained list of `root`. Servers keep a replaced list only
+    /// briefly, so after a failure [`Self::get_highest_root`] may have a later one.
     pub async fn fetch_retained_list(
         &self,
         root: &Arc<SignedRoot>,

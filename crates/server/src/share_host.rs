@@ -164,6 +164,13 @@ impl ShareHost for LockedShare<'_> {
     fn log_root(&mut self, root: &Arc<SignedRoot>) -> Result<(), StoreError> {
         let is_new_version =
             self.store.get_latest_root().is_none_or(|it| it.version < root.version);
+        let applied_digest = self.store.get_applied_root().map(|applied| applied.retained_digest);
+        if let Some(digest) = applied_digest.filter(|digest| *digest != root.retained_digest) {
+            self.server
+                .retained_repairs
+                .get_replaced_lists()
+                .insert_list(digest, self.store.get_retained_list().clone());
+        }
         let skips_versions = (self.store.get_applied_root())
             .is_some_and(|applied| !applied.deleted && root.version > applied.version.get_next());
         if root.deleted && skips_versions {

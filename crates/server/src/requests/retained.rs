@@ -45,6 +45,9 @@ impl LockedShare<'_> {
 
     pub(super) fn answer_list_request(&self, root: &SignedRoot) -> Answered {
         let list = self.store.find_retained_list(root.retained_digest);
+        let list = list.or_else(|| {
+            self.server.retained_repairs.get_replaced_lists().find_list(&root.retained_digest)
+        });
         let refusal = || Refusal::ViewUnavailable(self.store.get_latest_root().cloned());
         Ok(Reply::RetainedList(list.ok_or_else(refusal)?).into())
     }

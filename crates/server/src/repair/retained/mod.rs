@@ -6,6 +6,7 @@ mod copy;
 mod healing;
 mod holders;
 mod list;
+mod replaced_lists;
 mod state;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
+use replaced_lists::ReplacedLists;
 pub(crate) use state::RetentionState;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
@@ -31,18 +33,28 @@ const MAX_QUEUED_SHARES: usize = 16384;
 /// Further shares still retry, and are not counted in the alarm.
 const MAX_FAILED_SHARES: usize = 4096;
 
-/// The shares of one server that lack retained versions.
+/// The shares of one server that lack retained versions, and the lists that its peers may lack.
 pub(crate) struct RetainedRepairs {
     sender: mpsc::Sender<Arc<HostedShare>>,
     receiver: Mutex<mpsc::Receiver<Arc<HostedShare>>>,
     /// The shares whose last pass failed. Holding them keeps their [`RetentionState`] in memory.
     failed_shares: Mutex<BTreeMap<FileId, Arc<HostedShare>>>,
+    replaced_lists: ReplacedLists,
 }
 
 impl RetainedRepairs {
     pub(crate) fn new() -> Self {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_SHARES);
-        Self { sender, receiver: Mutex::new(receiver), failed_shares: Mutex::default() }
+        Self {
+            sender,
+            receiver: Mutex::new(receiver),
+            failed_shares: Mutex::default(),
+            replaced_lists: ReplacedLists::new(),
+        }
+    }
+
+    pub(crate) fn get_replaced_lists(&self) -> &ReplacedLists {
+        &self.replaced_lists
     }
 
     /// Runs one task for each queued share.

@@ -198,6 +198,9 @@ fn fetch_of_a_replaced_list_does_not_wait_for_silent_servers() {
         let root = report.acceptor.latest_root.unwrap();
         fixture.save_range(0, KIB).await;
         sleep(SETTLING_TIME).await;
+        // A restart ends the servers' memory of replaced lists.
+        fixture.holders.iter().for_each(|server| fixture.grid.start_server(*server));
+        sleep(SETTLING_TIME).await;
         fixture.install_liars(&fixture.holders[..2], Lie::WithholdReplies);
         let client = fixture.grid.create_client();
         // Some of these fetches ask a silent server last.

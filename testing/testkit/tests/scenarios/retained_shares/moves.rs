@@ -17,7 +17,7 @@ use truckee_testkit::{DiskSnapshot, Lie, run_simulation};
 use truckee_transport::{Caller, Handler, Lane, Outcome};
 
 use super::fixture::{Fixture, SETTLING_TIME, SWEEP_TIME};
-use crate::support::{KIB, reopen_file};
+use crate::support::{KIB, reopen_file, start_grid};
 
 impl Fixture {
     fn start_manager(&self) {
@@ -211,5 +211,28 @@ fn unrecoverable_version_raises_an_alarm_and_blocks_no_drain() {
         file.delete_version(Version(1)).await.unwrap();
         sleep(SETTLING_TIME).await;
         assert_eq!(fixture.fetch_health(server).await.describe_problem(), None);
+    });
+}
+
+#[test]
+fn distant_target_copies_a_file_whose_list_changes_at_every_version() {
+    run_simulation(async {
+        let mut fixture = Fixture::from_grid(start_grid(20, 0), 64 * KIB).await;
+        fixture.save_range(0, 4 * KIB).await;
+        let (Fixture { grid, manager, holders, .. }, file) = (&fixture, fixture.file.clone());
+        let saves = tokio::spawn(async move {
+            loop {
+                let edit = Edit::new().write(0, vec![1; 4096]).retain_parent(Retention::Always);
+                file.commit(edit).await.unwrap();
+            }
+        });
+        let target = fixture.list_other_servers()[0];
+        grid.get_network().set_extra_delay(grid.get_node(target), Duration::from_millis(20));
+        let placement = manager.inspect_share(grid, holders[0]).await.placement;
+        manager.prepare_target(grid, target, &placement, ShareIndex(0)).await;
+        sleep(Duration::from_secs(3)).await;
+        let report = manager.inspect_share(grid, target).await;
+        assert!(report.acceptor.applied_version > Version(0));
+        assert!(!saves.is_finished());
     });
 }
