@@ -49,7 +49,7 @@ pub enum Milestone {
     SyncAfterRollback,
     /// A restarted share adopted an unfinished write.
     SyncRecovery,
-    /// After the faults of a run, restarted shares needed one of three silent servers.
+    /// After the faults of a run, restarted shares needed one of the silent servers.
     SyncAwaitedServer,
     /// A power loss took back a root.
     LostRoot,

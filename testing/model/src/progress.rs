@@ -126,8 +126,8 @@ impl Run<'_> {
             })
     }
 
-    /// Returns a silent server if restarted shares must wait for one: three are silent, and k - 1 members
-    /// hold an open proposal. Three old disks and an acknowledged write give the same answers.
+    /// Returns a silent server if restarted shares must wait for one: only T answer, and k - 1 members
+    /// hold an open proposal. Old disks and an acknowledged write give the same answers.
     fn find_awaited_server(&self) -> Option<usize> {
         let is_ambiguous = self.state.history.placements.iter().any(|id| {
             let members = self.model.placements[*id].members.iter();
@@ -138,10 +138,12 @@ impl Run<'_> {
             })
         });
         // The scenario draws their order at random, so any of them may be the first.
-        match self.model.scenario.silent_servers[..] {
-            [server, _, _] if is_ambiguous && self.state.power_loss_count > 0 => Some(server),
-            _ => None,
-        }
+        let (silent_servers, encoding) =
+            (&self.model.scenario.silent_servers, &self.model.encoding);
+        let restart_quorum = self.model.placements[0].quorums.get_restart_quorum(encoding);
+        let has_bare_quorum = silent_servers.len() + restart_quorum == encoding.total_shares();
+        let must_wait = is_ambiguous && has_bare_quorum && self.state.power_loss_count > 0;
+        silent_servers.first().copied().filter(|_| must_wait)
     }
 
     fn find_promised_availability(&self, id: PlacementId) -> Option<Availability> {

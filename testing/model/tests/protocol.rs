@@ -262,3 +262,9 @@ fn certified_root_of_an_earlier_epoch_blocks_no_read_with_fewer_than_r_honest_me
 fn second_move_finishes_before_the_first_has_copied_the_data() {
     replay_seed("rollbacks", 5846);
 }
+
+/// With 2-of-7, two racks leave exactly T members.
+#[test]
+fn restart_without_two_of_seven_racks_needs_one_of_them_for_a_proposal_with_one_holder() {
+    replay_seed("power-losses", 3_000_478);
+}
