@@ -10,4 +10,4 @@ The read could neither exclude that write nor have it recovered. With a timeout 
 **Fix.** None in the product. The old version may be stale, since a liar may have been the seventh confirmer, and the fences cannot yield, since the lease may be valid.
 The harness now accepts that one error, if an honest server refused the file's recovery during the read because of an ended client's lease.
 
-**Test.** `read_of_an_unfinished_write_may_wait_for_an_ended_clients_lease`.
+**Test.** `read_of_an_unfinished_write_may_wait_for_an_ended_clients_lease`. The seed's schedule has changed since, so it no longer needs that exemption.
