@@ -8,7 +8,9 @@ use tokio::sync::Mutex;
 use truckee_client::{
     Edit, Error as ClientError, File, MAX_FILE_BYTES, MAX_UNSTAGED_BYTES, WriteReceipt,
 };
-use truckee_directory::{FileKind, Precondition, check_modifiable, mark_rewritten};
+use truckee_directory::{
+    Error as DirectoryError, FileKind, Precondition, check_modifiable, mark_rewritten,
+};
 
 use crate::commit::{OpenFile, check_unchanged, describe_contents};
 use crate::error::Result;
@@ -35,6 +37,7 @@ pub(crate) struct DraftState {
     base: Option<(OpenFile, VersionReader)>,
     overlay: Overlay,
     has_changes: bool,
+    may_exist: bool,
 }
 
 impl DraftState {
@@ -61,7 +64,13 @@ impl DraftState {
         }
         let kept_base = base.as_ref().filter(|_| !is_truncating);
         let overlay = Overlay::new(kept_base.map_or(0, |(_, reader)| reader.status.size))?;
-        Ok(Mutex::new(Self { path: path.clone(), base, overlay, has_changes: is_truncating }))
+        Ok(Mutex::new(Self {
+            path: path.clone(),
+            base,
+            overlay,
+            has_changes: is_truncating,
+            may_exist,
+        }))
     }
 
     async fn read_range(&self, offset: u64, length: u64) -> Result<Bytes> {
@@ -112,7 +121,15 @@ impl DraftState {
 
     async fn create_file(&self) -> Result<(OpenFile, WriteReceipt)> {
         let (parent, name) = self.path.open_parent().await?;
-        let creation = parent.begin_creation(name, FileKind::File, Precondition::Absent).await?;
+        let convert_lost_race = |error| match error {
+            DirectoryError::AlreadyExists(name) if self.may_exist => {
+                DirectoryError::EntryChanged(name)
+            }
+            error => error,
+        };
+        let creation = parent.begin_creation(name, FileKind::File, Precondition::Absent).await;
+        let creation =
+            creation.map_err(convert_lost_race)?.require_parent_path(self.path.get_parent_names());
         let open = OpenFile::new(self.path.connection.clone(), creation.get_file().clone());
         let write_contents = async {
             let edit = self.stage_changes(&open.file, open.start_edit()).await?;
@@ -120,7 +137,7 @@ impl DraftState {
         };
         match write_contents.await {
             Ok(receipt) => {
-                creation.require_parent_path(self.path.get_parent_names()).link_file().await?;
+                creation.link_file().await.map_err(convert_lost_race)?;
                 Ok((open, receipt))
             }
             Err(error) => {

@@ -79,6 +79,38 @@ def test_stale_save_is_refused(path: truckee.Path, rival_path: truckee.Path, mod
     assert (stream.closed, path.read_bytes()) == (True, b"take two")
 
 
+@pytest.mark.parametrize("mode", ["w", "r+", "a"])
+def test_refused_flush_is_never_acknowledged_or_applied(
+    path: truckee.Path, rival_path: truckee.Path, mode: str
+) -> None:
+    stream = path.open(mode)
+    stream.write("refused")
+    with rival_path.open_file().lock(), pytest.raises(truckee.LockedError):
+        stream.flush()
+    with pytest.raises(ValueError, match="closed file"):
+        stream.flush()
+    stream.close()
+    assert path.read_bytes() == b"take one"
+
+
+@pytest.mark.parametrize(("mode", "error"), [("w", truckee.ConflictError), ("x", FileExistsError)])
+def test_second_creator_is_refused(directory: truckee.Path, mode: str, error: type) -> None:
+    path = directory / "frame"
+    stream = path.open(mode)
+    path.write_text("first")
+    with pytest.raises(error):
+        stream.close()
+    assert path.read_text() == "first"
+
+
+@pytest.mark.parametrize("encoding", ["utf-8-sig", "utf-16"])
+def test_appends_write_one_byte_order_mark(directory: truckee.Path, encoding: str) -> None:
+    for line in ["one", "two"]:
+        with (directory / "log").open("a", encoding=encoding) as stream:
+            stream.write(line)
+    assert (directory / "log").read_bytes() == "onetwo".encode(encoding)
+
+
 def test_reader_never_mixes_versions(path: truckee.Path, rival_path: truckee.Path) -> None:
     with path.open("rb", buffering=0) as latest, path.open("rb", 0, pin=True) as pinned:
         assert latest.read(4) == pinned.read(4) == b"take"

@@ -11,7 +11,6 @@ from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from truckee import _native
 from truckee._arguments import check_non_negative, convert_to_bytes
-from truckee.errors import ConflictError, UnavailableError
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
@@ -36,8 +35,24 @@ class Stream(io.RawIOBase, Generic[Source]):
             raise ValueError("I/O operation on closed file")
         return self._source
 
+    def _commit_changes(self) -> None:
+        """A read-only file object has none."""
+
+    def flush(self) -> None:
+        """Commits the changes. A failure closes the file object.
+
+        Wrappers flush again while they close, which must not apply a refused write.
+        """
+        with self._lock:
+            super().flush()
+            try:
+                if self._source is not None:
+                    self._commit_changes()
+            except BaseException:
+                self.discard()
+                raise
+
     def close(self) -> None:
-        """Commits the changes. If that fails, it raises the error and discards them."""
         try:
             super().close()
         finally:
@@ -120,18 +135,8 @@ class WriteStream(ReadStream[_native.Draft]):
         self._get_source().set_size(size)
         return size
 
-    def flush(self) -> None:
-        super().flush()
-        if self._source is None:
-            return
-        try:
-            self._source.commit_changes()
-        except (ConflictError, UnavailableError, OSError):
-            raise
-        except BaseException:
-            # The changes may be applied, so a second attempt could report a false conflict.
-            self._source = None
-            raise
+    def _commit_changes(self) -> None:
+        self._get_source().commit_changes()
 
 
 class AppendStream(Stream[_native.File]):
@@ -144,7 +149,12 @@ class AppendStream(Stream[_native.File]):
     def writable(self) -> bool:
         return True
 
-    def tell(self) -> int:
+    def seekable(self) -> bool:
+        """A text file needs the position, to write a byte order mark only at the start."""
+        return True
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
+        """Returns the end of the file, which is the only position."""
         return int(self._get_source().get_status()["size"]) + len(self._buffer)
 
     def write(self, buffer: Buffer) -> int:
@@ -159,13 +169,10 @@ class AppendStream(Stream[_native.File]):
             self._buffer += data
         return len(data)
 
-    def flush(self) -> None:
-        super().flush()
-        with self._lock:
-            # A failed append may be applied, so no later call repeats it.
-            data, self._buffer = bytes(self._buffer), bytearray()
-            if data and self._source is not None:
-                self._source.append_data(data, (None, True))
+    def _commit_changes(self) -> None:
+        if self._buffer:
+            self._get_source().append_data(bytes(self._buffer), (None, True))
+            self._buffer.clear()
 
 
 class TextStream(io.TextIOWrapper):
