@@ -6,15 +6,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Hash, SealedName, SignedRoot, Stamp, Version, hash_record};
 
-/// The most entries with an [`AutomaticRetention`].
+/// The most entries with an [`AutomaticRetention`] that a writer keeps beside a file's contents.
 pub const MAX_AUTOMATIC_VERSIONS: usize = 16;
+/// An emptied file can have one more.
+const MAX_AUTOMATIC_ENTRIES: usize = MAX_AUTOMATIC_VERSIONS + 1;
 /// The most entries with a name.
 pub const MAX_NAMED_VERSIONS: usize = 32;
 /// The most entries with a [`StampRange`]: one for each snapshot that a catalog may hold.
 pub const MAX_SNAPSHOT_VERSIONS: usize = 128;
 /// The most entries in a list. Each reason has its own limit, so none can displace another.
 pub const MAX_RETAINED_VERSIONS: usize =
-    MAX_AUTOMATIC_VERSIONS + MAX_NAMED_VERSIONS + MAX_SNAPSHOT_VERSIONS;
+    MAX_AUTOMATIC_ENTRIES + MAX_NAMED_VERSIONS + MAX_SNAPSHOT_VERSIONS;
 
 /// The retention of a version that a save replaced. Only writers read its other fields, to thin the list.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -139,7 +141,7 @@ impl RetainedList {
             }
             _ => Ok(()),
         };
-        check_count("automatic", MAX_AUTOMATIC_VERSIONS, |entry| entry.automatic.is_some())?;
+        check_count("automatic", MAX_AUTOMATIC_ENTRIES, |entry| entry.automatic.is_some())?;
         check_count("named", MAX_NAMED_VERSIONS, |entry| entry.name.is_some())?;
         check_count("snapshot", MAX_SNAPSHOT_VERSIONS, |entry| entry.stamps.is_some())?;
         if !entries.is_sorted_by(|first, second| first.version < second.version) {

@@ -425,6 +425,7 @@ impl<'a> Batch<'a> {
         }
         if let Some(head) = head
             && (first.list_change.is_some()
+                || (head.size == 0 && plan.get_size() > 0 && !head.retained_digest.is_hole())
                 || self.edits.iter().any(|it| self.driver.should_retain(head, &plan, &it.edit)))
         {
             let update = self.driver.build_retained_update(head, &plan, first.list_change.as_ref());

@@ -82,7 +82,8 @@ impl Driver {
                 && (self.host.has_nearly_full_servers || self.has_full_servers()))
     }
 
-    /// Returns the list that follows that of `head`: after `change`, or else with `head` retained.
+    /// Returns the list that follows that of `head`: after `change`, or else with `head` retained
+    /// unless it is empty, and thinned.
     pub(super) async fn build_retained_update(
         &mut self,
         head: &Arc<SignedRoot>,
@@ -113,7 +114,7 @@ impl Driver {
         }
         let save = Save {
             parent,
-            parent_tree_root: head.tree_root,
+            parent_tree_root: ContentId::from_root(head).tree_root,
             expiry_unix_ms: now_ms.saturating_add(convert_to_ms(context.settings.get_retention())),
             is_whole_replacement: plan.count_replaced_bytes() == head.size,
         };
@@ -124,7 +125,10 @@ impl Driver {
                 .and_then(|name| context.key.get_read_key().open_name(name).ok());
             name.is_some_and(|name| name == context.settings.writer_name)
         };
-        builder.retain_parent(save, |entry| {
+        if head.size > 0 {
+            builder.retain_parent(save);
+        }
+        builder.thin_versions(plan.get_size(), |entry| {
             match (self.host.authorship.is_own_version(entry.version, head), has_own_name(entry)) {
                 (true, _) => Author::ThisClient,
                 (false, true) => Author::SameName,

@@ -454,6 +454,42 @@ fn failed_saves_evict_neither_colleagues_nor_the_last_complete_version() {
 }
 
 #[test]
+fn failed_saves_of_a_file_with_attributes_keep_the_last_complete_version() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, _) = create_filled_file(&grid, 100).await;
+        let rewrite_file =
+            async || file.commit(start_save().set_size(0).write(0, vec![1; 100])).await.unwrap();
+        rewrite_file().await;
+        let complete_version = rewrite_file().await.version.0;
+        for index in 0..20 {
+            let receipt = rewrite_file().await;
+            let edit = Edit::new().update_extended_attributes(move |attributes| {
+                attributes.insert(b"user.job".to_vec(), vec![index]);
+                Ok(())
+            });
+            file.commit(edit).await.unwrap();
+            file.record_failed_save(&receipt).await.unwrap();
+        }
+        assert!(list_numbers(&file).await.contains(&complete_version));
+    });
+}
+
+#[test]
+fn emptied_file_is_thinned_at_its_next_write() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, _) = create_filled_file(&grid, 100).await;
+        for save_count in 1..8 {
+            file.commit(start_save().set_size(0)).await.unwrap();
+            assert_eq!(list_numbers(&file).await.len(), save_count.min(5));
+            file.append(vec![1; 100]).await.unwrap();
+            assert_eq!(list_numbers(&file).await.len(), save_count.min(4));
+        }
+    });
+}
+
+#[test]
 fn salvage_falls_back_to_a_retained_version() {
     run_simulation(async {
         let grid = start_grid(10, 0);

@@ -102,12 +102,8 @@ impl ListBuilder {
         self.entries.iter_mut().rev().find_map(|entry| entry.automatic.as_mut())
     }
 
-    /// Adds the parent of `save`, and evicts other automatic versions that exceed a limit.
-    pub(crate) fn retain_parent(
-        &mut self,
-        save: Save,
-        get_author: impl Fn(&RetainedEntry) -> Author,
-    ) {
+    /// Adds the parent of `save`. [`Self::thin_versions`] must follow.
+    pub(crate) fn retain_parent(&mut self, save: Save) {
         let Save { parent, parent_tree_root, expiry_unix_ms, is_whole_replacement } = save;
         let failed_root =
             self.find_newest_automatic().and_then(|it| it.failed_save_tree_root.take());
@@ -118,13 +114,23 @@ impl ListBuilder {
             failed_save_tree_root: None,
         };
         self.entries.push(RetainedEntry { automatic: Some(automatic), ..parent });
+    }
+
+    /// Evicts the automatic versions that exceed a limit, in a file that will have `size` bytes.
+    ///
+    /// An empty file keeps one more, so `cat VERSION > FILE` evicts nothing before it has read.
+    pub(crate) fn thin_versions(
+        &mut self,
+        size: u64,
+        get_author: impl Fn(&RetainedEntry) -> Author,
+    ) {
         let to_candidate = |entry: &RetainedEntry| {
             let (version, size, time_ms) = (entry.version, entry.size, entry.replaced_unix_ms);
             let automatic = entry.automatic?;
             Some(Candidate { version, size, time_ms, automatic, author: get_author(entry) })
         };
         let mut candidates: Vec<_> = self.entries.iter().filter_map(to_candidate).collect();
-        while let Some(index) = choose_eviction(&candidates) {
+        while let Some(index) = choose_eviction(&candidates, usize::from(size == 0)) {
             let version = candidates.remove(index).version;
             let evicted = self.entries.iter_mut().filter(|entry| entry.version == version);
             evicted.for_each(|entry| entry.automatic = None);
@@ -170,19 +176,24 @@ fn list_protected_indexes(candidates: &[Candidate]) -> Vec<usize> {
             .find(|index| candidates[*index].size > find_max_later_size(candidates, *index)),
     };
     indexes.extend(last_complete_index);
+    // Only the last step of a failed rewrite is recorded, so its earlier steps look complete.
+    let precedes_rewrite =
+        |it: &Candidate| it.automatic.is_whole_replacement && !it.automatic.is_incomplete;
+    indexes.extend(candidates.iter().rposition(precedes_rewrite));
     indexes
 }
 
-/// Returns the index of the version to evict, if `candidates` exceed a limit.
-fn choose_eviction(candidates: &[Candidate]) -> Option<usize> {
+/// Returns the index of the version to evict, if `candidates` exceed a limit by over `extra_count`.
+fn choose_eviction(candidates: &[Candidate], extra_count: usize) -> Option<usize> {
+    let now_ms = candidates.last()?.time_ms;
     let mut indexes: Vec<_> = (0..candidates.len()).collect();
     let is_whole = |index: &usize| candidates[*index].automatic.is_whole_replacement;
     let protected_indexes = list_protected_indexes(candidates);
     let whole_count = indexes.iter().copied().filter(is_whole).count();
     indexes.retain(|index| !protected_indexes.contains(index));
-    if whole_count > MAX_WHOLE_REPLACEMENTS && indexes.iter().any(is_whole) {
+    if whole_count > MAX_WHOLE_REPLACEMENTS + extra_count && indexes.iter().any(is_whole) {
         indexes.retain(is_whole);
-    } else if candidates.len() <= MAX_AUTOMATIC_VERSIONS {
+    } else if candidates.len() <= MAX_AUTOMATIC_VERSIONS + extra_count {
         return None;
     }
     // Another client's stale save may have replaced it.
@@ -200,7 +211,6 @@ fn choose_eviction(candidates: &[Candidate]) -> Option<usize> {
         return Some(indexes[0]);
     }
     // Evicting the smallest interval relative to its age makes the intervals grow geometrically.
-    let now_ms = candidates.last()?.time_ms;
     let compute_ratio = |pair: &[usize]| {
         let [previous_ms, time_ms] = [pair[0], pair[1]].map(|index| candidates[index].time_ms);
         time_ms.saturating_sub(previous_ms) as f64 / (now_ms.saturating_sub(time_ms) as f64 + 1.0)

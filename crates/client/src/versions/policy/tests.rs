@@ -82,11 +82,12 @@ impl History {
                 expiry_unix_ms: self.now_ms + RETENTION_MS,
                 is_whole_replacement: step.is_whole,
             };
-            builder.retain_parent(save, |entry| match self.clients[&entry.version.0] {
-                client if client == step.client => Author::ThisClient,
-                _ => Author::OtherName,
-            });
+            builder.retain_parent(save);
         }
+        builder.thin_versions(step.size, |entry| match self.clients[&entry.version.0] {
+            client if client == step.client => Author::ThisClient,
+            _ => Author::OtherName,
+        });
         self.commit_list(builder, step.client);
         self.size = step.size;
         self.tree_root.0[..8].copy_from_slice(&self.version.to_le_bytes());
@@ -130,15 +131,36 @@ proptest! {
             let (parent, parent_size) = (history.version, history.size);
             history.apply_step(step);
             prop_assert_eq!(history.has_version(parent), parent_size > 0);
-            prop_assert!(history.list.get_entries().len() <= MAX_AUTOMATIC_VERSIONS);
+            let max_count = MAX_AUTOMATIC_VERSIONS + usize::from(step.size == 0);
+            prop_assert!(history.list.get_entries().len() <= max_count);
             prop_assert!(history.count_whole_replacements() <= MAX_WHOLE_REPLACEMENTS + 1);
         }
     }
 
     #[test]
     fn one_client_keeps_at_most_four_whole_replacements(steps in generate_steps(1)) {
-        let whole_count = History::from_steps(&steps).count_whole_replacements();
-        prop_assert!(whole_count <= MAX_WHOLE_REPLACEMENTS);
+        let history = History::from_steps(&steps);
+        let max_count = MAX_WHOLE_REPLACEMENTS + usize::from(history.size == 0);
+        prop_assert!(history.count_whole_replacements() <= max_count);
+    }
+
+    #[test]
+    fn emptying_a_file_evicts_nothing(steps in generate_steps(1)) {
+        let mut history = History::from_steps(&steps);
+        let entries = history.list.get_entries().to_vec();
+        history.apply_step(Step { size: 0, ..REWRITE });
+        prop_assert!(entries.iter().all(|entry| history.has_version(entry.version.0)));
+    }
+
+    #[test]
+    fn failed_rewrites_of_several_steps_keep_the_last_complete_version(steps in generate_steps(4)) {
+        let mut history = History::from_steps(&steps);
+        let complete_version = history.apply_step(REWRITE);
+        for _ in 0..2 * MAX_AUTOMATIC_VERSIONS {
+            history.apply_step(REWRITE);
+            history.apply_step(Step { is_whole: false, is_failed: true, ..REWRITE });
+        }
+        prop_assert!(history.has_version(complete_version));
     }
 
     #[test]
