@@ -93,9 +93,9 @@ fn errors_name_the_path_and_cause_but_not_the_key() {
         (original.replace(&format!("\"{secret}\""), &secret), "line 3"),
         (original.replace(&format!("{secret}\""), &secret), "line 3"),
         (original.replace("data_directory", "#"), "missing field `data_directory`"),
-        (format!("{original}{secret} = 1"), "line 6: unknown field `<redacted>`"),
-        (format!("{original}capacity = \"{secret}\""), "line 6"),
-        (format!("{original}capacity = -1"), "line 6"),
+        (format!("{original}{secret} = 1"), "line 7: unknown field `<redacted>`"),
+        (format!("{original}capacity = \"{secret}\""), "line 7"),
+        (format!("{original}capacity = -1"), "line 7"),
         (format!("{original}capacity = 0"), "capacity must be above 0"),
         (format!("{original}move_rate = 0"), "move_rate must be above 0"),
         (format!("{original}log_size = \"1 MiB\""), "log_size must be from 9 MiB"),
@@ -106,10 +106,10 @@ fn errors_name_the_path_and_cause_but_not_the_key() {
         (format!("{original}capacity = \"1 GB\"\nlog_size = \"1 GiB\""), "more than the 1.0 GiB"),
         (
             format!("{original}capacity = \"9.000 GB\""),
-            "line 6: invalid size \"9.000 GB\": the '.'",
+            "line 7: invalid size \"9.000 GB\": the '.'",
         ),
         (format!("{original}move_rate = \"100 Mb\""), "\"Mb\" is a unit of bits"),
-        (format!("{original}sweep_interval = \"5M\""), "line 6: invalid interval \"5M\""),
+        (format!("{original}sweep_interval = \"5M\""), "line 7: invalid interval \"5M\""),
         (format!("{original}listen_address = \"0.0.0.0:0\""), "listen_address has port 0"),
         (original.replace("\"data\"", "'~/data'"), "data_directory \"~/data\" is not expanded"),
         (original.replace("\"data\"", "'$HOME/data'"), "is not expanded"),
@@ -117,8 +117,8 @@ fn errors_name_the_path_and_cause_but_not_the_key() {
         (original.replace("\"data\"", "' /srv'"), "has an outer space"),
         (original.replace("\"data\"", "''"), "data_directory \"\" is empty"),
         (original.replace("\"roster", "\"~/roster"), "roster \"~/roster.toml\" is not expanded"),
-        (format!("{original}scrub_interval = 60"), "line 6"),
-        (format!("{original}listen_address = \"7000\""), "line 6: invalid socket address"),
+        (format!("{original}scrub_interval = 60"), "line 7"),
+        (format!("{original}listen_address = \"7000\""), "line 7: invalid socket address"),
     ] {
         fs::write(&path, text).unwrap();
         let error = ServerConfig::load(&path).unwrap_err();

@@ -67,8 +67,10 @@ fn successor_adds_only_the_parent() {
     let renamed_entry = RetainedEntry { automatic: None, name: seal_name("a"), ..build_entry(2) };
     assert_eq!(check_entries(vec![]), Ok(()));
     assert_eq!(check_entries(vec![stamped_entry, build_entry(7)]), Ok(()));
-    assert_eq!(check_entries(vec![renamed_entry, build_entry(4)]), Ok(()));
+    assert_eq!(check_entries(vec![build_entry(4)]), Ok(()));
     for entry in [
+        // A name would postpone the expiry of a version that a share may have freed.
+        renamed_entry,
         build_entry(3),
         build_entry(8),
         RetainedEntry { root_digest: Hash([2; 32]), ..build_entry(2) },
