@@ -19,6 +19,9 @@ The extra version takes no more space than the contents that it replaces. The li
 
 ## Open
 
+Three protected versions of colleagues and the parent fill the four whole replacements. One program's two whole replacements in a row
+then evict the version from before its first. Only a higher limit would keep it.
+
 A save that fails where no mount sees a kill, and that has set the full size first, looks complete. Four interrupted SMB copies
 in a row therefore evict the last complete version, and two do if three colleagues' versions are protected. Such a version has
 holes, so a count of data bytes in each entry could tell it apart. Writers do not know that count, and it was not tried.
