@@ -100,6 +100,28 @@ impl Directory {
         Ok(trash)
     }
 
+    /// Like [`Directory::list_restorable_entries`], without the copies of overwritten contents.
+    pub async fn list_removed_entries(&self) -> Result<Vec<TrashedEntry>> {
+        let mut trash = self.list_restorable_entries().await?;
+        trash.retain(|trashed| !trashed.is_copy);
+        Ok(trash)
+    }
+
+    /// Returns the last trash entry of `name` that matches any `id`. If `name` is free, a removed file
+    /// precedes the copies of its earlier contents.
+    pub async fn find_restorable_entry(
+        &self,
+        name: &[u8],
+        id: Option<TrashId>,
+    ) -> Result<Option<TrashedEntry>> {
+        let mut trash = self.list_restorable_entries().await?;
+        // The copy of an earlier version may have been finished after the file's removal.
+        if self.find_entry(name).await?.is_none() {
+            trash.sort_by_key(|trashed| trashed.is_copy);
+        }
+        Ok(trash.into_iter().find(|it| it.entry.name == name && id.is_none_or(|id| id == it.id)))
+    }
+
     /// Like [`Directory::restore_entry`], and also undoes a bottom-up removal such as `rm -r` through
     /// a mount.
     ///
@@ -140,8 +162,8 @@ impl Directory {
         if directory.read_tree(|tree| tree.has_entries()).await? {
             return Ok(BTreeMap::new());
         }
-        let (mut trash, mut names) = (directory.list_restorable_entries().await?, BTreeSet::new());
-        trash.retain(|trashed| !trashed.is_copy && names.insert(trashed.entry.name.clone()));
+        let (mut trash, mut names) = (directory.list_removed_entries().await?, BTreeSet::new());
+        trash.retain(|trashed| names.insert(trashed.entry.name.clone()));
         let build_item = |trashed: TrashedEntry| {
             ((trashed.get_removal_time(), trashed.id), (directory.clone(), trashed))
         };
@@ -151,6 +173,8 @@ impl Directory {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use truckee_testkit::{SimulatedGrid, run_simulation};
 
     use crate::tree::Tree;
@@ -186,6 +210,34 @@ mod tests {
             let entries = queue.list_entries(b"", 9).await.unwrap();
             assert_eq!(Vec::from_iter(entries.into_iter().map(|entry| entry.name)), [b"done"]);
             queue.restore_entry(id, b"copy").await.unwrap();
+        }));
+    }
+
+    #[test]
+    fn removed_file_precedes_a_later_copy_only_if_its_name_is_free() {
+        run_simulation(Box::pin(async {
+            let grid = SimulatedGrid::start(Default::default());
+            let directories = Directories::new((*grid.create_client()).clone(), Default::default());
+            let root = directories.create_root(Attributes::new(FileKind::Directory)).await.unwrap();
+            let attributes = Attributes::new(FileKind::File);
+            for _ in 0..2 {
+                root.create_file(b"file", attributes, "1").await.unwrap();
+                root.remove_file(b"file", Precondition::Any).await.unwrap();
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            let mut trash = root.list_restorable_entries().await.unwrap();
+            let mut copy = trash.remove(0);
+            let (copy_id, sealer) = (copy.id, root.get_sealer().unwrap().clone());
+            copy.is_copy = true;
+            let mark_as_copy = move |tree: &mut Tree| tree.put_trashed_entry(&copy, &sealer);
+            root.apply_change(mark_as_copy).await.unwrap();
+
+            let find_id =
+                async |id| root.find_restorable_entry(b"file", id).await.unwrap().unwrap().id;
+            assert_eq!(find_id(None).await, trash[0].id);
+            assert_eq!(find_id(Some(copy_id)).await, copy_id);
+            root.create_file(b"file", attributes, "1").await.unwrap();
+            assert_eq!(find_id(None).await, copy_id);
         }));
     }
 }

@@ -73,8 +73,8 @@ enum Action {
 async fn restore_subtree(root: Directory, steps: &AppliedSteps) -> Result<()> {
     let (mut visited, mut pending) = (BTreeSet::from([root.get_file_id()]), vec![root]);
     while let Some(directory) = pending.pop() {
-        for TrashedEntry { id, entry, is_copy, .. } in directory.list_restorable_entries().await? {
-            if !is_copy && directory.find_entry(&entry.name).await?.is_none() {
+        for TrashedEntry { id, entry, .. } in directory.list_removed_entries().await? {
+            if directory.find_entry(&entry.name).await?.is_none() {
                 directory.restore_entry(id, &entry.name).await?;
                 steps.record_step();
             }
@@ -181,15 +181,7 @@ impl Arguments {
                         ensure!(!is_name_trashed || steps.has_step(), "nothing was restored");
                         return Ok(());
                     }
-                    let is_match = |trashed: &TrashedEntry| {
-                        trashed.entry.name == name && id.is_none_or(|id| id == trashed.id)
-                    };
-                    let mut trash = parent.list_restorable_entries().await?;
-                    // The copy of an earlier version may have been finished after the file's removal.
-                    if parent.find_entry(&name).await?.is_none() {
-                        trash.sort_by_key(|trashed| trashed.is_copy);
-                    }
-                    let trashed = trash.into_iter().find(is_match);
+                    let trashed = parent.find_restorable_entry(&name, id).await?;
                     let trashed = trashed.with_context(|| {
                         format!("the directory's trash has no such entry '{}'", escape_name(&name))
                     })?;
