@@ -109,6 +109,13 @@ impl Edit {
         self.extended_attributes = Some(ExtendedAttributeUpdate(Arc::new(update)));
         self
     }
+
+    /// Returns the error, if any, of [`Edit::update_extended_attributes`] on a file that has `previous`.
+    pub fn check_extended_attributes(&self, previous: &ExtendedAttributes) -> Result<()> {
+        self.extended_attributes
+            .iter()
+            .try_for_each(|update| update.compute_bytes(previous).map(drop))
+    }
 }
 
 impl VersionView {

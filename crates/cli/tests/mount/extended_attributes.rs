@@ -8,7 +8,9 @@ use std::process::Command;
 use rustix::fs::{XattrFlags, getxattr, removexattr, setxattr};
 use rustix::io::Errno;
 
-use crate::harness::{Mount, close_file, start_grid};
+use crate::exits::assert_newest_version_is_restorable;
+use crate::harness::{Mount, close_file, open_read_write, start_grid};
+use crate::shell::run_script;
 
 fn read_attribute(path: &Path, name: &str) -> Vec<u8> {
     xattr::get(path, name).unwrap().unwrap_or_else(|| panic!("{path:?} lacks {name}"))
@@ -128,4 +130,30 @@ fn copying_programs_preserve_attributes() {
         }
     }
     assert!(fs::read(mount.get_path("download/large")).unwrap() == vec![1; 12 << 20]);
+}
+
+#[test]
+fn save_retains_the_replaced_version_with_its_own_attributes() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start_in_shared_namespace(&grid, &root);
+    let (source, path) = (mount.get_path("source"), mount.get_path("file"));
+    let assert_both_versions = || {
+        let target = format!("{root}/file");
+        assert_eq!(read_attribute(&path, "user.sum"), b"new");
+        assert_newest_version_is_restorable(&grid, &target, b"old");
+        assert_eq!(read_attribute(&path, "user.sum"), b"old");
+    };
+    fs::write(&path, "old").unwrap();
+    xattr::set(&path, "user.sum", b"old").unwrap();
+    for size in [0, 3, 12 << 20] {
+        fs::write(&source, vec![1; size]).unwrap();
+        xattr::set(&source, "user.sum", b"new").unwrap();
+        run_script(&mount.get_path(""), "cp -a source file && cmp source file");
+        assert_both_versions();
+    }
+    let mut file = open_read_write(&path);
+    file.write_all(b"new").unwrap();
+    xattr::set(&path, "user.sum", b"new").unwrap();
+    close_file(file).unwrap();
+    assert_both_versions();
 }

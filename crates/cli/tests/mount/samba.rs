@@ -13,6 +13,7 @@ use rustix::fs::{FlockOperation, fcntl_lock};
 use tempfile::TempDir;
 
 use crate::common::{Outcome, generate_data, run_command, wait_until};
+use crate::exits::assert_newest_version_is_restorable;
 use crate::harness::{Mount, is_long_run, open_read_write, start_grid, wait_for_release};
 
 const PACKAGED_CONFIG: &str = include_str!("../../../../packaging/smb.conf");
@@ -164,6 +165,22 @@ fn interrupted_overwrite_is_restorable() {
     wait_for_release(&grid, &target);
     grid.run(&["version", "restore", &target, &version]).expect_text();
     assert!(fs::read(&path).unwrap() == contents);
+}
+
+#[test]
+fn overwrite_retains_the_streams_of_the_replaced_version() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start(&grid, &root, &["--allow-other"]);
+    let samba = Samba::start(&mount);
+    for name in ["old", "new"] {
+        fs::write(samba.directory.path().join(name), name).unwrap();
+    }
+    let output =
+        samba.run_client("put old scene; put old scene:notes; put new scene; allinfo scene");
+    assert!(!output.contains("notes"), "{output}");
+    assert_newest_version_is_restorable(&grid, &format!("{root}/scene"), b"old");
+    samba.run_client("get scene:notes notes");
+    assert_eq!(fs::read(samba.directory.path().join("notes")).unwrap(), b"old");
 }
 
 fn assert_suite_passes_as_on_a_local_disk(suite: &str) {

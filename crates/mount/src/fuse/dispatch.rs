@@ -170,7 +170,8 @@ impl Dispatcher {
         let (name, caller) = (name.as_bytes().to_vec(), get_caller(request));
         self.run_interruptible(request, async move |volume, _| {
             let call = InodeCall { number, caller, handle: None, is_exclusive: false };
-            let change = Box::pin(volume.set_extended_attribute(number, name, value, flags));
+            let change =
+                Box::pin(volume.set_extended_attribute(number, name, value, flags, caller));
             send_status(reply, volume.write_back.run_inode_call(call, change).await);
         });
     }

@@ -7,7 +7,8 @@ use tokio::time::{Instant, sleep};
 use truckee_client::{Edit, Error, ExtendedAttributes};
 use truckee_directory::FileKind;
 
-use crate::errno::Result;
+use crate::errno::{Failure, Result};
+use crate::kernel::ThreadId;
 use crate::lock::contention::RELEASE_DELAY;
 use crate::volume::Volume;
 use crate::write::attribute_change::AttributeChange;
@@ -25,6 +26,33 @@ fn check_name(name: &[u8]) -> Result<()> {
     }
 }
 
+/// Returns the edit that sets `name`, or removes it if `value` is `None`.
+fn build_edit(name: Vec<u8>, value: Option<Vec<u8>>, flags: XattrFlags) -> Edit {
+    let must_exist = value.is_none() || flags.contains(XattrFlags::XATTR_REPLACE);
+    Edit::new().update_extended_attributes(move |attributes| {
+        let previous = match &value {
+            Some(value) => attributes.insert(name.clone(), value.clone()),
+            None => attributes.remove(&name),
+        };
+        match previous {
+            Some(_) if flags.contains(XattrFlags::XATTR_CREATE) => {
+                Err(Error::Rejected { reason: EXISTS_REASON })
+            }
+            None if must_exist => Err(Error::Rejected { reason: MISSING_REASON }),
+            _ => Ok(()),
+        }
+    })
+}
+
+fn convert_error(error: Error) -> Failure {
+    match error {
+        Error::Rejected { reason: EXISTS_REASON } => Errno::EEXIST.into(),
+        Error::Rejected { reason: MISSING_REASON } => Errno::ENODATA.into(),
+        Error::TooLarge { .. } => Errno::ENOSPC.into(),
+        error => error.into(),
+    }
+}
+
 impl Volume {
     async fn read_extended_attributes(&self, number: INodeNo) -> Result<ExtendedAttributes> {
         if let Some(node) = self.find_version_node(number) {
@@ -36,10 +64,15 @@ impl Volume {
             });
         }
         let node = self.get_node(number)?;
-        Ok(match node.get_pin() {
-            Some(pin) => pin.to_view().read_extended_attributes().await?,
-            None => node.file.to_cached().read_extended_attributes().await?,
-        })
+        if let Some(pin) = node.get_pin() {
+            return Ok(pin.to_view().read_extended_attributes().await?);
+        }
+        // The changes are read first, because a commit may move them to the stored attributes.
+        let session = self.write_back.find_session(node.get_file_id());
+        let changes = session.map(|it| it.get_extended_attribute_changes()).unwrap_or_default();
+        let mut attributes = node.file.to_cached().read_extended_attributes().await?;
+        changes.update_attributes(&mut attributes);
+        Ok(attributes)
     }
 
     /// Returns the value of the extended attribute `name` of inode `number`.
@@ -61,34 +94,34 @@ impl Volume {
     }
 
     /// Sets the extended attribute `name` of inode `number`, or removes it if `value` is `None`. The
-    /// change is durable when this returns, and precedes any buffered write. Like a write, it waits for
-    /// another client's lease.
+    /// change becomes part of an unfinished rewrite by `caller`, and is otherwise durable when this
+    /// returns. Like a write, it waits for another client's lease.
     pub async fn set_extended_attribute(
         &self,
         number: INodeNo,
         name: Vec<u8>,
         value: Option<Vec<u8>>,
         flags: XattrFlags,
+        caller: ThreadId,
     ) -> Result<()> {
         check_name(&name)?;
         let node = self.get_node(number)?;
         if !node.is_writable() {
             return Err(Errno::EACCES.into());
         }
-        let must_exist = value.is_none() || flags.contains(XattrFlags::XATTR_REPLACE);
-        let edit = Edit::new().update_extended_attributes(move |attributes| {
-            let previous = match &value {
-                Some(value) => attributes.insert(name.clone(), value.clone()),
-                None => attributes.remove(&name),
-            };
-            match previous {
-                Some(_) if flags.contains(XattrFlags::XATTR_CREATE) => {
-                    Err(Error::Rejected { reason: EXISTS_REASON })
+        let edit = build_edit(name.clone(), value.clone(), flags);
+        if let Some(session) = self.write_back.find_session(node.get_file_id()) {
+            // After a refused save, its attributes must not reach the contents that it has not replaced.
+            session.find_writer(caller).await?;
+            if session.inspect_state(|state| state.has_rewrite()) {
+                let attributes = Box::pin(self.read_extended_attributes(number)).await?;
+                edit.check_extended_attributes(&attributes).map_err(convert_error)?;
+                if session.buffer_extended_attribute(caller, &name, value.as_deref())? {
+                    return Ok(());
                 }
-                None if must_exist => Err(Error::Rejected { reason: MISSING_REASON }),
-                _ => Ok(()),
             }
-        });
+            session.flush_overwrites(number).await?;
+        }
         let change = AttributeChange { change_time: Some(SystemTime::now()), ..Default::default() };
         let edit = change.extend_edit(edit, SystemTime::UNIX_EPOCH).retry_on_conflict();
         let deadline = Instant::now() + self.directories.get_options().busy_timeout;
@@ -101,10 +134,7 @@ impl Volume {
             drop(pause);
             match error {
                 Error::Leased { .. } if Instant::now() < deadline => sleep(RELEASE_DELAY).await,
-                Error::Rejected { reason: EXISTS_REASON } => return Err(Errno::EEXIST.into()),
-                Error::Rejected { reason: MISSING_REASON } => return Err(Errno::ENODATA.into()),
-                Error::TooLarge { .. } => return Err(Errno::ENOSPC.into()),
-                error => return Err(error.into()),
+                error => return Err(convert_error(error)),
             }
         }
     }

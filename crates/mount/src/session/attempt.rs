@@ -24,6 +24,7 @@ use crate::inode::Node;
 use crate::lock::locked_files::{LockError, Renewal};
 use crate::write::attribute_change::AttributeChange;
 use crate::write::changes::{ChangeSet, Chunk};
+use crate::write::extended_attributes::ExtendedAttributeChanges;
 use crate::write::retention::ParentRetention;
 
 /// A contiguous batch of this size is streamed, which codes it on several threads.
@@ -60,6 +61,7 @@ pub(super) struct Attempt {
     kind: BatchKind,
     changes: Arc<ChangeSet>,
     attributes: AttributeChange,
+    extended_attributes: ExtendedAttributeChanges,
     base_time: SystemTime,
     pattern: WritePattern,
     retention: ParentRetention,
@@ -99,6 +101,7 @@ impl Attempt {
             kind: batch.kind,
             changes: batch.changes.clone(),
             attributes: batch.attributes,
+            extended_attributes: batch.extended_attributes.clone(),
             base_time: state.base_time,
             pattern,
             retention: batch.retention,
@@ -197,7 +200,7 @@ impl Attempt {
             true => self.file.to_content_exclusive(&self.base),
             false => self.file.clone(),
         };
-        let edit = self.build_edit().await?;
+        let edit = self.extended_attributes.clone().extend_edit(self.build_edit().await?);
         let result = loop {
             let mut edit = self.retention.extend_edit(edit.clone());
             if let Some(protection) = &self.protection {

@@ -15,6 +15,7 @@ use crate::errno::Result;
 use crate::inode::Node;
 use crate::write::attribute_change::AttributeChange;
 use crate::write::changes::ChangeSet;
+use crate::write::extended_attributes::ExtendedAttributeChanges;
 use crate::write::retention::ParentRetention;
 
 /// The batches that wait for the grid, past which a write waits too.
@@ -43,6 +44,8 @@ pub(super) struct Batch {
     pub(super) changes: Arc<ChangeSet>,
     pub(super) pattern: WritePattern,
     pub(super) attributes: AttributeChange,
+    /// Only a `Replacement` has any.
+    pub(super) extended_attributes: ExtendedAttributeChanges,
     /// The descriptors that fail if the batch does, with the nodes whose names the commit checks.
     pub(super) writers: BTreeMap<FileHandle, Arc<Node>>,
     /// The processes that have opened those descriptors.

@@ -15,6 +15,7 @@ mod commits;
 mod descriptor;
 mod drops;
 mod event;
+mod extended_attributes;
 pub(crate) mod inode_queue;
 mod job;
 mod kernel_cache;

@@ -2,4 +2,5 @@
 
 pub(crate) mod attribute_change;
 pub(crate) mod changes;
+pub(crate) mod extended_attributes;
 pub(crate) mod retention;

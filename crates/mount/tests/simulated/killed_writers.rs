@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use fuser::{INodeNo, LockOwner, LockType};
+use fuser::{Errno, INodeNo, LockOwner, LockType, XattrFlags};
 use futures::future::BoxFuture;
 use libc::{O_CREAT, O_RDWR, O_TRUNC, O_WRONLY};
 use tokio::time::sleep;
@@ -129,5 +129,44 @@ fn repeated_killed_redirections_keep_the_complete_version() {
         }
         sleep(SECOND).await;
         assert_eq!(read_versions(mounts, "file").await.last().unwrap(), "old");
+    });
+}
+
+#[test]
+fn killed_rewrite_discards_only_its_own_extended_attribute_changes() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        let number = volume.look_up_entry(INodeNo::ROOT, b"file", ThreadId(1)).await.unwrap().ino;
+        let set_attribute = async |pid, name: &str, value: Option<&[u8]>| {
+            let (value, flags) = (value.map(Vec::from), XattrFlags::empty());
+            let change =
+                volume.set_extended_attribute(number, name.into(), value, flags, ThreadId(pid));
+            Box::pin(change).await.map_err(|failure| failure.0)
+        };
+        let list_names = async || volume.list_extended_attributes(number).await.unwrap();
+        let read_sum = async || volume.get_extended_attribute(number, b"user.sum").await.unwrap();
+        for name in ["user.removed", "user.sum"] {
+            set_attribute(1, name, Some(b"old")).await.unwrap();
+        }
+        let file = Process::new(&volume, 1).open_file("file", O_WRONLY | O_TRUNC).await.unwrap();
+        file.write_bytes(0, "new").await.unwrap();
+        let large_value = vec![7; 65536];
+        set_attribute(1, "user.sum", Some(&large_value)).await.unwrap();
+        set_attribute(1, "user.removed", None).await.unwrap();
+        assert_eq!(set_attribute(1, "user.removed", None).await, Err(Errno::ENODATA));
+        for pid in [1, SURVIVOR_PID] {
+            assert_eq!(
+                set_attribute(pid, "user.large", Some(&large_value)).await,
+                Err(Errno::ENOSPC)
+            );
+        }
+        set_attribute(SURVIVOR_PID, "user.tag", Some(b"red")).await.unwrap();
+        assert_eq!(list_names().await, b"user.sum\0user.tag\0");
+        assert!(read_sum().await == large_value);
+
+        _ = file.close_file().await;
+        assert_eq!(mounts.read_remotely("file").await, "old");
+        assert_eq!(list_names().await, b"user.removed\0user.sum\0user.tag\0");
+        assert_eq!(read_sum().await, b"old");
     });
 }
