@@ -22,7 +22,7 @@ In the simulation, a 4 KiB edit and another client's read of it send 30,756 byte
 
 The costs: a file with attributes is limited to 4 TiB minus 1 MiB. Any attribute takes a whole segment, which is 15 KB on the
 servers by default. A change rewrites all of a file's attributes. It changes the tree, so servers treat it as a write, and it
-waits for another client's lease although `chmod` does not. Truncating such a file to 0 needs the parent's data on W shares.
+waits for another client's lease although `chmod` does not. Truncating such a file to 0 [needs the parent's data on W shares](bugs/new-attributes-block-truncation.md).
 
 ## Wrong guesses
 

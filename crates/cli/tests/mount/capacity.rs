@@ -9,7 +9,7 @@ use truckee_client::Encoding;
 
 use crate::common::{Grid, generate_data, wait_until};
 use crate::exits::assert_newest_version_is_restorable;
-use crate::harness::{Mount, assert_errno};
+use crate::harness::{Mount, assert_errno, close_file, open_read_write};
 use crate::shell::{build_script, run_script};
 
 #[test]
@@ -48,6 +48,30 @@ fn full_grid_reports_its_capacity_and_no_free_space() {
 
 #[test]
 fn redirection_on_a_full_grid_is_restorable_and_ftruncate_frees_space() {
+    check_truncation_on_a_full_grid(None, run_truncate);
+}
+
+#[test]
+fn ftruncate_on_a_full_grid_frees_space_and_keeps_extended_attributes() {
+    check_truncation_on_a_full_grid(Some(b"red"), run_truncate);
+}
+
+/// Samba stores a file's DOS attributes after it has truncated the file.
+#[test]
+fn ftruncate_with_an_extended_attribute_change_frees_space_on_a_full_grid() {
+    check_truncation_on_a_full_grid(Some(b"red"), |mount| {
+        let file = open_read_write(&mount.get_path("0"));
+        file.set_len(0).unwrap();
+        xattr::FileExt::set_xattr(&file, "user.new", b"1").unwrap();
+        close_file(file).unwrap();
+    });
+}
+
+fn run_truncate(mount: &Mount) {
+    run_script(&mount.get_path(""), "truncate -s 0 0");
+}
+
+fn check_truncation_on_a_full_grid(attribute_value: Option<&[u8]>, truncate_file: fn(&Mount)) {
     let grid =
         Grid::start_with_options(&["--servers", "10", "--racks", "10", "--capacity", "90MiB"]);
     let root = grid.run(&["mkdir"]).expect_text();
@@ -61,6 +85,9 @@ fn redirection_on_a_full_grid_is_restorable_and_ftruncate_frees_space() {
         file.sync_all()
     };
     write_file(0).unwrap();
+    if let Some(value) = attribute_value {
+        xattr::set(mount.get_path("0"), "user.tag", value).unwrap();
+    }
     assert_errno((1..1000).try_for_each(write_file), Errno::NOSPC);
     let target = format!("{root}/0");
     for (script, expected) in [("echo new > 0", "new\n"), (": > 0", "")] {
@@ -75,11 +102,12 @@ fn redirection_on_a_full_grid_is_restorable_and_ftruncate_frees_space() {
     wait_until("the refused upload is discarded", || {
         statvfs(mount.get_path("")).unwrap().f_bavail > 0
     });
-    run_script(&mount.get_path(""), "truncate -s 0 0");
+    truncate_file(&mount);
     grid.assert_contents(&target, b"");
     wait_until("the space is free", || {
         let status = statvfs(mount.get_path("")).unwrap();
         status.f_bavail * status.f_frsize > 3 * data.len() as u64
     });
     write_file(1000).unwrap();
+    assert_eq!(xattr::get(mount.get_path("0"), "user.tag").unwrap().as_deref(), attribute_value);
 }

@@ -395,7 +395,14 @@ fn directory_stays_writable_after_full_servers_have_missed_over_1_mib() {
 /// Kills the writer of a classic proposal that `holder_count` shares have accepted, and fills the
 /// other disks. Returns a new handle of the file, and the full servers.
 async fn leave_classic_proposal(grid: &SimulatedGrid, holder_count: usize) -> (File, Vec<usize>) {
-    let (file, old_contents) = create_filled_file(grid, 256 * KIB).await;
+    leave_classic_proposal_on(grid, create_filled_file(grid, 256 * KIB).await, holder_count).await
+}
+
+async fn leave_classic_proposal_on(
+    grid: &SimulatedGrid,
+    (file, old_contents): (File, Vec<u8>),
+    holder_count: usize,
+) -> (File, Vec<usize>) {
     sleep(Duration::from_secs(20)).await;
     let (servers, writer) = (grid.list_holders(&file), grid.create_client());
     let (holders, full_servers) = servers.split_at(holder_count);
@@ -434,6 +441,32 @@ fn file_can_be_emptied_after_a_classic_proposal_has_missed_full_disks() {
             file.delete().await.unwrap();
         });
     }
+}
+
+#[test]
+fn truncation_keeps_extended_attributes_or_is_refused_after_a_proposal_has_missed_full_disks() {
+    let is_refused = |holder_count: &usize| {
+        run_simulation(async {
+            let grid = start_grid(10, 0);
+            let filled = create_filled_file(&grid, 256 * KIB).await;
+            let edit = Edit::new().update_extended_attributes(|attributes| {
+                attributes.insert("user.tag".into(), "red".into());
+                Ok(())
+            });
+            filled.0.commit(edit).await.unwrap();
+            let (file, _) = leave_classic_proposal_on(&grid, filled, *holder_count).await;
+            let expected_size = match file.set_size(0).await {
+                Err(Error::DiskFull { .. }) => 256 * KIB,
+                result => result.map(|_| 0).unwrap(),
+            };
+            let reader = reopen_file(&grid, &file).await;
+            assert_eq!(reader.read(0, MIB).await.unwrap().data.len() as u64, expected_size);
+            assert_eq!(reader.read_extended_attributes().await.unwrap()[&b"user.tag"[..]], b"red");
+            file.delete().await.unwrap();
+            expected_size > 0
+        })
+    };
+    assert_eq!(Vec::from_iter((1..10).filter(is_refused)), [6]);
 }
 
 #[test]
