@@ -3,16 +3,30 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use truckee_client::{Edit, File, FileStatus, Retention, WriteReceipt};
-use truckee_directory::mark_modified;
+use truckee_client::{Edit, Error as ClientError, File, FileStatus, Retention, WriteReceipt};
+use truckee_directory::{
+    Directory, Entry, Error as DirectoryError, check_modifiable, mark_modified,
+};
 
 use crate::client::Connection;
 use crate::error::{ConflictError, Result};
+
+/// How often a commit is repeated after it loses to a version that keeps the contents.
+const MAX_RETRY_COUNT: usize = 16;
+
+/// The directory entry that must still refer to a file object's file when it commits.
+#[derive(Clone)]
+pub(crate) struct RequiredEntry {
+    pub(crate) parent: Directory,
+    pub(crate) parent_names: Vec<Vec<u8>>,
+    pub(crate) entry: Entry,
+}
 
 /// A regular file that one Python object has open.
 pub(crate) struct OpenFile {
     pub(crate) connection: Arc<Connection>,
     pub(crate) file: File,
+    pub(crate) required_entry: Option<RequiredEntry>,
     has_retained: AtomicBool,
 }
 
@@ -37,7 +51,16 @@ pub(crate) fn describe_contents(receipt: &WriteReceipt) -> FileStatus {
 
 impl OpenFile {
     pub(crate) fn new(connection: Arc<Connection>, file: File) -> Self {
-        Self { connection, file, has_retained: AtomicBool::new(false) }
+        Self { connection, file, required_entry: None, has_retained: AtomicBool::new(false) }
+    }
+
+    /// Fails unless the capability and the mode in `status` allow writing.
+    pub(crate) fn check_writable(&self, status: &FileStatus) -> Result<()> {
+        check_modifiable(&status.metadata)?;
+        match self.file.get_capability().get_write_key() {
+            Some(_) => Ok(()),
+            None => Err(ClientError::PermissionDenied { required: "write" }.into()),
+        }
     }
 
     /// Returns an edit without steps. It sets the modification time, and retains the replaced version
@@ -56,25 +79,58 @@ impl OpenFile {
         base: Option<&FileStatus>,
         edit: Edit,
     ) -> Result<WriteReceipt> {
-        let directories = &self.connection.directories;
-        let commit = |file| async move { directories.commit_edit(&file, edit).await };
-        let receipt = match (self.connection.locks.find_fence(&self.file), base) {
-            (None, None) => commit(self.file.clone()).await?,
-            (None, Some(base)) => commit(self.file.to_content_exclusive(base)).await?,
-            (Some(fence), _) => {
-                let mut locked = fence.base.lock().await;
-                if !fence.lease.verify_held().await? {
-                    let message =
-                        "conflict: the lock was broken or has expired; nothing was written";
-                    return Err(ConflictError::new_err(message).into());
-                }
-                base.map_or(Ok(()), |base| check_unchanged(base, &locked))?;
-                let receipt = commit(self.file.to_content_exclusive(&locked)).await?;
-                *locked = describe_contents(&receipt);
-                receipt
+        let receipt = match self.connection.locks.find_fence(&self.file) {
+            None => self.commit_on_contents(base, edit).await?,
+            Some(fence) => {
+                let commit = |locked: FileStatus| async move {
+                    base.map_or(Ok(()), |base| check_unchanged(base, &locked))?;
+                    self.commit_on_contents(Some(&locked), edit).await
+                };
+                fence.run_commit(&self.file, commit).await?
             }
         };
         self.has_retained.fetch_or(receipt.retained_version.is_some(), Ordering::Relaxed);
         Ok(receipt)
+    }
+
+    async fn commit_on_contents(
+        &self,
+        base: Option<&FileStatus>,
+        edit: Edit,
+    ) -> Result<WriteReceipt> {
+        if let Some(required_entry) = &self.required_entry {
+            return Box::pin(self.commit_to_entry(required_entry, base, edit)).await;
+        }
+        let file =
+            base.map_or_else(|| self.file.clone(), |base| self.file.to_content_exclusive(base));
+        Ok(self.connection.directories.commit_edit(&file, edit).await?)
+    }
+
+    async fn commit_to_entry(
+        &self,
+        RequiredEntry { parent, parent_names, entry }: &RequiredEntry,
+        base: Option<&FileStatus>,
+        edit: Edit,
+    ) -> Result<WriteReceipt> {
+        let mut retry_count = 0;
+        loop {
+            let mut attempt = edit.clone();
+            if let Some(base) = base {
+                let status = self.file.get_status().await?;
+                check_unchanged(base, &status)?;
+                attempt = attempt.if_version(status.version);
+            }
+            match parent.commit_to_entry(parent_names, entry, attempt).await {
+                Err(DirectoryError::Client(ClientError::Conflict { .. }))
+                    if retry_count < MAX_RETRY_COUNT =>
+                {
+                    retry_count += 1
+                }
+                Err(DirectoryError::Removed | DirectoryError::Client(ClientError::Deleted)) => {
+                    return Err(DirectoryError::EntryChanged(entry.name.clone()).into());
+                }
+                result => return Ok(result?),
+            }
+        }
     }
 }

@@ -8,9 +8,7 @@ use tokio::sync::Mutex;
 use truckee_client::{
     Edit, Error as ClientError, File, MAX_FILE_BYTES, MAX_UNSTAGED_BYTES, WriteReceipt,
 };
-use truckee_directory::{
-    Error as DirectoryError, FileKind, Precondition, check_modifiable, mark_rewritten,
-};
+use truckee_directory::{Error as DirectoryError, FileKind, Precondition, mark_rewritten};
 
 use crate::commit::{OpenFile, check_unchanged, describe_contents};
 use crate::error::Result;
@@ -47,21 +45,18 @@ impl DraftState {
         may_exist: bool,
         is_truncating: bool,
     ) -> Result<Mutex<Self>> {
-        let (base, is_writable) = match path.find_file().await? {
+        let base = match path.find_file().await? {
             Some(_) if !may_exist => return Err(path.build_error(Errno::EXIST, "already exists")),
             None if !is_truncating => return Err(path.build_error(Errno::NOENT, "does not exist")),
-            None => (None, path.open_parent().await?.0.is_writable()),
+            None if path.open_parent().await?.0.is_writable() => None,
+            None => return Err(ClientError::PermissionDenied { required: "write" }.into()),
             Some((open, status)) => {
                 path.check_regular_file(&status)?;
-                check_modifiable(&status.metadata)?;
-                let is_writable = open.file.get_capability().get_write_key().is_some();
+                open.check_writable(&status)?;
                 let reader = VersionReader::from_latest(&open, status);
-                (Some((open, reader)), is_writable)
+                Some((open, reader))
             }
         };
-        if !is_writable {
-            return Err(ClientError::PermissionDenied { required: "write" }.into());
-        }
         let kept_base = base.as_ref().filter(|_| !is_truncating);
         let overlay = Overlay::new(kept_base.map_or(0, |(_, reader)| reader.status.size))?;
         Ok(Mutex::new(Self {
@@ -130,14 +125,15 @@ impl DraftState {
         let creation = parent.begin_creation(name, FileKind::File, Precondition::Absent).await;
         let creation =
             creation.map_err(convert_lost_race)?.require_parent_path(self.path.get_parent_names());
-        let open = OpenFile::new(self.path.connection.clone(), creation.get_file().clone());
+        let mut open = OpenFile::new(self.path.connection.clone(), creation.get_file().clone());
         let write_contents = async {
             let edit = self.stage_changes(&open.file, open.start_edit()).await?;
             Ok(open.file.commit(edit).await.map_err(ClientError::into_definite)?)
         };
         match write_contents.await {
             Ok(receipt) => {
-                creation.link_file().await.map_err(convert_lost_race)?;
+                let entry = creation.link_file().await.map_err(convert_lost_race)?;
+                open.required_entry = Some(self.path.require_entry(parent, entry));
                 Ok((open, receipt))
             }
             Err(error) => {
@@ -212,5 +208,19 @@ impl Draft {
 
     fn commit_changes(&self, python: Python) -> Result<()> {
         self.0.run_operation(python, |state| async { state.lock().await.commit_changes().await })
+    }
+
+    /// Returns the committed file, with no round trip that could fail after its creation.
+    fn get_file(&self, python: Python, requires_path: bool) -> Result<crate::file::File> {
+        let result = self.0.derive_value(python, |state| async move {
+            let state = state.lock().await;
+            let Some((base, _)) = &state.base else {
+                return Err(state.path.build_error(Errno::NOENT, "does not exist"));
+            };
+            let mut open = OpenFile::new(base.connection.clone(), base.file.clone());
+            open.required_entry = base.required_entry.clone().filter(|_| requires_path);
+            Ok(open)
+        });
+        result.map(crate::file::File)
     }
 }

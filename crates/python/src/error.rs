@@ -54,6 +54,7 @@ impl From<ClientError> for Exception {
             ClientError::TooLarge { .. } => Errno::FBIG,
             ClientError::PermissionDenied { .. }
             | ClientError::Rejected { reason: READ_ONLY_REASON }
+            | ClientError::HistoryForbidden
             | ClientError::WrongKey => Errno::ACCESS,
             error => return Self(convert_grid_error(&error, message)),
         };

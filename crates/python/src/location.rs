@@ -16,7 +16,7 @@ use truckee_target::redact::redact_capabilities;
 use truckee_target::target::Target;
 
 use crate::client::Connection;
-use crate::commit::OpenFile;
+use crate::commit::{OpenFile, RequiredEntry};
 use crate::draft::{Draft, DraftState};
 use crate::error::{Exception, Result};
 use crate::file::File;
@@ -56,19 +56,26 @@ impl GridPath {
         Ok((parent, name))
     }
 
-    /// Opens the file, of any kind. Returns `None` if only the last name is missing.
+    pub(crate) fn require_entry(&self, parent: Directory, entry: Entry) -> RequiredEntry {
+        RequiredEntry { parent, parent_names: self.get_parent_names().to_vec(), entry }
+    }
+
+    /// Opens the file, of any kind, for commits that require this path to refer to it. Returns `None`
+    /// if only the last name is missing.
     pub(crate) async fn find_file(&self) -> Result<Option<(OpenFile, FileStatus)>> {
         let client = self.connection.directories.get_client();
-        let capability = match self.names.split_last() {
-            None => self.origin.resolve_capability(client).await?,
-            Some((name, names)) => match self.open_names(names).await?.find_entry(name).await? {
-                Some(entry) => entry.get_capability()?,
-                None => return Ok(None),
-            },
+        let (capability, required_entry) = match self.names.split_last() {
+            None => (self.origin.resolve_capability(client).await?, None),
+            Some((name, names)) => {
+                let parent = self.open_names(names).await?;
+                let Some(entry) = parent.find_entry(name).await? else { return Ok(None) };
+                (entry.get_capability()?, Some(self.require_entry(parent, entry)))
+            }
         };
-        let file = client.open_file(&capability).await?;
-        let status = file.get_status().await?;
-        Ok(Some((OpenFile::new(self.connection.clone(), file), status)))
+        let mut open = OpenFile::new(self.connection.clone(), client.open_file(&capability).await?);
+        open.required_entry = required_entry;
+        let status = open.file.get_status().await?;
+        Ok(Some((open, status)))
     }
 
     async fn require_file(&self) -> Result<(OpenFile, FileStatus)> {
@@ -148,8 +155,19 @@ impl Location {
 
     fn open_file(&self, python: Python) -> Result<File> {
         let result = self.0.derive_value(python, |path| async {
-            let (file, status) = path.require_file().await?;
-            path.check_regular_file(&status).map(|()| file)
+            let (mut open, status) = path.require_file().await?;
+            open.required_entry = None;
+            path.check_regular_file(&status).map(|()| open)
+        });
+        result.map(File)
+    }
+
+    /// Like `open_file`, but it needs write permission, and commits require the path.
+    fn open_appender(&self, python: Python) -> Result<File> {
+        let result = self.0.derive_value(python, |path| async {
+            let (open, status) = path.require_file().await?;
+            path.check_regular_file(&status)?;
+            open.check_writable(&status).map(|()| open)
         });
         result.map(File)
     }

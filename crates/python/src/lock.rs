@@ -1,15 +1,20 @@
 //! Locks on whole files. A lease excludes other clients, and a local lock this client's threads.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::thread::{self, ThreadId};
 use std::time::Duration;
 
+use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
-use truckee_client::{File, FileId, FileStatus, Lease, LeaseMode};
+use truckee_client::{
+    Error as ClientError, File, FileId, FileStatus, Lease, LeaseMode, WriteReceipt,
+};
 
-use crate::error::{LockedError, Result};
+use crate::commit::describe_contents;
+use crate::error::{ConflictError, LockedError, Result};
 use crate::runtime::ProcessBound;
 
 /// A shared lock takes one permit, and an exclusive lock takes all.
@@ -17,9 +22,62 @@ const PERMIT_COUNT: u32 = 1 << 20;
 
 /// What a client's commits check while it has an exclusive lock.
 pub(crate) struct Fence {
-    pub(crate) lease: Arc<Lease>,
-    /// The contents at the lock, or after the client's last commit under it.
-    pub(crate) base: Mutex<FileStatus>,
+    lease: Arc<Lease>,
+    /// The contents at the lock, or after the client's last commit under it. It is `None` after a
+    /// failed or interrupted commit, which may be applied.
+    base: Mutex<Option<FileStatus>>,
+    committing_threads: parking_lot::Mutex<HashSet<ThreadId>>,
+}
+
+/// Refuses a signal handler's commit, which would wait forever for the one that it has suspended.
+struct ReentrancyGuard<'a>(&'a Fence, ThreadId);
+
+impl<'a> ReentrancyGuard<'a> {
+    fn register_thread(fence: &'a Fence) -> Result<Self> {
+        let thread_id = thread::current().id();
+        if !fence.committing_threads.lock().insert(thread_id) {
+            return Err(
+                PyRuntimeError::new_err("reentrant call inside a write of a locked file").into()
+            );
+        }
+        Ok(Self(fence, thread_id))
+    }
+}
+
+impl Drop for ReentrancyGuard<'_> {
+    fn drop(&mut self) {
+        self.0.committing_threads.lock().remove(&self.1);
+    }
+}
+
+fn check_held(is_held: bool) -> Result<()> {
+    let message = "conflict: the lock was broken or has expired; nothing was written";
+    is_held.then_some(()).ok_or_else(|| ConflictError::new_err(message).into())
+}
+
+impl Fence {
+    /// Runs one `commit` at a time, and passes it the contents that `file` must still have.
+    pub(crate) async fn run_commit<F: Future<Output = Result<WriteReceipt>>>(
+        &self,
+        file: &File,
+        commit: impl FnOnce(FileStatus) -> F,
+    ) -> Result<WriteReceipt> {
+        let _guard = ReentrancyGuard::register_thread(self)?;
+        let mut base = self.base.lock().await;
+        check_held(self.lease.verify_held().await?)?;
+        let status = match base.take() {
+            Some(status) => status,
+            None => {
+                let status = file.settle_writes().await.map_err(ClientError::into_definite)?;
+                // A renewal after the read proves that no other client has written these contents.
+                check_held(self.lease.verify_with_renewal().await?)?;
+                status
+            }
+        };
+        let receipt = commit(status).await?;
+        *base = Some(describe_contents(&receipt));
+        Ok(receipt)
+    }
 }
 
 struct FileLock {
@@ -79,7 +137,11 @@ impl LockTable {
         let local_guard = LocalGuard { file_lock, _permits: permits };
         let lease = Arc::new(file.wait_for_lease(mode, deadline).await?);
         if mode == LeaseMode::Exclusive {
-            let fence = Fence { base: lease.get_status().clone().into(), lease: lease.clone() };
+            let fence = Fence {
+                base: Some(lease.get_status().clone()).into(),
+                lease: lease.clone(),
+                committing_threads: Default::default(),
+            };
             *local_guard.file_lock.fence.lock() = Some(Arc::new(fence));
         }
         Ok(HeldLock { lease, local_guard })

@@ -1,5 +1,7 @@
 """fsspec's own abstract tests, and what this file system adds."""
 
+import contextlib
+import gc
 import pickle
 
 import fsspec
@@ -75,3 +77,72 @@ def test_outage_is_not_reported_as_absence(grid: LocalGrid, path: truckee.Path) 
         for query in [filesystem.exists, filesystem.isfile, filesystem.isdir, filesystem.find]:
             with pytest.raises(truckee.UnavailableError):
                 query(str(path.parent))
+
+
+def test_transaction_defers_a_copy(path: truckee.Path) -> None:
+    filesystem, destination = fsspec.filesystem("truckee"), path.parent / "copy"
+    with filesystem.transaction:
+        filesystem.cp_file(str(path), str(destination))
+        assert not destination.exists()
+    assert destination.read_bytes() == b"take one"
+
+
+@pytest.mark.parametrize("compression", ["gzip", "bz2", "xz", "zip"])
+@pytest.mark.parametrize(("mode", "data"), [("wb", b"take two"), ("w", "take two")])
+def test_compressed_file_commits_when_it_closes(
+    path: truckee.Path, compression: str, mode: str, data: bytes | str
+) -> None:
+    filesystem, version = fsspec.filesystem("truckee"), path.stat().version
+    with filesystem.open(str(path), mode, compression=compression) as stream:
+        stream.write(data)
+    with filesystem.open(str(path), compression=compression) as reader:
+        assert (reader.read(), path.stat().version) == (b"take two", version + 1)
+    stream = filesystem.open(str(path), mode, compression=compression)
+    stream.write(data)
+    path.write_bytes(b"rival")
+    with pytest.raises(truckee.ConflictError):
+        stream.close()
+    assert path.read_bytes() == b"rival"
+
+
+def test_failed_compressed_write_changes_nothing(path: truckee.Path) -> None:
+    filesystem = fsspec.filesystem("truckee")
+    with pytest.raises(ValueError, match="unknown"):
+        filesystem.open(str(path), "wb", compression="unknown")
+    with pytest.raises(ZeroDivisionError), filesystem.open(str(path), "wb", compression="gzip"):
+        raise ZeroDivisionError
+    gc.collect()
+    assert path.read_bytes() == b"take one"
+
+
+@pytest.mark.parametrize(
+    ("source", "destination", "expected"),
+    [
+        ("*", "archive/", ["archive/a", "archive/b", "archive/shot/a"]),
+        ("**/a", "archive", ["archive/a", "archive/b", "archive/shot/a"]),
+        ("shot/**", "archive", ["a", "archive/b", "archive/a"]),
+        ("*", "", ["a", "archive/b", "shot/a"]),
+        (["a", "archive/b"], "archive/", ["archive/a", "archive/b", "shot/a"]),
+        (["a", "shot"], ["c", "take"], ["c", "archive/b", "take/a"]),
+        (["a", "shot/a"], "archive/", None),
+        (["a", "shot/a"], ["shot/a", "a"], None),
+        ("*", "archive/old/", None),
+    ],
+)
+def test_move_of_several_sources_keeps_every_file(
+    directory: truckee.Path,
+    source: str | list[str],
+    destination: str | list[str],
+    expected: list[str] | None,
+) -> None:
+    def add_prefix(names: str | list[str]) -> str | list[str]:
+        prefix = f"studio/{directory.name}/"
+        return prefix + names if isinstance(names, str) else [prefix + name for name in names]
+
+    filesystem, names = fsspec.filesystem("truckee"), ["a", "archive/b", "shot/a"]
+    contents = [name.encode() for name in names]
+    filesystem.pipe(dict(zip(add_prefix(names), contents, strict=True)))
+    with contextlib.nullcontext() if expected else pytest.raises(ValueError, match="destination"):
+        filesystem.mv(add_prefix(source), add_prefix(destination), recursive=True)
+    actual = filesystem.cat(filesystem.find(add_prefix("")))
+    assert actual == dict(zip(add_prefix(expected or names), contents, strict=True))

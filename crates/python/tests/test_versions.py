@@ -43,3 +43,12 @@ def test_named_version_lasts_until_deleted(path: truckee.Path) -> None:
         path.read_bytes(version=version)
     file.delete_all_versions()
     assert file.list_versions() == []
+
+
+def test_read_capability_cannot_read_a_retained_version(
+    grid: LocalGrid, path: truckee.Path
+) -> None:
+    path.write_bytes(b"take two")
+    capability = grid.run_command("cap", str(path), "--read").decode().strip()
+    with pytest.raises(PermissionError, match="--read-history"):
+        truckee.Client().get_path(capability).read_bytes(version=1)

@@ -137,10 +137,13 @@ class Path:
 
     def create_file(self, size: int = 0) -> File:
         """Creates a sparse file of `size` bytes. It raises `FileExistsError` if the name exists."""
+        return File(self._client, self._create_native_file(size, requires_path=False))
+
+    def _create_native_file(self, size: int, requires_path: bool) -> _native.File:
         draft = self._native.open_draft(False, True)
         draft.set_size(check_non_negative("size", size))
         draft.commit_changes()
-        return self.open_file()
+        return draft.get_file(requires_path)
 
     def read_bytes(self, *, version: int | None = None) -> bytes:
         """Returns all of the latest version, or of the retained `version`."""
@@ -197,6 +200,7 @@ class Path:
         """Returns a file object that is based on the version which is latest now.
 
         Once anyone else has changed the contents, its reads and commits raise `ConflictError`.
+        So do its commits once this path no longer refers to the file.
         With `pin`, or with a retained `version`, a reader continues in its version instead.
 
         `flush` and `close` commit the changes as one durable version. An exception in the `with`
@@ -217,14 +221,17 @@ class Path:
             stream.discard()
             raise
 
+    def _open_appender(self) -> _native.File:
+        with contextlib.suppress(FileExistsError):
+            return self._create_native_file(0, requires_path=True)
+        return self._native.open_appender()
+
     def _open_stream(self, access_mode: str, version: int | None, pin: bool) -> Stream[Any]:
         mode = access_mode + "b"
         if access_mode == "r":
             reader = self._native.open_file().open_reader(version, pin)
             return ReadStream(self._client, reader, mode)
         if access_mode == "a":
-            with contextlib.suppress(FileExistsError):
-                self.create_file()
-            return AppendStream(self._client, self._native.open_file(), mode)
+            return AppendStream(self._client, self._open_appender(), mode)
         draft = self._native.open_draft("x" not in mode, "r" not in mode)
         return WriteStream(self._client, draft, mode)

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
+import contextlib
 import errno
 import io
 import operator
 import sys
 import threading
+from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from truckee import _native
@@ -29,11 +31,24 @@ class Stream(io.RawIOBase, Generic[Source]):
         self._client = client
         self._source: Source | None = source
         self._lock = threading.RLock()
+        self._is_in_call = False
 
-    def _get_source(self) -> Source:
-        if self._source is None:
-            raise ValueError("I/O operation on closed file")
-        return self._source
+    def _check_reentrancy(self) -> None:
+        """Refuses a signal handler's call during another call. The caller has `_lock`."""
+        if self._is_in_call:
+            raise RuntimeError(f"reentrant call inside {self!r}")
+
+    @contextlib.contextmanager
+    def _lock_source(self) -> Iterator[Source]:
+        with self._lock:
+            self._check_reentrancy()
+            if self._source is None:
+                raise ValueError("I/O operation on closed file")
+            try:
+                self._is_in_call = True
+                yield self._source
+            finally:
+                self._is_in_call = False
 
     def _commit_changes(self) -> None:
         """A read-only file object has none."""
@@ -44,6 +59,7 @@ class Stream(io.RawIOBase, Generic[Source]):
         Wrappers flush again while they close, which must not apply a refused write.
         """
         with self._lock:
+            self._check_reentrancy()
             super().flush()
             try:
                 if self._source is not None:
@@ -53,15 +69,19 @@ class Stream(io.RawIOBase, Generic[Source]):
                 raise
 
     def close(self) -> None:
-        try:
-            super().close()
-        finally:
-            self._source = None
+        with self._lock:
+            self._check_reentrancy()
+            try:
+                super().close()
+            finally:
+                self._source = None
 
     def discard(self) -> None:
         """Closes the file object without committing the changes since the last `flush`."""
-        self._source = None
-        self.close()
+        with self._lock:
+            self._check_reentrancy()
+            self._source = None
+            self.close()
 
     def __exit__(self, exception_type: type[BaseException] | None, *details: Any) -> None:
         if exception_type is None:
@@ -83,7 +103,8 @@ class ReadStream(Stream[ReadableSource]):
 
     @property
     def size(self) -> int:
-        return self._get_source().get_size()
+        with self._lock_source() as source:
+            return source.get_size()
 
     def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
         with self._lock:
@@ -97,9 +118,9 @@ class ReadStream(Stream[ReadableSource]):
             return position
 
     def read(self, size: int | None = -1) -> bytes:
-        with self._lock:
+        with self._lock_source() as source:
             length = sys.maxsize if size is None or size < 0 else size
-            data = self._get_source().read_range(self._position, length)
+            data = source.read_range(self._position, length)
             self._position += len(data)
             return data
 
@@ -114,7 +135,8 @@ class ReadStream(Stream[ReadableSource]):
 
     def peek(self, size: int = 0) -> bytes:
         """Returns the next bytes. Without it, `readline` takes a round trip for each byte."""
-        return self._get_source().read_range(self._position, max(size, io.DEFAULT_BUFFER_SIZE))
+        with self._lock_source() as source:
+            return source.read_range(self._position, max(size, io.DEFAULT_BUFFER_SIZE))
 
 
 class WriteStream(ReadStream[_native.Draft]):
@@ -125,18 +147,20 @@ class WriteStream(ReadStream[_native.Draft]):
 
     def write(self, buffer: Buffer) -> int:
         data = convert_to_bytes(buffer)
-        with self._lock:
-            self._get_source().write_data(self._position, data)
+        with self._lock_source() as source:
+            source.write_data(self._position, data)
             self._position += len(data)
         return len(data)
 
     def truncate(self, size: int | None = None) -> int:
         size = self._position if size is None else check_non_negative("size", size)
-        self._get_source().set_size(size)
+        with self._lock_source() as source:
+            source.set_size(size)
         return size
 
     def _commit_changes(self) -> None:
-        self._get_source().commit_changes()
+        with self._lock_source() as source:
+            source.commit_changes()
 
 
 class AppendStream(Stream[_native.File]):
@@ -155,7 +179,8 @@ class AppendStream(Stream[_native.File]):
 
     def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
         """Returns the end of the file, which is the only position."""
-        return int(self._get_source().get_status()["size"]) + len(self._buffer)
+        with self._lock_source() as source:
+            return int(source.get_status()["size"]) + len(self._buffer)
 
     def write(self, buffer: Buffer) -> int:
         data = convert_to_bytes(buffer)
@@ -163,16 +188,17 @@ class AppendStream(Stream[_native.File]):
             message = f"an append has {len(data)} bytes, over the limit of {_native.MAX_EDIT_BYTES}"
             raise OSError(errno.EFBIG, message)
         with self._lock:
-            self._get_source()
             if len(self._buffer) + len(data) > _native.MAX_EDIT_BYTES:
                 self.flush()
-            self._buffer += data
+            with self._lock_source():
+                self._buffer += data
         return len(data)
 
     def _commit_changes(self) -> None:
-        if self._buffer:
-            self._get_source().append_data(bytes(self._buffer), (None, True))
-            self._buffer.clear()
+        with self._lock_source() as source:
+            if self._buffer:
+                source.append_data(bytes(self._buffer), (None, True))
+                self._buffer.clear()
 
 
 class TextStream(io.TextIOWrapper):

@@ -5,14 +5,18 @@ from __future__ import annotations
 import datetime
 import io
 import os
+import posixpath
 import re
 import shutil
+from pathlib import PurePosixPath
 from typing import IO, Any, cast
 
 from fsspec import AbstractFileSystem
-from fsspec.core import has_magic
+from fsspec.compression import compr
+from fsspec.core import get_compression, has_magic
 
 from truckee._client import Client
+from truckee._compression import CompressedStream
 from truckee._path import BinaryMode, Path
 from truckee._records import Status
 from truckee._streams import WriteStream
@@ -44,6 +48,22 @@ def build_info(name: str, status: Status) -> dict[str, Any]:
         "mtime": status.modification_time,
         "version": status.version,
     }
+
+
+def list_ancestors(path: str) -> list[str]:
+    return [str(ancestor) for ancestor in PurePosixPath(path).parents]
+
+
+def check_renames(renames: list[tuple[str, str]]) -> None:
+    """Raises `ValueError` if a rename would replace another one's source or destination."""
+    used_paths = {source for source, _ in renames}
+    for source, destination in renames:
+        name = destination.partition("/")[2]  # The first name can be a capability.
+        if source in list_ancestors(destination):
+            raise ValueError(f"the destination {name!r} is inside its source")
+        if source != destination and destination in used_paths:
+            raise ValueError(f"the destination {name!r} is also another source or destination")
+        used_paths.add(destination)
 
 
 class TruckeeFileSystem(AbstractFileSystem):  # type: ignore[misc]
@@ -133,31 +153,80 @@ class TruckeeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
-        """One source is renamed atomically. Lists and patterns are copied and then removed."""
-        if maxdepth is not None or not isinstance(path1, str) or has_magic(path1):
-            super().mv(path1, path2, recursive=recursive, maxdepth=maxdepth, **options)
-            return
-        source, destination = self.get_path(path1), self.get_path(path2)
-        if source != destination and (str(path2).endswith("/") or destination.is_dir()):
-            destination /= source.name
-        destination.parent.mkdir(parents=True, exist_ok=True)
-        source.replace(destination)
+        """Renames each source atomically, one at a time. It copies nothing."""
+        if isinstance(path1, list) and isinstance(path2, list):
+            sources, destinations = self._strip_protocol(path1), self._strip_protocol(path2)
+            renames = list(zip(sources, destinations, strict=True))
+        elif isinstance(path1, list) or has_magic(str(path1)):
+            renames = self._plan_renames(path1, self._strip_protocol(path2), recursive, maxdepth)
+        else:
+            source, destination = self._strip_protocol([path1, path2])
+            if source != destination and (str(path2).endswith("/") or self.isdir(destination)):
+                destination += f"/{self.get_path(source).name}"
+            renames = [(source, destination)]
+        check_renames(renames)
+        if maxdepth is not None and any(self.isdir(source) for source, _ in renames):
+            raise ValueError(f"maxdepth is {maxdepth}, but mv renames a directory as a whole")
+        for source, destination in renames:
+            self.get_path(destination).parent.mkdir(parents=True, exist_ok=True)
+            self.get_path(source).replace(self.get_path(destination))
+
+    def _plan_renames(
+        self, patterns: Any, directory: str, recursive: bool, maxdepth: int | None
+    ) -> list[tuple[str, str]]:
+        """Pairs each match of `patterns` with its destination in `directory`.
+
+        As in `copy`, a list is flattened, and one pattern keeps its matches' relative paths.
+        """
+        is_list = isinstance(patterns, list)
+        matches = set(self.expand_path(patterns, maxdepth=maxdepth)) - {directory}
+        if not is_list:
+            if (pattern := self._strip_protocol(patterns)).endswith("/**"):
+                matches.discard(posixpath.dirname(pattern))
+            matches = {match for match in matches if recursive or not self.isdir(match)}
+        sources = sorted(match for match in matches if matches.isdisjoint(list_ancestors(match)))
+        parents = [posixpath.dirname(source) for source in sources]
+        if sources and not is_list:
+            parents = [posixpath.commonpath(parents)] * len(sources)
+        return [
+            (source, f"{directory}/{PurePosixPath(source).relative_to(parent)}")
+            for source, parent in zip(sources, parents, strict=True)
+        ]
 
     def cp_file(self, path1: str, path2: str, **options: Any) -> None:
         source, destination = self.get_path(path1), self.get_path(path2)
         if source.is_dir():
             destination.mkdir(parents=True, exist_ok=True)
             return
-        with source.open("rb", pin=True) as reader:
-            destination.parent.mkdir(parents=True, exist_ok=True)
-            with destination.open("wb") as writer:
-                shutil.copyfileobj(reader, writer, COPY_CHUNK_BYTES)
+        with source.open("rb", pin=True) as reader, self.open(path2, "wb") as writer:
+            shutil.copyfileobj(reader, writer, COPY_CHUNK_BYTES)
 
     def cat_file(self, path: str, *arguments: Any, **options: Any) -> bytes:
         return cast(bytes, super().cat_file(path, *arguments, **{"pin": True, **options}))
 
     def get_file(self, rpath: str, *arguments: Any, **options: Any) -> None:
         super().get_file(rpath, *arguments, **{"pin": True, **options})
+
+    def open(
+        self,
+        path: str,
+        mode: str = "rb",
+        block_size: int | None = None,
+        cache_options: dict[str, Any] | None = None,
+        compression: str | None = None,
+        **options: Any,
+    ) -> Any:
+        """Closing a compressed file commits it. The base class leaves that to the finalizer."""
+        compression = get_compression(self._strip_protocol(path), compression)
+        # For a text mode, the base class calls this method again with the binary mode.
+        if compression is None or "r" in mode or "b" not in mode:
+            return super().open(path, mode, block_size, cache_options, compression, **options)
+        stream = super().open(path, mode, block_size, cache_options, **options)
+        try:
+            return CompressedStream(compr[compression](stream, mode=mode[0]), stream)
+        except BaseException:
+            stream.discard()
+            raise
 
     def _open(
         self,

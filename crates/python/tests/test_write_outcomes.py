@@ -1,0 +1,157 @@
+"""A write's reported outcome, after changes of its name, outages and signals."""
+
+import contextlib
+import pathlib
+import random
+import signal
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
+
+import pytest
+
+import truckee
+from local_grid import LocalGrid
+
+
+@contextlib.contextmanager
+def schedule_signal_handler(handler: Callable[[], None]) -> Iterator[None]:
+    previous_handler = signal.signal(signal.SIGALRM, lambda *_: handler())
+    signal.setitimer(signal.ITIMER_REAL, 0.5)
+    try:
+        yield
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, previous_handler)
+
+
+@pytest.mark.parametrize("mode", ["r+b", "wb", "ab", "xb"])
+@pytest.mark.parametrize("change", ["backup", "removal", "parent_removal"])
+def test_commit_is_refused_once_the_path_has_another_file(
+    path: truckee.Path, rival_path: truckee.Path, mode: str, change: str
+) -> None:
+    if mode == "xb":
+        path.unlink()
+    stream = path.open(mode)
+    stream.flush()
+    original = path.open_file()
+    stream.write(b"stale")
+    if change == "backup":
+        rival_path.rename(rival_path.parent / "scene.bak")
+    elif change == "removal":
+        rival_path.unlink()
+    else:
+        rival_path.parent.remove_tree()
+        rival_path.parent.mkdir()
+    rival_path.write_bytes(b"take two")
+    with pytest.raises(truckee.ConflictError):
+        stream.close()
+    assert path.read_bytes() == b"take two"
+    assert b"stale" not in original.read(0, 100)
+
+
+@pytest.mark.parametrize("mode", ["r+b", "wb"])
+@pytest.mark.parametrize("size", [8, 9 << 20])
+def test_version_that_keeps_the_contents_is_no_conflict(
+    path: truckee.Path, rival_path: truckee.Path, mode: str, size: int
+) -> None:
+    data = random.randbytes(size)
+    with path.open(mode) as stream:
+        stream.seek(1)
+        stream.write(data)
+        rival_path.open_file().keep_version("approved")
+    assert path.read_bytes()[1:] == data
+
+
+def test_range_writes_follow_a_renamed_file(path: truckee.Path) -> None:
+    new_path = path.parent / "new"
+    for source, file in [(path, path.open_file()), (new_path, new_path.create_file())]:
+        destination = source.rename(f"{source}.bak")
+        file.write(0, b"take two")
+        assert destination.read_bytes() == b"take two"
+
+
+def test_concurrent_appends_are_applied_once(directory: truckee.Path) -> None:
+    def append_lines(writer_index: int) -> None:
+        with truckee.Client().get_path(f"{directory}/log").open("a") as stream:
+            for line_index in range(5):
+                print(writer_index * 5 + line_index, file=stream, flush=True)
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(append_lines, range(4)))
+    assert sorted(map(int, (directory / "log").read_text().split())) == list(range(20))
+
+
+def test_outage_after_a_creation_is_no_refusal(grid: LocalGrid, directory: truckee.Path) -> None:
+    path = directory / "frame"
+    draft = path._native.open_draft(False, True)
+    with contextlib.ExitStack() as outage:
+
+        def commit_and_pause_servers() -> None:
+            draft.commit_changes()
+            outage.enter_context(grid.pause_servers(10))
+
+        path._native = mock.Mock(wraps=path._native)
+        path._native.open_draft.return_value = mock.Mock(
+            wraps=draft, commit_changes=commit_and_pause_servers
+        )
+        file = path.create_file(3)
+    assert file.read(0, 8) == bytes(3)
+
+
+def test_lock_holder_writes_after_an_indeterminate_write(
+    grid: LocalGrid, path: truckee.Path
+) -> None:
+    file = truckee.Client(timeout=2).get_path(str(path)).open_file()
+    with file.lock():
+        file.write(0, b"T")
+        with grid.pause_servers(5), pytest.raises(truckee.IndeterminateError) as caught:
+            file.write(5, b"two")
+        is_applied = file.resolve_write(caught.value.pending_write)
+        file.write(0, b"M")
+    assert path.read_bytes() == (b"Make two" if is_applied else b"Make one")
+
+
+@pytest.mark.parametrize(("mode", "expected"), [("wb", b"!"), ("ab", b"take one!")])
+def test_signal_handler_cannot_reenter_a_flush(
+    grid: LocalGrid, path: truckee.Path, mode: str, expected: bytes
+) -> None:
+    with path.open(mode) as stream, contextlib.ExitStack() as outage:
+
+        def reenter_stream() -> None:
+            outage.close()
+            for call in [stream.close, stream.flush, stream.tell, lambda: stream.write(b"?")]:
+                with pytest.raises(RuntimeError, match="reentrant call"):
+                    call()
+
+        stream.write(b"!")
+        outage.enter_context(grid.pause_servers(10))
+        with schedule_signal_handler(reenter_stream):
+            stream.flush()
+    assert path.read_bytes() == expected
+
+
+def test_signal_handler_cannot_reenter_a_locked_write(grid: LocalGrid, path: truckee.Path) -> None:
+    file = path.open_file()
+    with file.lock(), contextlib.ExitStack() as outage:
+
+        def reenter_file() -> None:
+            outage.close()
+            with pytest.raises(RuntimeError, match="reentrant call"):
+                file.write(0, b"?")
+
+        outage.enter_context(grid.pause_servers(10))
+        with schedule_signal_handler(reenter_file):
+            file.write(5, b"two")
+    assert path.read_bytes() == b"take two"
+
+
+def test_append_mode_needs_write_permission(
+    grid: LocalGrid, client: truckee.Client, path: truckee.Path, tmp_path: pathlib.Path
+) -> None:
+    capability = grid.run_command("cap", str(path), "--read").decode().strip()
+    (tmp_path / "final").touch(0o444)
+    grid.run_command("cp", str(tmp_path / "final"), str(path.parent))
+    for read_only_path in [client.get_path(capability), path.parent / "final"]:
+        with pytest.raises(PermissionError):
+            read_only_path.open("ab")
