@@ -67,4 +67,5 @@ could no longer be deleted. The client already refused such a write in `check_ad
 - A catch-up that did not fit was not repeated for an hour, even after `version delete` had removed the version in its way. A new list digest now ends that pause.
 - It also kept a listed applied version past its expiry, which only applied lists were checked for. A model tester found that. The catch-up now asks its peers by the same rule.
 - The pause after a failed copy was four times its duration. Waiting for silent peers costs nothing, yet it caused pauses of up to an hour. The pause now follows the discarded bytes.
+- That pause alone let a server without room for a version write 132 MiB in 120 s, as a model tester measured. Such a copy now waits for space, as a catch-up does.
 - [A fetch of a replaced list waited for silent servers](bugs/new-superseded-fetch-waits-for-silent-servers.md).

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tokio::time::Instant;
 use truckee_format::{SignedRoot, Version, View};
 use truckee_protocol::machine::repair::InspectionMachine;
 use truckee_protocol::machine::share::ShareHost;
@@ -13,7 +14,7 @@ use super::holders::Holders;
 use crate::hosted_share::LockedShare;
 use crate::repair::difference::Difference;
 use crate::repair::sink::{CopyPurpose, Sink};
-use crate::repair::{FETCH_TIMEOUT, Repair, RepairError, RepairResult};
+use crate::repair::{FETCH_TIMEOUT, Repair, RepairError, RepairResult, SpaceShortage};
 
 impl LockedShare<'_> {
     /// Returns the stored tree that probably differs least from the retained `version`.
@@ -102,6 +103,12 @@ impl Repair<'_> {
             let latest_root = share.store.get_latest_root().expect("a root lists the version");
             (share.select_staging_base(version), latest_root.clone())
         };
+        let (free_bytes, unix_ms) = (server.get_status().free_bytes, server.options.get_unix_ms());
+        let shortage = hosted.lock(server).state.retention.space_shortages.get(&version).copied();
+        if shortage.is_some_and(|last| last.is_persisting(free_bytes, &latest_root, unix_ms)) {
+            return Err(StoreError::DiskFull.into());
+        }
+        hosted.lock(server).state.retention.space_shortages.remove(&version);
         let staging_id = sink.create_staging(base)?;
         let mut source = TreeSource::from_retained(&root, &latest_root, Lane::Bulk, FETCH_TIMEOUT);
         source.excluded = remote.get_placement().find_share_index(&server.id).into_iter().collect();
@@ -118,6 +125,18 @@ impl Repair<'_> {
                 StagingBase::Retained(version) => share.report_retained_damage(version, [node]),
                 StagingBase::Applied | StagingBase::Empty => share.report_damage([node]),
             }
+        }
+        if matches!(result, Err(RepairError::Store(StoreError::DiskFull))) && sink.staged_bytes > 0
+        {
+            let shortage = SpaceShortage {
+                time: Instant::now(),
+                staged_bytes: sink.staged_bytes,
+                free_bytes,
+                file_bytes: latest_root.size,
+                retained_digest: latest_root.retained_digest,
+                expiry_unix_ms: None,
+            };
+            hosted.lock(server).state.retention.space_shortages.insert(version, shortage);
         }
         result.inspect_err(|_| {
             hosted.lock(server).state.retention.discarded_bytes += sink.staged_bytes

@@ -8,6 +8,8 @@ use truckee_format::{NodeId, RetainedList, Version};
 use truckee_protocol::CopyState;
 use truckee_store::RetainedState;
 
+use crate::repair::SpaceShortage;
+
 /// The damaged nodes that one version remembers. Scrubbing finds the rest again.
 const MAX_DAMAGED_NODES: usize = 1024;
 /// A failed copy starts again from the beginning. The pause after it limits the discarded bytes to this rate.
@@ -22,6 +24,8 @@ pub(crate) struct RetentionState {
     /// The subtrees to fetch again although their hashes match.
     damaged_nodes: BTreeMap<Version, Vec<NodeId>>,
     unrecoverable_versions: BTreeSet<Version>,
+    /// The versions whose last copy did not fit.
+    pub(super) space_shortages: BTreeMap<Version, SpaceShortage>,
     /// Whether a task exists for the share.
     pub(super) is_queued: bool,
     /// The record bytes that the failed copies of the current pass have written.
@@ -75,6 +79,7 @@ impl RetentionState {
 
     pub(super) fn remove_unlisted_versions(&mut self, list: &RetainedList) {
         self.damaged_nodes.retain(|version, _| list.find_entry(*version).is_some());
+        self.space_shortages.retain(|version, _| list.find_entry(*version).is_some());
         self.unrecoverable_versions.retain(|version| list.find_entry(*version).is_some());
     }
 

@@ -164,6 +164,26 @@ fn full_share_catches_up_once_its_applied_version_has_expired() {
 }
 
 #[test]
+fn version_that_cannot_fit_waits_for_space_without_rewriting() {
+    run_simulation(async {
+        let (mut fixture, server) = stop_nearly_full_server(0).await;
+        fixture.save_range(0, 32 * MIB).await;
+        fixture.restore_version(Version(1)).await;
+        sleep(SETTLING_TIME).await;
+        let disk = fixture.grid.get_disk(server);
+        disk.set_capacity(disk.get_allocated_bytes() + 10 * MIB);
+        let initial_bytes = disk.get_counters().written_bytes;
+        fixture.grid.start_server(server);
+        sleep(SWEEP_TIME).await;
+        let written_bytes = disk.get_counters().written_bytes - initial_bytes;
+        assert!((MIB..20 * MIB).contains(&written_bytes), "it wrote {written_bytes} bytes");
+        disk.set_capacity(1 << 30);
+        sleep(SWEEP_TIME).await;
+        fixture.assert_versions_sound().await;
+    });
+}
+
+#[test]
 fn full_grid_keeps_restores_and_frees_versions() {
     run_simulation(async {
         let mut fixture = Fixture::start(10).await;
