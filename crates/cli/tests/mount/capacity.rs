@@ -60,6 +60,8 @@ fn ftruncate_on_a_full_grid_frees_space_and_keeps_extended_attributes() {
 #[test]
 fn ftruncate_with_an_extended_attribute_change_frees_space_on_a_full_grid() {
     check_truncation_on_a_full_grid(Some(b"red"), |mount| {
+        // Another client has restored the file since this process saved it, so its base is stale.
+        assert!(!std::fs::read(mount.get_path("0")).unwrap().is_empty());
         let file = open_read_write(&mount.get_path("0"));
         file.set_len(0).unwrap();
         xattr::FileExt::set_xattr(&file, "user.new", b"1").unwrap();
