@@ -9,7 +9,7 @@ use truckee_directory::{
 };
 
 use crate::client::Connection;
-use crate::error::{ConflictError, Result};
+use crate::error::{ConflictError, IndeterminateError, Result};
 
 /// How often a commit is repeated after it loses to a version that keeps the contents.
 const MAX_RETRY_COUNT: usize = 16;
@@ -20,6 +20,24 @@ pub(crate) struct RequiredEntry {
     pub(crate) parent: Directory,
     pub(crate) parent_names: Vec<Vec<u8>>,
     pub(crate) entry: Entry,
+}
+
+impl RequiredEntry {
+    /// Returns whether the path still refers to the entry's file.
+    async fn is_current(&self) -> Result<bool> {
+        let find_entry = async {
+            let parent = self.parent.get_root().open_path(&self.parent_names).await?;
+            parent.find_entry(&self.entry.name).await
+        };
+        match find_entry.await {
+            Err(
+                DirectoryError::NotFound(_)
+                | DirectoryError::NotDirectory
+                | DirectoryError::Removed,
+            ) => Ok(false),
+            result => Ok(result?.is_some_and(|entry| entry.file_id == self.entry.file_id)),
+        }
+    }
 }
 
 /// A regular file that one Python object has open.
@@ -99,27 +117,45 @@ impl OpenFile {
         edit: Edit,
     ) -> Result<WriteReceipt> {
         if let Some(required_entry) = &self.required_entry {
-            return Box::pin(self.commit_to_entry(required_entry, base, edit)).await;
+            return match base {
+                Some(base) => Box::pin(self.commit_to_entry(required_entry, base, edit)).await,
+                None => Box::pin(self.commit_between_lookups(required_entry, edit)).await,
+            };
         }
         let file =
             base.map_or_else(|| self.file.clone(), |base| self.file.to_content_exclusive(base));
         Ok(self.connection.directories.commit_edit(&file, edit).await?)
     }
 
+    /// Commits an append without locking the entry, since concurrent appenders abort each other's locks.
+    async fn commit_between_lookups(
+        &self,
+        required_entry: &RequiredEntry,
+        edit: Edit,
+    ) -> Result<WriteReceipt> {
+        if !required_entry.is_current().await? {
+            return Err(DirectoryError::EntryChanged(required_entry.entry.name.clone()).into());
+        }
+        let receipt = self.connection.directories.commit_edit(&self.file, edit).await?;
+        if !matches!(required_entry.is_current().await, Ok(true)) {
+            let message = "indeterminate: the append is in the opened file, but that file may have been \
+                           renamed or removed first";
+            return Err(IndeterminateError::new_err(message).into());
+        }
+        Ok(receipt)
+    }
+
     async fn commit_to_entry(
         &self,
         RequiredEntry { parent, parent_names, entry }: &RequiredEntry,
-        base: Option<&FileStatus>,
+        base: &FileStatus,
         edit: Edit,
     ) -> Result<WriteReceipt> {
         let mut retry_count = 0;
         loop {
-            let mut attempt = edit.clone();
-            if let Some(base) = base {
-                let status = self.file.get_status().await?;
-                check_unchanged(base, &status)?;
-                attempt = attempt.if_version(status.version);
-            }
+            let status = self.file.get_status().await?;
+            check_unchanged(base, &status)?;
+            let attempt = edit.clone().if_version(status.version);
             match parent.commit_to_entry(parent_names, entry, attempt).await {
                 Err(DirectoryError::Client(ClientError::Conflict { .. }))
                     if retry_count < MAX_RETRY_COUNT =>

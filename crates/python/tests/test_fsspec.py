@@ -105,6 +105,13 @@ def test_compressed_file_commits_when_it_closes(
     assert path.read_bytes() == b"rival"
 
 
+@pytest.mark.parametrize("mode", ["wb", "wt"])
+def test_gzip_trailer_does_not_hide_a_conflict(path: truckee.Path, mode: str) -> None:
+    open_file = fsspec.open(f"truckee://{path}", mode, compression="gzip")
+    with pytest.raises(truckee.ConflictError), open_file:
+        path.write_bytes(b"rival")
+
+
 def test_failed_compressed_write_changes_nothing(path: truckee.Path) -> None:
     filesystem = fsspec.filesystem("truckee")
     with pytest.raises(ValueError, match="unknown"):

@@ -82,6 +82,24 @@ def test_concurrent_appends_are_applied_once(directory: truckee.Path) -> None:
     assert sorted(map(int, (directory / "log").read_text().split())) == list(range(20))
 
 
+def test_acknowledged_append_precedes_a_rotation(
+    path: truckee.Path, rival_path: truckee.Path
+) -> None:
+    def rotate_log() -> bytes:
+        return rival_path.replace(f"{rival_path}.1").read_bytes()
+
+    with ThreadPoolExecutor(1) as pool:
+        for _ in range(50):
+            stream, append_count = path.open("ab"), 0
+            rotation = pool.submit(rotate_log)
+            with pytest.raises((truckee.ConflictError, truckee.IndeterminateError)):
+                while append_count < 10_000:
+                    stream.write(b"!")
+                    stream.flush()
+                    append_count += 1
+            assert rotation.result().count(b"!") - append_count in (0, 1)
+
+
 def test_outage_after_a_creation_is_no_refusal(grid: LocalGrid, directory: truckee.Path) -> None:
     path = directory / "frame"
     draft = path._native.open_draft(False, True)

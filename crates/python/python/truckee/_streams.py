@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import copy
 import errno
 import io
 import operator
@@ -31,6 +32,7 @@ class Stream(io.RawIOBase, Generic[Source]):
         self._client = client
         self._source: Source | None = source
         self._lock = threading.RLock()
+        self._commit_error: BaseException | None = None
         self._is_in_call = False
 
     def _check_reentrancy(self) -> None:
@@ -43,7 +45,8 @@ class Stream(io.RawIOBase, Generic[Source]):
         with self._lock:
             self._check_reentrancy()
             if self._source is None:
-                raise ValueError("I/O operation on closed file")
+                # `TextIOWrapper.close` chains its errors, so one instance would form a cycle.
+                raise copy.copy(self._commit_error) or ValueError("I/O operation on closed file")
             try:
                 self._is_in_call = True
                 yield self._source
@@ -56,7 +59,8 @@ class Stream(io.RawIOBase, Generic[Source]):
     def flush(self) -> None:
         """Commits the changes. A failure closes the file object.
 
-        Wrappers flush again while they close, which must not apply a refused write.
+        Wrappers flush again while they close, which must not apply a refused write. They also write
+        trailers, so later writes repeat the error: a `ValueError` would hide the outcome.
         """
         with self._lock:
             self._check_reentrancy()
@@ -64,7 +68,8 @@ class Stream(io.RawIOBase, Generic[Source]):
             try:
                 if self._source is not None:
                     self._commit_changes()
-            except BaseException:
+            except BaseException as error:
+                self._commit_error = error
                 self.discard()
                 raise
 
