@@ -139,9 +139,19 @@ async fn run_case(
         true => (is_decodable, is_complete),
         false => (progress > (Phase::Commit, 0), progress >= (Phase::Commit, write_quorum)),
     };
-    let read = reopen_file(&grid, &file).await.read(0, write_bytes).await.unwrap();
-    let is_visible = read.version == Version(2);
-    assert!(read.data == if is_visible { &new_contents } else { &old_contents }[..]);
+    // A read that meets a root with fewer than W holders must wait for a write quorum.
+    let may_wait = phase == Phase::Commit
+        && reached_count.max(survivors.len()) < write_quorum
+        && reached.iter().any(|server| !down.contains(server));
+    let is_visible = match reopen_file(&grid, &file).await.read(0, write_bytes).await {
+        Err(Error::Unavailable(_)) if may_wait => false,
+        result => {
+            let read = result.unwrap();
+            let is_visible = read.version == Version(2);
+            assert!(read.data == if is_visible { &new_contents } else { &old_contents }[..]);
+            is_visible
+        }
+    };
     assert!(!is_visible || may_be_visible);
     assert!(is_visible || !must_be_visible);
 
