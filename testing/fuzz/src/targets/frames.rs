@@ -113,7 +113,10 @@ async fn run_caller(stream: DuplexStream, serial: u64, exchanges: &[(Request, Re
 }
 
 /// Returns the bytes of the caller and of the server, for connections with each pair of rosters.
-fn record_streams(serial_pairs: &[(u64, u64)]) -> Vec<[Vec<u8>; 2]> {
+fn record_streams(
+    exchanges: &[(Request, Response)],
+    serial_pairs: &[(u64, u64)],
+) -> Vec<[Vec<u8>; 2]> {
     let record_stream = |(exchanges, &(caller_serial, server_serial))| {
         let recorded: [Arc<Mutex<Vec<u8>>>; 2] = Default::default();
         let [received, sent] = recorded.clone();
@@ -126,17 +129,22 @@ fn record_streams(serial_pairs: &[(u64, u64)]) -> Vec<[Vec<u8>; 2]> {
         });
         recorded.map(|bytes| bytes.lock().clone())
     };
-    let groups = FILES.exchanges.chunks_exact(REQUESTS_PER_STREAM);
+    let groups = exchanges.chunks_exact(REQUESTS_PER_STREAM);
     groups.zip(serial_pairs.iter().cycle()).map(record_stream).collect()
 }
 
 pub(super) fn build_client_streams() -> Vec<Vec<u8>> {
-    let streams = record_streams(&[(1, 1), (2, 1), (CALLER_SERIAL, 1)]);
+    let streams = record_streams(&FILES.exchanges, &[(1, 1), (2, 1), (CALLER_SERIAL, 1)]);
     streams.into_iter().map(|[from_caller, _]| from_caller).collect()
 }
 
 pub(super) fn build_server_streams() -> Vec<Vec<u8>> {
-    record_streams(&[(1, 1), (1, 2)]).into_iter().map(|[_, from_server]| from_server).collect()
+    let mut exchanges = FILES.exchanges.clone();
+    exchanges.retain(|(request, _)| request.expects_response());
+    record_streams(&exchanges, &[(1, 1), (1, 2)])
+        .into_iter()
+        .map(|[_, from_server]| from_server)
+        .collect()
 }
 
 pub(super) fn serve_stream(bytes: &[u8]) -> Verdict {
