@@ -19,6 +19,12 @@ The extra version takes no more space than the contents that it replaces. The li
 
 ## Open
 
+A second tester found variants of two fixes, each in 3 of 3 runs. Neither has a test yet.
+
+- Three killed saves evict the last complete version if each writes and syncs the whole file twice. The first step is then a complete, wholly replaced version.
+  The mount could record a descriptor's steps since its last truncation as failed, unless another client wrote in between.
+- A redirection still evicts its source if some output commits before the source is read: `{ echo header; cat V; } > f`, or a filter that pauses for over a second.
+
 Three protected versions of colleagues and the parent fill the four whole replacements. One program's two whole replacements in a row
 then evict the version from before its first. Only a higher limit would keep it.
 
