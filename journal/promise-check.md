@@ -189,3 +189,10 @@ at that rule, a run of 2,678 mappings showed it once, after 138 ms, and no mixed
 
 An eviction of a lone descriptor's first page still looks like a new mapping. Without the inference, a new
 mapping of an old descriptor would be stale instead, so it stays, and the mount's rules list it.
+
+## Delayed acceptances on six racks
+
+Below ten racks a file whose commit is in flight may be unreadable, so `KilledRacks` first cuts the clients off from the two racks. Its first form
+ended that block after the kill. In one run every file was read before the kill, and the round then made no progress for 57 s. The proxy delivers
+delayed bytes, so a writer can get its last acceptances from dead servers and start a commit that only seven receive. That cause is inferred from the
+logs' times and the code. The block now lasts until the round ends, and every read must still succeed.

@@ -177,7 +177,7 @@ impl Scenario {
                 }
                 self.grid.kill_servers(&victims);
                 if victims.len() > 2 {
-                    self.grid.proxy.unblock_all_directions();
+                    // The victims stay blocked: their delayed acceptances would start a new commit.
                     return Expectation::ReadsAvailable;
                 }
             }
