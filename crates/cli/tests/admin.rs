@@ -6,6 +6,7 @@ use std::fs;
 use std::io::Write;
 use std::net::TcpListener;
 use std::process::Stdio;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use common::{Grid, Outcome, build_command, generate_data, run_command, wait_until};
 use serde_json::Value;
@@ -23,8 +24,16 @@ fn find_server(grid: &Grid, name: &str) -> Option<Value> {
     get_listing(grid)["servers"].as_array()?.iter().find(|server| server["name"] == name).cloned()
 }
 
+/// The ports lie between those of local grids and the ephemeral range, so no outgoing connection
+/// takes one before its server starts.
 fn find_free_address() -> String {
-    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
+    static CALL_COUNT: AtomicU32 = AtomicU32::new(0);
+    let get_next_address = || {
+        let index = 7 * std::process::id() + CALL_COUNT.fetch_add(1, Ordering::Relaxed);
+        format!("127.0.0.1:{}", 32_000 + index % 768)
+    };
+    let mut addresses = std::iter::repeat_with(get_next_address).take(768);
+    addresses.find(|address| TcpListener::bind(address).is_ok()).expect("a port is free")
 }
 
 /// Runs `admin init`, which contacts no server.
