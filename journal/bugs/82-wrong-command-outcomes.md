@@ -6,11 +6,14 @@
 | Managed seed 113000085: an upload to a deleted file failed with "no space" after 8.4 s | Refills ran to their deadline, and their timeouts replaced the refusals that pointed to the deletion (inferred) | A known deletion ends the refills and is checked first |
 | `get`, `cp` and `salvage` to a closed `/dev/stdout` exited with 0 | Rust's runtime opens `/dev/null` on a closed standard stream | A link to one of the process's own closed streams fails, `/dev/stderr` included |
 | `ls`, `stat`, `cap` and other queries exited with 0 under `>&-` | The same | `print_line` fails. A change that is applied still exits with 0 |
+| `put /dev/stdout TARGET >&-` emptied the target and exited with 0 | The same. Only downloads checked their paths | An unconnected socket stays on each closed stream, so the kernel refuses every path to it, for any argument of any command |
 | `mkdir -p` and `cp -r EMPTY/.` accepted a file's capability, a deleted directory or a link to one | Opening a directory does not read it, and neither command had anything to change | Both read the directory |
 | `cp -r` silently dropped owners, ACLs, extended attributes, hard links, links and set-ID bits | It never looked at them | One warning for each kind, with a count and an example |
 
-**Rejected.** Leaving an unconnected socket on a closed descriptor, as for standard input, is one line, but every message and log line would then be a failed write.
-A nonzero exit code for `cp`'s warnings would break scripts whose copies have all their data. A warning for each file would bury errors.
+**Wrong guess.** We first rejected that socket, because every message and log line would be a failed write, and checked the paths of downloads instead.
+That missed uploads, and messages and logs already ignored failed writes. The check of the path remains only for its clearer message.
+
+**Rejected.** A nonzero exit code for `cp`'s warnings would break scripts whose copies have all their data. A warning for each file would bury errors.
 
 **Cost.** One `listxattr` for each uploaded entry, and one directory read for a `mkdir -p` that creates nothing.
 

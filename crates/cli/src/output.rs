@@ -38,7 +38,8 @@ pub fn escape_path(path: &Path) -> String {
 
 /// Prints the result of a change that is applied. It cannot fail, because the exit code must say so.
 pub fn print_applied_result(description: &str, value: impl Display) {
-    if let Err(error) = writeln!(io::stdout(), "{value}")
+    if let Ok(mut output) = get_standard_output()
+        && let Err(error) = writeln!(output, "{value}")
         && error.kind() != io::ErrorKind::BrokenPipe
     {
         print_message(format_args!("warning: cannot print {description} {value}: {error}"));
@@ -53,7 +54,8 @@ pub fn print_version(version: Version) {
 /// Prints the only copy of a new capability, durably if standard output is a file. Even a closed
 /// pipe is reported.
 pub fn print_new_capability(capability: &Capability) -> Result<()> {
-    writeln!(io::stdout(), "{}", capability.expose_text())
+    get_standard_output()
+        .and_then(|mut output| writeln!(output, "{}", capability.expose_text()))
         .and_then(|()| sync_standard_output())
         .map_err(|error| anyhow!("cannot print the capability, so the file is unusable: {error}"))
 }

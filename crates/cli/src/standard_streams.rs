@@ -1,6 +1,6 @@
 //! Detects standard streams that were closed when the process started.
 //!
-//! Rust's runtime opens `/dev/null` on them before `main`. An upload would take that for an empty
+//! Rust's runtime would open `/dev/null` on them before `main`. An upload would take that for an empty
 //! input, and a download would succeed without an output.
 
 use std::fs::{self, File};
@@ -20,8 +20,8 @@ static IS_CLOSED: [AtomicBool; 3] = [const { AtomicBool::new(false) }; 3];
 #[used]
 static CONSTRUCTOR: extern "C" fn() = record_closed_streams;
 
-/// A new descriptor gets the lowest free number. A socket stays on descriptor 0, so that opening
-/// `/dev/stdin` fails too.
+/// A new descriptor gets the lowest free number. An unconnected socket stays on each closed one,
+/// so a write to it fails, and so does opening any path to it, such as `/dev/stdout`.
 extern "C" fn record_closed_streams() {
     let occupy =
         |number| UnixDatagram::unbound().ok().filter(|socket| socket.as_raw_fd() == number);
@@ -29,8 +29,7 @@ extern "C" fn record_closed_streams() {
     for (is_closed, socket) in IS_CLOSED.iter().zip(&sockets) {
         is_closed.store(socket.is_some(), Ordering::Relaxed);
     }
-    let [input_socket, ..] = sockets;
-    std::mem::forget(input_socket);
+    std::mem::forget(sockets);
 }
 
 fn check_descriptor(number: usize) -> io::Result<()> {

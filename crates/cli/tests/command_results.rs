@@ -220,6 +220,9 @@ fn closed_standard_input_commits_nothing() {
         ("write main:scene --offset 9 <&-", "standard input is closed"),
         (&format!("admin init - --grid {:?} <&-", grid.get_path("new")), "input is closed"),
         ("put /dev/stdin main:scene <&-", "cannot read /dev/stdin"),
+        ("put /dev/stdout main:scene >&-", "cannot read /dev/stdout"),
+        ("put /proc/self/fd/1 main:scene <&- >&-", "cannot read /proc/self/fd/1"),
+        ("put /dev/stderr main:scene 2>&-", ""),
     ] {
         let outcome = run_in_shell(&grid, line);
         grid.assert_contents("main:scene", b"input");
