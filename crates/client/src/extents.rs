@@ -18,7 +18,7 @@ const CHUNK_BYTES: u64 = 1 << 20;
 const MAX_CONCURRENT_READS: usize = 16;
 
 /// Splits `data`, which begins at `offset`, into its runs of `block_bytes` blocks that are not zeros.
-fn split_at_zeros(offset: u64, data: &Bytes, block_bytes: usize) -> Vec<(u64, Bytes)> {
+pub fn split_at_zeros(offset: u64, data: &Bytes, block_bytes: usize) -> Vec<(u64, Bytes)> {
     let is_zero = |block: &[u8]| block[0] == 0 && block[1..] == block[..block.len() - 1];
     let zero_flags: Vec<_> = data.chunks(block_bytes).map(is_zero).collect();
     let (mut start, mut extents) = (0, Vec::new());

@@ -53,6 +53,7 @@ mod salvage;
 mod server_status;
 mod server_time;
 mod stream;
+mod tree_level;
 mod versions;
 mod write;
 
@@ -63,6 +64,7 @@ pub use data_map::ExtentFinder;
 pub use edit::{Edit, MAX_EDIT_BYTES, Retention, WriteReceipt};
 pub use error::{Error, PendingWrite, Result};
 pub use extended_attributes::ExtendedAttributes;
+pub use extents::split_at_zeros;
 pub use file::{ContentId, File, FileStatus, ShareLocation};
 pub use lease::{Lease, LeaseHolder};
 pub use observer::{Observer, Operation};
@@ -71,6 +73,7 @@ pub use read::{MAX_READ_BYTES, PinnedReader, ReadResult, VersionView};
 pub use salvage::{SalvagedChunk, SalvagedVersion};
 pub use server_time::{Clock, GridClock};
 pub use stream::{MAX_UNSTAGED_BYTES, StreamPosition};
+pub use tree_level::TreeLevel;
 pub use truckee_format::{
     Capability, Encoding, FileId, MAX_FILE_BYTES, MAX_METADATA_BYTES, ShareIndex, Version,
 };

@@ -103,7 +103,7 @@ impl Attributes {
     }
 
     /// Also returns the bytes after `rewrite_time`, where a later release adds its fields.
-    fn parse_metadata(metadata: &[u8]) -> Option<(Self, &[u8])> {
+    pub(crate) fn parse_metadata(metadata: &[u8]) -> Option<(Self, &[u8])> {
         let mut metadata = FileState::split_metadata(metadata).0;
         let (magic, kind, mode, user_id, group_id, times) =
             StoredAttributes::deserialize(&mut metadata).ok()?;

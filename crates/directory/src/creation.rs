@@ -226,10 +226,21 @@ impl Directory {
         kind: FileKind,
         precondition: Precondition,
     ) -> Result<Creation> {
+        let encoding = self.directories.get_options().encoding;
+        self.begin_creation_with_encoding(name, kind, precondition, encoding).await
+    }
+
+    /// Like [`Directory::begin_creation`], with `encoding` in place of the configured one.
+    pub async fn begin_creation_with_encoding(
+        &self,
+        name: &[u8],
+        kind: FileKind,
+        precondition: Precondition,
+        encoding: Encoding,
+    ) -> Result<Creation> {
         if kind == FileKind::Directory {
             return Err(Error::IsDirectory(name.to_vec()));
         }
-        let encoding = self.directories.get_options().encoding;
         Box::pin(self.allocate_creation(name, kind, precondition, encoding)).await
     }
 

@@ -19,7 +19,7 @@ use crate::intent::Outcomes;
 
 /// Ends the suffix: a tag and the format version.
 const MAGIC: [u8; 10] = *b"tk-intent\x02";
-const SUFFIX_BYTES: usize = size_of::<TransactionId>() + 2 + MAGIC.len();
+pub(crate) const SUFFIX_BYTES: usize = size_of::<TransactionId>() + 2 + MAGIC.len();
 
 /// Whether a file counts as replaced, for each outcome of the transaction `id`. If both are equal,
 /// the state is final.
