@@ -8,6 +8,7 @@
 | `ls`, `stat`, `cap` and other queries exited with 0 under `>&-` | The same | `print_line` fails. A change that is applied still exits with 0 |
 | `put /dev/stdout TARGET >&-` emptied the target and exited with 0 | The same. Only downloads checked their paths | An unconnected socket stays on each closed stream, so the kernel refuses every path to it, for any argument of any command |
 | `mkdir -p` and `cp -r EMPTY/.` accepted a file's capability, a deleted directory or a link to one | Opening a directory does not read it, and neither command had anything to change | Both read the directory |
+| `lock break` and `lock list` exited with 0 for a deleted file or directory | Its servers still answer lease requests | Both first read the roots, without waiting for an unfinished write |
 | `cp -r` silently dropped owners, ACLs, extended attributes, hard links, links and set-ID bits | It never looked at them | One warning for each kind, with a count and an example |
 
 **Wrong guess.** We first rejected that socket, because every message and log line would be a failed write, and checked the paths of downloads instead.

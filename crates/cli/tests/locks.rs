@@ -37,6 +37,17 @@ fn refusal_names_the_holder_until_the_lease_is_broken() {
     grid.assert_contents(capability, b"next");
 }
 
+#[test]
+fn lock_commands_fail_for_a_deleted_file_or_directory() {
+    let grid = Grid::start();
+    for capability in [grid.put_data(b"base"), grid.run(&["mkdir"]).expect_text()] {
+        grid.run(&["delete", &capability]).expect_bytes();
+        for action in ["break", "list"] {
+            grid.run(&["lock", action, &capability]).expect_failure(1, "deleted");
+        }
+    }
+}
+
 #[tokio::test]
 async fn reads_take_cache_leases_only_if_the_configuration_says_so() {
     let grid = Grid::start();

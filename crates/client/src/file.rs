@@ -158,6 +158,15 @@ impl File {
         root.map(|root| Ok(self.build_status(&root)?.metadata)).transpose()
     }
 
+    /// Fails with [`Error::Deleted`] if a read quorum reports the file's deletion. It waits for no unfinished write.
+    pub async fn check_not_deleted(&self) -> Result<()> {
+        let remote = &self.shared.remote;
+        match remote.refresh_highest_root(self.get_deadline()).await.map_err(Error::from) {
+            _ if remote.get_highest_root().is_some_and(|root| root.deleted) => Err(Error::Deleted),
+            result => result,
+        }
+    }
+
     /// Settles any write that an earlier writer left half finished, and returns the attributes of the
     /// latest version. It needs a write capability, and makes no version of its own.
     ///

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde_json::json;
-use truckee_client::LeaseHolder;
+use truckee_client::{File, LeaseHolder};
 
 use crate::options::GlobalOptions;
 use crate::output::{print_json, print_message, print_table};
@@ -33,6 +33,12 @@ enum Action {
     },
 }
 
+/// Like [`File::list_leases`], but fails for a deleted file, whose servers still answer that request.
+async fn list_holders(file: &File) -> Result<Vec<LeaseHolder>> {
+    file.check_not_deleted().await?;
+    Ok(file.list_leases().await?)
+}
+
 fn print_holders(holders: &[LeaseHolder], is_json: bool) -> Result<()> {
     if is_json {
         let describe_holder = |LeaseHolder { credential, host, mode, .. }: &_| json!({ "credential": credential, "host": host, "mode": mode.to_string() });
@@ -49,11 +55,11 @@ impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         run_client(options, Workload::Query, async |client| match self.action {
             Action::List { target, json } => {
-                print_holders(&open_target(client, &target).await?.list_leases().await?, json)
+                print_holders(&list_holders(&open_target(client, &target).await?).await?, json)
             }
             Action::Break { target } => {
                 let file = open_target(client, &target).await?;
-                let holders = file.list_leases().await?;
+                let holders = list_holders(&file).await?;
                 match holders.is_empty() {
                     true => file.break_leases().await?,
                     false => file.break_locks().await?,
