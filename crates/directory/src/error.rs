@@ -51,8 +51,8 @@ pub enum Error {
         /// The number of attempts.
         attempt_count: u32,
     },
-    /// `EBUSY`: a file to purge has a [`crate::FileHold`].
-    #[error("a file to purge is still open")]
+    /// `EBUSY`: a file to purge has a [`crate::FileHold`], or a change within its retention period.
+    #[error("a file to purge is still open, or was changed after its removal")]
     InUse,
     /// `EIO`: either the grid failed during the decision of a transaction, which is applied wholly or
     /// not at all, or an operation of several steps has applied only some, and repeating it resumes it.

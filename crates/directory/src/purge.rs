@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
 use tokio::time::sleep;
-use truckee_client::{Error as ClientError, File, Lease, LeaseMode};
+use truckee_client::{Error as ClientError, File, FileStatus, Lease, LeaseMode};
 
 use crate::tree::Tree;
 use crate::tree_purge::{Pass, TreeWalk};
-use crate::{Directory, Entry, Error, FileKind, Precondition, Result, TrashId, TrashedEntry};
+use crate::{Attributes, Directory, Entry, Error, FileKind, Precondition, Result, TrashId};
 
 pub(crate) const MAX_CONCURRENT_FILES: usize = 32;
 const PURGE_PAGE_ENTRIES: usize = 256;
@@ -110,17 +110,39 @@ impl Directory {
     /// result excludes other clients from a regular file.
     async fn check_trashed_files(&self, id: TrashId, check: Pass) -> Result<Option<Lease>> {
         let sealer = self.get_sealer()?;
-        match self.read_tree(|tree| tree.get_trashed_entry(id, sealer)).await? {
-            Some(TrashedEntry { entry, .. })
-                if entry.kind == FileKind::Directory && entry.is_owner =>
-            {
-                TreeWalk::new(self, id, check).visit_tree(&entry).await.map(|()| None)
-            }
-            Some(trashed) if !self.directories.is_held(&trashed.entry.file_id) => {
-                self.lease_owned_file(&trashed.entry).await
-            }
-            _ => Ok(None),
+        let Some(trashed) = self.read_tree(|tree| tree.get_trashed_entry(id, sealer)).await? else {
+            return Ok(None);
+        };
+        let (entry, mut walk) = (&trashed.entry, TreeWalk::new(self, id, check));
+        if check == Pass::CheckRemaining && !trashed.is_purging {
+            walk.retention = trashed.get_retention();
         }
+        if entry.kind == FileKind::Directory && entry.is_owner {
+            return walk.visit_tree(entry).await.map(|()| None);
+        }
+        if self.directories.is_held(&entry.file_id) {
+            return Ok(None);
+        }
+        let lease = self.lease_owned_file(entry).await?;
+        if let Some(lease) = &lease {
+            self.check_change_time(lease.get_status(), walk.retention).await?;
+        }
+        Ok(lease)
+    }
+
+    /// Fails with [`Error::InUse`] if the change time in `status` is within `retention` of the grid's time.
+    /// A descriptor can write a removed file, and that write gets a whole retention period too.
+    pub(crate) async fn check_change_time(
+        &self,
+        status: &FileStatus,
+        retention: Duration,
+    ) -> Result<()> {
+        let change_time = Attributes::from_metadata(&status.metadata).change_time;
+        // The change time is from the writer's clock, which may be ahead.
+        let age = self.fetch_grid_time().await?.duration_since(change_time);
+        (age.unwrap_or_else(|error| error.duration()) >= retention)
+            .then_some(())
+            .ok_or(Error::InUse)
     }
 
     async fn lease_owned_file(&self, entry: &Entry) -> Result<Option<Lease>> {

@@ -112,6 +112,11 @@ impl TrashedEntry {
         convert_time(self.id.get_expiry_ms())
     }
 
+    /// Returns the retention period that its remover has chosen.
+    pub(crate) fn get_retention(&self) -> Duration {
+        Duration::from_millis(self.id.get_expiry_ms().saturating_sub(self.removal_time_ms))
+    }
+
     pub(crate) fn from_record(record: &Record, sealer: &Sealer) -> Result<Self> {
         let id = record.key[1..].try_into();
         let id = id.map_err(|_| Error::Malformed("a trash key has the wrong length"))?;

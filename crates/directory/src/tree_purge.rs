@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tokio::time::Instant;
-use truckee_client::Error as ClientError;
+use truckee_client::{Error as ClientError, File};
 use truckee_format::encode_to_vec;
 
 use crate::entry::{KeySpace, decode_value};
@@ -114,11 +114,13 @@ pub(crate) struct TreeWalk<'a> {
     pass: Pass,
     /// Only positions of this generation count.
     generation: u64,
+    /// A check fails at a file that has changed within this period.
+    pub(crate) retention: Duration,
 }
 
 impl<'a> TreeWalk<'a> {
     pub(crate) fn new(home: &'a Directory, id: TrashId, pass: Pass) -> Self {
-        Self { home, id, pass, generation: 0 }
+        Self { home, id, pass, generation: 0, retention: Duration::ZERO }
     }
 
     /// Visits the file that `entry` owns, and all below it.
@@ -261,11 +263,19 @@ impl<'a> TreeWalk<'a> {
             }
             (Pass::Delete, _) => delete_file(&open_file().await?).await,
             (_, Owner::Creation) => Ok(()),
-            _ => match open_file().await?.list_leases().await?.pop() {
-                Some(holder) => Err(ClientError::Leased { holder }.into()),
-                None => Ok(()),
-            },
+            _ => self.check_unused(&open_file().await?).await,
         }
+    }
+
+    async fn check_unused(&self, file: &File) -> Result<()> {
+        if let Some(holder) = file.list_leases().await?.pop() {
+            return Err(ClientError::Leased { holder }.into());
+        }
+        if self.retention.is_zero() {
+            return Ok(());
+        }
+        // A writer commits before it releases its lease, so this read must follow the list.
+        self.home.check_change_time(&file.get_status().await?, self.retention).await
     }
 
     async fn save_position(&self, frame: &mut Frame) -> Result<()> {

@@ -6,7 +6,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use truckee_server::WallClock;
 
-const START_UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
+/// It is years before the real clock, so no real time in a file's attributes is recent in a simulation.
+const START_UNIX_TIME: Duration = Duration::from_secs(1_485_504_000);
 
 /// Starts at a fixed date, follows tokio's clock, and can skip hours or days.
 #[derive(Debug)]

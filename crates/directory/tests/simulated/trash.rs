@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use truckee_client::{Error as ClientError, LeaseMode};
+use truckee_client::{Edit, Error as ClientError, LeaseMode};
 use truckee_directory::Precondition::{Absent, Any};
 use truckee_directory::{Attributes, Error, FileKind};
-use truckee_testkit::run_simulation;
+use truckee_testkit::{WallClock, run_simulation};
 
 use crate::support::*;
 
@@ -279,4 +279,33 @@ fn restore_follows_removals_in_time_across_directories() {
         assert_eq!(list_names(&directories[0]).await, ["0", "2"]);
         assert_eq!(list_names(&directories[1]).await, ["1", "3"]);
     });
+}
+
+#[test]
+fn write_after_a_removal_stays_restorable_for_a_whole_retention_period() {
+    for is_tree in [false, true] {
+        run_simulation(async {
+            let fixture = Fixture::start(0).await;
+            let clock = fixture.grid.get_wall_clock();
+            let file = create_file(&create_directory(&fixture.root, "shot").await, "scene").await;
+            let (_remover, root) = fixture.connect_client(LONG_RETENTION).await;
+            match is_tree {
+                true => root.remove_tree(b"shot", Any).await.unwrap(),
+                false => {
+                    _ = open_path(&root, "shot").await.remove_file(b"scene", Any).await.unwrap()
+                }
+            }
+            clock.advance_time(LONG_RETENTION * 9 / 10);
+            let write_time = clock.get_time();
+            let edit = Edit::new().write(0, "saved");
+            let edit = Attributes::update_in_edit(edit, move |it| it.change_time = write_time);
+            fixture.root.get_directories().commit_edit(&file, edit).await.unwrap();
+            for is_expired in [false, true] {
+                clock.advance_time(LONG_RETENTION * 9 / 10);
+                let (_collector, root) = fixture.connect_client(LONG_RETENTION).await;
+                let report = root.purge_expired_trash().await;
+                assert_eq!(is_deleted(&file).await, is_expired, "is_tree={is_tree}: {report:?}");
+            }
+        });
+    }
 }

@@ -113,3 +113,19 @@ fn read_capability_has_no_versions_directory() {
         assert_eq!(look_up_path(&reader, ".versions").await.err(), Some(Errno::ENOENT));
     });
 }
+
+#[test]
+fn save_to_a_file_that_another_mount_has_recreated_is_listed() {
+    run_with_page_cache(async |mounts| {
+        let (volume, remover) = (&mounts.local, Process::new(&mounts.remote, 2));
+        let file = Process::new(volume, 1).open_file("file", O_RDWR).await.unwrap();
+        remover.remove_file("file").await.and(remover.write_file("file", "new").await).unwrap();
+        file.write_bytes(0, "saved").await.and(file.close_file().await).unwrap();
+
+        assert_eq!(Process::new(volume, 3).read_file("file").await, "new");
+        let path = format!(".versions/file/{}", list_names(volume, ".versions/file").await[0]);
+        let number = look_up_path(volume, &path).await.unwrap().ino;
+        let handle = volume.open_file(number, OpenFlags(O_RDONLY), CALLER).await.unwrap();
+        assert_eq!(volume.read_file(handle, 0, 5, CALLER).await.unwrap(), "saved");
+    });
+}
