@@ -17,17 +17,33 @@ A tester found these on real mounts, in the first build with retained versions. 
 
 The extra version takes no more space than the contents that it replaces. The list's limit grew from 16 to 17 automatic entries.
 
-## Open
+## Variants
 
-A second tester found variants of two fixes, each in 3 of 3 runs. Neither has a test yet.
+A second tester found these, each in 3 of 3 runs. The first three had one cause: the list did not say which versions ended a save.
 
-- Three killed saves evict the last complete version if each writes and syncs the whole file twice. The first step is then a complete, wholly replaced version.
-  The mount could record a descriptor's steps since its last truncation as failed, unless another client wrote in between.
-- A redirection still evicts its source if some output commits before the source is read: `{ echo header; cat V; } > f`, or a filter that pauses for over a second.
+| Symptom | Fix |
+|---|---|
+| Three killed saves evict the last complete version if each writes and syncs the whole file twice | An entry is `may_be_partial` if the descriptor that wrote it also replaced it. The newest whole replacement without that flag is protected |
+| Beside three protected versions of colleagues, one save with two whole replacements evicts the version from before it | The same |
+| Four interrupted SMB copies that set the size first evict it. No mount sees a kill | Each root has `written_size`. A version whose end was never written gets the same flag |
+| `slow-filter < .versions/f/V > f` evicts V while it is being read | A client protects the version that it opened last, while it is open |
 
-Three protected versions of colleagues and the parent fill the four whole replacements. One program's two whole replacements in a row
-then evict the version from before its first. Only a higher limit would keep it.
+The flag only adds a protection, so a wrong one costs no more than before: a sparse disk image, or an editor that saves through one descriptor all day.
 
-A save that fails where no mount sees a kill, and that has set the full size first, looks complete. Four interrupted SMB copies
-in a row therefore evict the last complete version, and two do if three colleagues' versions are protected. Such a version has
-holes, so a count of data bytes in each entry could tell it apart. Writers do not know that count, and it was not tried.
+Options for the unwritten end:
+
+| Option | Result |
+|---|---|
+| Count the data bytes | A writer does not know whether it overwrites a hole |
+| Read the parent's last leaf when retaining | One more round trip for each whole replacement |
+| The mount records a failed save at `close` | One more commit for each sparse file, and a guess in the mount |
+| Keep the end of the last written byte in the root (chosen) | No I/O, and one byte in most roots. It misses a copy that wrote its last block before an earlier one |
+
+Every open version could be protected, but 18 readers would then exceed the list's limit.
+
+## What no bounded list can keep
+
+- An interrupted copy that did not set its size makes exactly the calls of a complete, shorter save. After four, a policy with four slots must evict
+  some version, and either choice is wrong for one of the two histories. The largest version is kept.
+- `{ echo header; cat V; } > f` is two saves, and the first commits before anything names V. A save that finds the list full evicts one version. `cat` then fails with
+  `ENOENT`, and the contents from before the command are retained. Thinning at the descriptor's release instead would add a commit to every `> f`.

@@ -28,10 +28,11 @@ pub(crate) enum Step {
         length: u64,
     },
     SetSize(u64),
-    /// Whole segments that are already on the servers. They end at the byte `end`.
+    /// Whole segments that are already on the servers. They end at the byte `end`, with holes from `data_end` on.
     Staged {
         changes: Vec<Change>,
         end: u64,
+        data_end: u64,
     },
     /// Replaces the whole tree with that of this root, which the edit's staging has.
     Restore(Arc<SignedRoot>),
@@ -96,6 +97,7 @@ pub struct Edit {
     pub(crate) ignores_leases: bool,
     pub(crate) uses_reserve: bool,
     pub(crate) retention: Retention,
+    pub(crate) continues_save: bool,
     pub(crate) frees_space_if_full: bool,
     pub(crate) list_change: Option<ListChange>,
     pub(crate) priority: Priority,
@@ -195,6 +197,13 @@ impl Edit {
     /// Sets when the version that the edit replaces stays restorable. The default is [`Retention::Never`].
     pub fn retain_parent(mut self, retention: Retention) -> Self {
         self.retention = retention;
+        self
+    }
+
+    /// States that the replaced version is an earlier step of the same save. If it is retained, it does
+    /// not evict the version from before that save.
+    pub fn continue_save(mut self) -> Self {
+        self.continues_save = true;
         self
     }
 
@@ -298,7 +307,7 @@ impl Edit {
                 Step::Restore(_) => {
                     return Err(Error::Rejected { reason: "a restore cannot have further steps" });
                 }
-                Step::Staged { changes, end } => {
+                Step::Staged { changes, end, .. } => {
                     staged.push(locate_staged_bytes(changes, *end, segment_bytes));
                     continue;
                 }

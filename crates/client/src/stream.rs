@@ -237,6 +237,8 @@ struct SegmentUploader<'a> {
     renewal_delay: Duration,
     /// The byte at which the next segment begins.
     offset: u64,
+    /// The end of the last uploaded segment.
+    data_end: u64,
     changes: ChangeList,
     encoders: VecDeque<JoinHandle<(Vec<Change>, EncodedSegments)>>,
 }
@@ -250,6 +252,7 @@ impl<'a> SegmentUploader<'a> {
             stager: Stager::begin(&file.shared.remote, key, file.shared.timeout).await?,
             renewal_delay: RENEWAL_INTERVAL,
             offset,
+            data_end: 0,
             changes: ChangeList::new(offset / segment_bytes as u64),
             encoders: VecDeque::new(),
         })
@@ -335,7 +338,7 @@ impl<'a> SegmentUploader<'a> {
         self.drain_encoders(0).await?;
         self.changes.append_holes(self.offset / self.segment_bytes as u64);
         let changes = std::mem::take(&mut self.changes.changes);
-        edit.steps.push(Step::Staged { changes, end: self.offset });
+        edit.steps.push(Step::Staged { changes, end: self.offset, data_end: self.data_end });
         Ok(())
     }
 

@@ -37,6 +37,7 @@ struct AddedFields<'a, R> {
     writer_name: Cow<'a, Option<SealedName>>,
     extended_attribute_bytes: u32,
     content_root: Option<Hash>,
+    written_size: Option<u64>,
 }
 
 /// A reference to a retained list.
@@ -63,6 +64,7 @@ impl<R: RetainedField> AddedFields<'_, R> {
             writer_name: Cow::Owned(None),
             extended_attribute_bytes: 0,
             content_root: None,
+            written_size: None,
         }
     }
 
@@ -119,6 +121,7 @@ impl ProposalBody {
             writer_name,
             extended_attribute_bytes,
             content_root,
+            written_size: self.written_size,
         }
     }
 
@@ -177,6 +180,7 @@ impl BorshDeserialize for Proposal {
             writer_name: added.writer_name.into_owned(),
             extended_attribute_bytes: added.extended_attribute_bytes,
             content_root: added.content_root,
+            written_size: added.written_size,
         };
         let is_repeated = record_version == RecordVersion::V2 && bool::deserialize_reader(reader)?;
         let proposal = Self { ballot, body, is_repeated };
@@ -198,6 +202,7 @@ impl Root {
             writer_name,
             extended_attribute_bytes,
             content_root,
+            written_size: self.written_size,
         }
     }
 }
@@ -244,6 +249,7 @@ impl BorshDeserialize for Root {
             writer_name: added.writer_name.into_owned(),
             extended_attribute_bytes: added.extended_attribute_bytes,
             content_root: added.content_root,
+            written_size: added.written_size,
         })
     }
 }

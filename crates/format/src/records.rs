@@ -84,6 +84,8 @@ pub struct ProposalBody {
     /// The tree root of the last version that changed the contents, if only extended attributes have
     /// changed the tree since. A writer that changes the contents must clear it.
     pub content_root: Option<Hash>,
+    /// The end of the last written byte, if the file was extended past it. Only thinning reads it.
+    pub written_size: Option<u64>,
 }
 
 /// Why a proposal is malformed.
@@ -172,6 +174,7 @@ impl ProposalBody {
             writer_name: parent.and_then(|root| root.writer_name.clone()),
             extended_attribute_bytes: parent.map_or(0, |root| root.extended_attribute_bytes),
             content_root: parent.and_then(|root| root.content_root),
+            written_size: parent.and_then(|root| root.written_size),
         }
     }
 
@@ -265,6 +268,7 @@ impl ProposalBody {
             writer_name: self.writer_name.clone(),
             extended_attribute_bytes: self.extended_attribute_bytes,
             content_root: self.content_root,
+            written_size: self.written_size,
         }
     }
 }
@@ -325,6 +329,8 @@ pub struct Root {
     pub extended_attribute_bytes: u32,
     /// See [`ProposalBody::content_root`].
     pub content_root: Option<Hash>,
+    /// See [`ProposalBody::written_size`].
+    pub written_size: Option<u64>,
 }
 
 impl Signable for Root {

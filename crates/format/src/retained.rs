@@ -27,6 +27,8 @@ pub struct AutomaticRetention {
     pub is_whole_replacement: bool,
     /// Whether the version has the contents that a failed save left.
     pub is_incomplete: bool,
+    /// Whether its save may not have ended with it: a later step replaced it, or its end was never written.
+    pub may_be_partial: bool,
     /// The tree root that a later failed save left. Only the newest automatic entry has one.
     pub failed_save_tree_root: Option<Hash>,
 }

@@ -14,7 +14,7 @@ use crate::{
 /// The largest certificate of a root. It holds the tree proof of the largest proposal.
 pub const MAX_CERTIFICATE_BYTES: usize = 3 << 19;
 /// The longest encoding of a writer-signed root.
-pub const MAX_ROOT_BYTES: usize = 609;
+pub const MAX_ROOT_BYTES: usize = 618;
 /// The number of latest versions whose roots a share keeps.
 pub const HISTORY_LENGTH: u64 = 16_384;
 /// A deleted file keeps only the roots of writes that may have raced with its deletion.

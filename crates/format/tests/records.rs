@@ -200,6 +200,7 @@ fn largest_root_has_max_root_bytes() {
         writer_name,
         withdrawn_digest: Some(Hash::HOLE),
         content_root: Some(Hash::HOLE),
+        written_size: Some(0),
         ..build_root()
     };
     assert_eq!(encode_to_vec(&sign_record(root)).len(), MAX_ROOT_BYTES);
@@ -246,8 +247,16 @@ fn decoding_rejects_version_2_of_a_v1_record() {
     let mut bytes = encode_to_vec(&Root { kind: ProposalKind::Legacy, ..build_root() });
     assert_eq!(std::mem::replace(&mut bytes[0], 2), 1);
     for (stamp, expected) in [(0_u64, false), (1, true)] {
-        let added_bytes =
-            encode_to_vec(&(ProposalKind::Legacy, 0_u8, stamp, Hash::HOLE, 0_u8, 0_u32, 0_u8));
+        let added_bytes = encode_to_vec(&(
+            ProposalKind::Legacy,
+            0_u8,
+            stamp,
+            Hash::HOLE,
+            0_u8,
+            0_u32,
+            0_u8,
+            0_u8,
+        ));
         assert_eq!(
             borsh::from_slice::<Root>(&[&bytes[..], &added_bytes].concat()).is_ok(),
             expected

@@ -1,6 +1,6 @@
 //! Keeps a file's last retained list and its servers' time, so that retaining takes no round trip.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
@@ -16,6 +16,8 @@ pub(crate) struct HistoryCache {
     timeout: Duration,
     /// The newest known list, with the version and the list digest of its root.
     list: Mutex<(Version, Hash, Arc<RetainedList>)>,
+    /// The root of the retained version that was opened last, while it has a reader.
+    open_root: Mutex<Weak<SignedRoot>>,
     pub(crate) clock: GridClock,
     /// It is held while the servers' clocks are read.
     clock_refresh: tokio::sync::Mutex<()>,
@@ -29,7 +31,19 @@ impl HistoryCache {
     pub(crate) fn new(remote: RemoteFile, timeout: Duration) -> Arc<Self> {
         let clock = GridClock::new(remote.get_pool().clone(), Arc::new(SystemTime::now));
         let list = Mutex::new((Version(0), Hash::HOLE, Arc::default()));
-        Arc::new(Self { remote, timeout, list, clock, clock_refresh: Default::default() })
+        let (open_root, clock_refresh) = Default::default();
+        Arc::new(Self { remote, timeout, list, open_root, clock, clock_refresh })
+    }
+
+    /// Returns a copy of `root`. This client's saves do not evict its version while the copy exists.
+    pub(crate) fn record_open_version(&self, root: &SignedRoot) -> Arc<SignedRoot> {
+        let root = Arc::new(root.clone());
+        *self.open_root.lock() = Arc::downgrade(&root);
+        root
+    }
+
+    pub(crate) fn get_open_version(&self) -> Option<Version> {
+        self.open_root.lock().upgrade().map(|root| root.version)
     }
 
     /// Stores `list` if it is that of `root`.

@@ -72,7 +72,7 @@ impl File {
     /// Returns a reader of `version`, which is retained or the latest.
     ///
     /// A retained version needs a write capability, or a credential that may read history. The reader
-    /// does not keep it from expiring or from being deleted or evicted.
+    /// does not keep it from expiring or from being deleted, or from being evicted by another client.
     ///
     /// # Errors
     ///
@@ -81,6 +81,7 @@ impl File {
         loop {
             let (root, latest_root) = self.fetch_version_root(version).await?;
             if version < latest_root.version {
+                let root = self.shared.history.record_open_version(&root);
                 let view = self.build_retained_view(root, latest_root)?;
                 view.check_access().await?;
                 return Ok(view.request_pin());

@@ -335,8 +335,7 @@ impl<'a> Batch<'a> {
         &mut self,
         head: Option<&Arc<SignedRoot>>,
     ) -> Option<(Plan, Vec<u64>, Option<Vec<u8>>)> {
-        let mut plan =
-            Plan::new(self.context.remote.get_encoding(), head.map_or(0, |root| root.size));
+        let mut plan = Plan::from_head(self.context.remote.get_encoding(), head.map(Arc::as_ref));
         let mut sizes = Vec::with_capacity(self.edits.len());
         let (key, mut metadata) = (self.context.key.get_read_key(), None);
         let check_size = |size| {
@@ -407,6 +406,7 @@ impl<'a> Batch<'a> {
         let EncodedPlan { changes, records } = self.driver.run_alongside(encoding).await?;
         let mut body = self.context.build_empty_body(head);
         (body.size, body.changes, body.deleted) = (plan.get_size(), changes, first.deletes_file);
+        body.written_size = plan.get_written_size();
         if let Some(metadata) = &metadata {
             body.metadata = self.context.encrypt_metadata(metadata);
         }
@@ -428,7 +428,7 @@ impl<'a> Batch<'a> {
                 || (head.size == 0 && plan.get_size() > 0 && !head.retained_digest.is_hole())
                 || self.edits.iter().any(|it| self.driver.should_retain(head, &plan, &it.edit)))
         {
-            let update = self.driver.build_retained_update(head, &plan, first.list_change.as_ref());
+            let update = self.driver.build_retained_update(head, &plan, first);
             body.retained = match Box::pin(update).await {
                 Err(Error::VersionNotRetained { .. } | Error::TooLarge { .. })
                     if self.head_state != HeadState::Fresh =>

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use rangemap::RangeMap;
 use truckee_format::{
     Change, EXTENDED_ATTRIBUTE_OFFSET, Encoding, Hash, NodeId, SEGMENT_LIMIT, SegmentRange,
+    SignedRoot,
 };
 
 use crate::Edit;
@@ -21,6 +22,8 @@ pub(super) struct Plan {
     encoding: Encoding,
     old_size: u64,
     size: u64,
+    /// The end of the last written byte.
+    written_size: u64,
     /// The bytes that the edits replace.
     extents: RangeMap<u64, Source>,
     staged_changes: Vec<Change>,
@@ -57,16 +60,27 @@ fn extend_runs(runs: &mut Vec<SegmentRange>, range: SegmentRange) {
 }
 
 impl Plan {
-    pub(super) fn new(encoding: Encoding, size: u64) -> Self {
+    fn new(encoding: Encoding, size: u64) -> Self {
         Self {
             encoding,
             old_size: size,
             size,
+            written_size: size,
             extents: RangeMap::new(),
             staged_changes: Vec::new(),
             replaced_staged_bytes: 0,
             is_truncation: false,
         }
+    }
+
+    pub(super) fn from_head(encoding: Encoding, head: Option<&SignedRoot>) -> Self {
+        let plan = Self::new(encoding, head.map_or(0, |root| root.size));
+        Self { written_size: head.and_then(|root| root.written_size).unwrap_or(plan.size), ..plan }
+    }
+
+    /// Returns the end of the last written byte, if that is below the size.
+    pub(super) fn get_written_size(&self) -> Option<u64> {
+        (self.written_size < self.size).then_some(self.written_size)
     }
 
     pub(super) fn get_size(&self) -> u64 {
@@ -94,14 +108,12 @@ impl Plan {
         for step in &edit.steps {
             match step {
                 Step::Write { data, .. } | Step::Append(data) if data.is_empty() => {}
-                Step::Write { offset, data } => {
-                    self.replace_bytes(*offset..offset + data.len() as u64, Some(data.clone()))
-                }
-                Step::Append(data) => {
-                    self.replace_bytes(self.size..self.size + data.len() as u64, Some(data.clone()))
-                }
+                Step::Write { offset, data } => self.write_bytes(*offset, data),
+                Step::Append(data) => self.write_bytes(self.size, data),
                 Step::Zero { offset, length } => {
-                    self.replace_bytes(*offset..self.size.min(offset.saturating_add(*length)), None)
+                    let bytes = *offset..self.size.min(offset.saturating_add(*length));
+                    self.lower_written_size(&bytes);
+                    self.replace_bytes(bytes, None)
                 }
                 // Bytes past the end are zeros in the tree, so that a later extension needs no write.
                 Step::SetSize(size) => {
@@ -110,17 +122,21 @@ impl Plan {
                 }
                 Step::Restore(root) => {
                     self.replaced_staged_bytes = self.old_size;
+                    self.written_size = root.written_size.unwrap_or(root.size);
                     self.staged_changes.push(Change { node: NodeId::ROOT, hash: root.tree_root });
                 }
-                Step::Staged { changes, end } => {
+                Step::Staged { changes, end, data_end } => {
                     let bytes = locate_staged_bytes(changes, *end, self.get_segment_bytes());
                     self.remove_extents(&bytes);
                     self.replaced_staged_bytes +=
                         bytes.end.min(self.old_size).saturating_sub(bytes.start);
                     self.staged_changes.extend(changes);
+                    self.lower_written_size(&bytes);
+                    self.written_size = self.written_size.max(*data_end);
                 }
             }
             self.size = step.compute_size(self.size);
+            self.written_size = self.written_size.min(self.size);
         }
     }
 
@@ -136,6 +152,19 @@ impl Plan {
             EXTENDED_ATTRIBUTE_OFFSET..EXTENDED_ATTRIBUTE_OFFSET + byte_count,
             Some(data),
         );
+    }
+
+    fn write_bytes(&mut self, offset: u64, data: &Bytes) {
+        let end = offset + data.len() as u64;
+        self.written_size = self.written_size.max(end);
+        self.replace_bytes(offset..end, Some(data.clone()));
+    }
+
+    /// Follows the removal of `bytes`.
+    fn lower_written_size(&mut self, bytes: &Range<u64>) {
+        if bytes.end >= self.written_size {
+            self.written_size = self.written_size.min(bytes.start);
+        }
     }
 
     fn remove_extents(&mut self, bytes: &Range<u64>) {

@@ -82,14 +82,15 @@ impl Driver {
                 && (self.host.has_nearly_full_servers || self.has_full_servers()))
     }
 
-    /// Returns the list that follows that of `head`: after `change`, or else with `head` retained
-    /// unless it is empty, and thinned.
+    /// Returns the list that follows that of `head`: after the list change of `edit`, or else with
+    /// `head` retained unless it is empty, and thinned.
     pub(super) async fn build_retained_update(
         &mut self,
         head: &Arc<SignedRoot>,
         plan: &Plan,
-        change: Option<&ListChange>,
+        edit: &Edit,
     ) -> Result<RetainedUpdate> {
+        let change = edit.list_change.as_ref();
         let to_update = |list: truckee_format::RetainedList| match list.compute_digest() {
             digest if digest == head.retained_digest => RetainedUpdate::Unchanged(digest),
             _ => RetainedUpdate::Replaced(Arc::new(list)),
@@ -117,6 +118,7 @@ impl Driver {
             parent_tree_root: ContentId::from_root(head).tree_root,
             expiry_unix_ms: now_ms.saturating_add(convert_to_ms(context.settings.get_retention())),
             is_whole_replacement: plan.count_replaced_bytes() == head.size,
+            may_be_partial: edit.continues_save || head.written_size.is_some(),
         };
         let has_own_name = |entry: &RetainedEntry| {
             let name = entry
@@ -128,7 +130,7 @@ impl Driver {
         if head.size > 0 {
             builder.retain_parent(save);
         }
-        builder.thin_versions(plan.get_size(), |entry| {
+        builder.thin_versions(plan.get_size(), history.get_open_version(), |entry| {
             match (self.host.authorship.is_own_version(entry.version, head), has_own_name(entry)) {
                 (true, _) => Author::ThisClient,
                 (false, true) => Author::SameName,

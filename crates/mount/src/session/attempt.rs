@@ -65,6 +65,8 @@ pub(super) struct Attempt {
     base_time: SystemTime,
     pattern: WritePattern,
     retention: ParentRetention,
+    /// Whether `base` was written through one of the batch's descriptors.
+    continues_save: bool,
     /// Whether the commit requires the contents of `base`.
     pub(super) is_conditional: bool,
     pub(super) pending: Option<PendingAttempt>,
@@ -105,6 +107,7 @@ impl Attempt {
             base_time: state.base_time,
             pattern,
             retention: batch.retention,
+            continues_save: batch.writers.keys().any(|it| state.find_current_save(*it).is_some()),
             protection: state
                 .find_protection(&batch.pids)
                 .filter(|_| batch.kind != BatchKind::Attributes),
@@ -201,6 +204,7 @@ impl Attempt {
             false => self.file.clone(),
         };
         let edit = self.extended_attributes.clone().extend_edit(self.build_edit().await?);
+        let edit = if self.continues_save { edit.continue_save() } else { edit };
         let result = loop {
             let mut edit = self.retention.extend_edit(edit.clone());
             if let Some(protection) = &self.protection {

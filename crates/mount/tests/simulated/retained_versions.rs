@@ -95,6 +95,52 @@ fn killed_saves_that_are_larger_never_evict_the_last_complete_version() {
 }
 
 #[test]
+fn killed_saves_that_write_everything_twice_never_evict_the_last_complete_version() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        for contents in ["1", "2", "3", "complete"] {
+            Process::new(&volume, SURVIVOR_PID).write_file("f", contents).await.unwrap();
+        }
+        for pid in 1..8 {
+            let saver = Process::new(&volume, pid);
+            let file = saver.open_file("f", O_WRONLY | O_TRUNC | O_SYNC).await.unwrap();
+            for pass in 1..=2 {
+                file.write_bytes(0, &format!("pass {pass} of {pid}")).await.unwrap();
+            }
+            file.close_file().await.unwrap();
+            let versions = read_versions(mounts, "f").await;
+            assert!(versions.contains(&"complete".into()), "pid {pid}: {versions:?}");
+        }
+    });
+}
+
+/// A file server closes the descriptor normally after its client has disconnected.
+#[test]
+fn interrupted_saves_that_set_the_size_first_never_evict_the_last_complete_version() {
+    for (has_colleague, written_bytes) in [(false, 4), (true, 4), (false, 9 << 20)] {
+        run_with_page_cache(async |mounts| {
+            let gateway = Process::new(&mounts.local, 1);
+            let author = if has_colleague { Process::new(&mounts.remote, 2) } else { gateway };
+            for contents in ["a larger version", "2", "3"] {
+                author.write_file("f", contents).await.unwrap();
+            }
+            gateway.write_file("f", "complete").await.unwrap();
+            for letter in ["a", "b", "c", "d", "e", "f"] {
+                let file = gateway.open_file("f", O_WRONLY | O_TRUNC).await.unwrap();
+                file.set_size(2 * written_bytes as u64).await.unwrap();
+                let chunk = letter.repeat(written_bytes.min(1 << 19));
+                for offset in (0..written_bytes).step_by(chunk.len()) {
+                    file.write_bytes(offset as u64, &chunk).await.unwrap();
+                }
+                file.close_file().await.unwrap();
+            }
+            let is_retained = read_versions(mounts, "f").await.contains(&"complete".into());
+            assert!(is_retained, "has_colleague {has_colleague}, written_bytes {written_bytes}");
+        });
+    }
+}
+
+#[test]
 fn file_that_another_client_has_moved_retains_its_old_version() {
     run_with_page_cache(async |mounts| {
         let file = Process::new(&mounts.local, 1).open_file("file", O_RDWR).await.unwrap();

@@ -7,7 +7,7 @@ use truckee_directory::{Attributes, FileKind};
 use truckee_mount::{ThreadId, Volume};
 use truckee_testkit::run_simulation;
 
-use crate::history::open_root;
+use crate::history::{open_root, read_versions};
 use crate::page_cache::{SECOND, run_with_page_cache};
 use crate::process::Process;
 use crate::support::Fixture;
@@ -32,6 +32,23 @@ async fn list_names(volume: &Volume, path: &str) -> Vec<String> {
     });
     listing.await.unwrap();
     names.split_off(2)
+}
+
+#[test]
+fn saves_do_not_evict_the_version_that_is_open() {
+    run_with_page_cache(async |mounts| {
+        let (volume, saver) = (&mounts.local, Process::new(&mounts.local, 2));
+        for contents in ["A", "B", "C", "D", "E"] {
+            saver.write_file("f", contents).await.unwrap();
+        }
+        let path = format!(".versions/f/{}", list_names(volume, ".versions/f").await[1]);
+        let number = look_up_path(volume, &path).await.unwrap().ino;
+        volume.open_file(number, OpenFlags(O_RDONLY), CALLER).await.unwrap();
+        for contents in ["F", "G"] {
+            saver.write_file("f", contents).await.unwrap();
+        }
+        assert_eq!(read_versions(mounts, "f").await, ["F", "E", "D", "B"]);
+    });
 }
 
 #[test]

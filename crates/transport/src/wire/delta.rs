@@ -49,6 +49,7 @@ struct ProposalDelta {
     write_id: WriteId,
     /// This and `metadata` are `None` if they equal the reference's.
     size: Option<u64>,
+    written_size: Option<Option<u64>>,
     metadata: Option<EncryptedMetadata>,
     changes: Vec<Change>,
     signature: Signature,
@@ -106,6 +107,7 @@ impl Reference {
                     writer_name,
                     extended_attribute_bytes,
                     content_root,
+                    written_size,
                 } = &proposal.body;
                 let is_successor = proposal.ballot == self.proposal.ballot
                     && *uses_reserve == self.uses_reserve
@@ -121,6 +123,7 @@ impl Reference {
                 let delta = is_successor.then(|| ProposalDelta {
                     write_id: *write_id,
                     size: (*size != previous.size).then_some(*size),
+                    written_size: (*written_size != previous.written_size).then_some(*written_size),
                     metadata: (*metadata != previous.metadata).then(|| metadata.clone()),
                     changes: changes.clone(),
                     signature: proposal.signature,
@@ -172,6 +175,7 @@ impl Reference {
             writer_name: previous.writer_name.clone(),
             extended_attribute_bytes: previous.extended_attribute_bytes,
             content_root: None,
+            written_size: delta.written_size.unwrap_or(previous.written_size),
         };
         let proposal = Proposal { ballot: self.proposal.ballot.clone(), body, is_repeated: false };
         Some(FileRequest::Propose {

@@ -8,7 +8,7 @@ use truckee_format::{
 use crate::{Error, Result};
 
 /// The most automatic versions that a save has wholly replaced, each of which takes its full size.
-/// Protected versions can exceed it by one.
+/// Protected versions can exceed it.
 pub const MAX_WHOLE_REPLACEMENTS: usize = 4;
 /// The newest versions of other clients that a save never evicts.
 const PROTECTED_COLLEAGUE_COUNT: usize = 3;
@@ -43,6 +43,7 @@ pub(crate) struct Save {
     pub(crate) parent_tree_root: Hash,
     pub(crate) expiry_unix_ms: u64,
     pub(crate) is_whole_replacement: bool,
+    pub(crate) may_be_partial: bool,
 }
 
 /// Returns the entries of `list` as of `now_unix_ms`, oldest first.
@@ -104,13 +105,15 @@ impl ListBuilder {
 
     /// Adds the parent of `save`. [`Self::thin_versions`] must follow.
     pub(crate) fn retain_parent(&mut self, save: Save) {
-        let Save { parent, parent_tree_root, expiry_unix_ms, is_whole_replacement } = save;
+        let Save { parent, parent_tree_root, expiry_unix_ms, is_whole_replacement, may_be_partial } =
+            save;
         let failed_root =
             self.find_newest_automatic().and_then(|it| it.failed_save_tree_root.take());
         let automatic = AutomaticRetention {
             expiry_unix_ms,
             is_whole_replacement,
             is_incomplete: failed_root == Some(parent_tree_root),
+            may_be_partial,
             failed_save_tree_root: None,
         };
         self.entries.push(RetainedEntry { automatic: Some(automatic), ..parent });
@@ -119,15 +122,18 @@ impl ListBuilder {
     /// Evicts the automatic versions that exceed a limit, in a file that will have `size` bytes.
     ///
     /// An empty file keeps one more, so `cat VERSION > FILE` evicts nothing before it has read.
+    /// `open_version` is being read, and stays.
     pub(crate) fn thin_versions(
         &mut self,
         size: u64,
+        open_version: Option<Version>,
         get_author: impl Fn(&RetainedEntry) -> Author,
     ) {
         let to_candidate = |entry: &RetainedEntry| {
             let (version, size, time_ms) = (entry.version, entry.size, entry.replaced_unix_ms);
             let automatic = entry.automatic?;
-            Some(Candidate { version, size, time_ms, automatic, author: get_author(entry) })
+            let (author, is_open) = (get_author(entry), open_version == Some(version));
+            Some(Candidate { version, size, time_ms, automatic, author, is_open })
         };
         let mut candidates: Vec<_> = self.entries.iter().filter_map(to_candidate).collect();
         while let Some(index) = choose_eviction(&candidates, usize::from(size == 0)) {
@@ -151,6 +157,7 @@ struct Candidate {
     time_ms: u64,
     automatic: AutomaticRetention,
     author: Author,
+    is_open: bool,
 }
 
 /// Returns the size of the largest complete version after `index`, or 0.
@@ -159,7 +166,8 @@ fn find_max_later_size(candidates: &[Candidate], index: usize) -> u64 {
     later.map(|candidate| candidate.size).max().unwrap_or(0)
 }
 
-/// Returns the indexes of the newest version, the colleagues' newest ones and the last complete one.
+/// Returns the indexes of the newest version, the colleagues' newest ones, the open one, and those
+/// that may be the last complete one.
 fn list_protected_indexes(candidates: &[Candidate]) -> Vec<usize> {
     let newest_index = candidates.len() - 1;
     let complete = (0..candidates.len()).filter(|it| !candidates[*it].automatic.is_incomplete);
@@ -180,6 +188,9 @@ fn list_protected_indexes(candidates: &[Candidate]) -> Vec<usize> {
     let precedes_rewrite =
         |it: &Candidate| it.automatic.is_whole_replacement && !it.automatic.is_incomplete;
     indexes.extend(candidates.iter().rposition(precedes_rewrite));
+    let ended_save = |it: &Candidate| precedes_rewrite(it) && !it.automatic.may_be_partial;
+    indexes.extend(candidates.iter().rposition(ended_save));
+    indexes.extend(candidates.iter().position(|candidate| candidate.is_open));
     indexes
 }
 

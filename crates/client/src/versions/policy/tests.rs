@@ -16,9 +16,18 @@ struct Step {
     is_whole: bool,
     /// Whether the save fails, and its client records that.
     is_failed: bool,
+    /// Whether the version that it replaces may be a part of a save.
+    follows_partial: bool,
 }
 
-const REWRITE: Step = Step { client: 0, size: 500, delay_ms: 10, is_whole: true, is_failed: false };
+const REWRITE: Step = Step {
+    client: 0,
+    size: 500,
+    delay_ms: 10,
+    is_whole: true,
+    is_failed: false,
+    follows_partial: false,
+};
 
 /// One file's history.
 #[derive(Default)]
@@ -81,10 +90,11 @@ impl History {
                 parent_tree_root: self.tree_root,
                 expiry_unix_ms: self.now_ms + RETENTION_MS,
                 is_whole_replacement: step.is_whole,
+                may_be_partial: step.follows_partial,
             };
             builder.retain_parent(save);
         }
-        builder.thin_versions(step.size, |entry| match self.clients[&entry.version.0] {
+        builder.thin_versions(step.size, None, |entry| match self.clients[&entry.version.0] {
             client if client == step.client => Author::ThisClient,
             _ => Author::OtherName,
         });
@@ -119,6 +129,7 @@ fn generate_steps(client_count: u8) -> impl Strategy<Value = Vec<Step>> {
         delay_ms,
         is_whole,
         is_failed,
+        follows_partial: false,
     });
     prop::collection::vec(step, 0..60)
 }
@@ -161,6 +172,21 @@ proptest! {
             history.apply_step(Step { is_whole: false, is_failed: true, ..REWRITE });
         }
         prop_assert!(history.has_version(complete_version));
+    }
+
+    #[test]
+    fn partial_versions_keep_the_last_complete_version(
+        earlier in generate_steps(4),
+        later in generate_steps(4),
+    ) {
+        let mut history = History::from_steps(&earlier);
+        let complete_version = history.apply_step(REWRITE);
+        history.apply_step(REWRITE);
+        for step in later {
+            history.apply_step(Step { follows_partial: true, ..step });
+            prop_assert!(history.has_version(complete_version));
+            prop_assert!(history.count_whole_replacements() <= MAX_WHOLE_REPLACEMENTS + 2);
+        }
     }
 
     #[test]
