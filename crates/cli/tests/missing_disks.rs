@@ -3,10 +3,42 @@
 mod common;
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::Child;
+use std::time::{Duration, Instant};
 
 use common::{Grid, Outcome, wait_until};
 use rustix::process::Signal;
+
+fn spawn_server(grid: &Grid, server: &common::Server) -> Child {
+    let config_path = server.data_directory.with_file_name("server.toml");
+    grid.build_command(&["server", "--config", config_path.to_str().unwrap()]).spawn().unwrap()
+}
+
+fn remove_store_id(directory: &Path) {
+    let mut entries = fs::read_dir(directory).unwrap().flatten();
+    let entry = entries.find(|it| it.file_name().to_string_lossy().starts_with("store-id"));
+    fs::remove_file(entry.unwrap().path()).unwrap();
+}
+
+/// Starts ten servers, and waits until each has saved the positions of the nine others.
+fn start_witnessed_grid() -> Grid {
+    const POSITION_BYTES: u64 = 32 + 40 + 64;
+    let grid = Grid::start_with_options(&["--servers", "10", "--racks", "10"]);
+    for server in grid.list_servers() {
+        wait_until("the server has saved nine positions", || {
+            fs::metadata(server.data_directory.join("peer-positions"))
+                .is_ok_and(|metadata| metadata.len() > 9 * POSITION_BYTES)
+        });
+    }
+    grid
+}
+
+/// Leaves only the configuration of the stopped `server`, and moves its data directory to `disk_path`.
+fn reinstall_host(server: &common::Server, disk_path: &Path) {
+    remove_store_id(server.data_directory.parent().unwrap());
+    fs::rename(&server.data_directory, disk_path).unwrap();
+}
 
 /// A stopped server of a running grid.
 struct StoppedServer {
@@ -17,7 +49,10 @@ struct StoppedServer {
 
 impl StoppedServer {
     fn create() -> Self {
-        let grid = Grid::start();
+        Self::from_grid(Grid::start())
+    }
+
+    fn from_grid(grid: Grid) -> Self {
         let server = grid.list_servers().remove(0);
         grid.kill_servers(std::slice::from_ref(&server));
         Self { config_path: server.data_directory.with_file_name("server.toml"), grid, server }
@@ -33,8 +68,7 @@ impl StoppedServer {
 
     /// Runs the server until it listens or exits.
     fn run_server(&self) -> Outcome {
-        let arguments = ["server", "--config", self.config_path.to_str().unwrap()];
-        let mut child = self.grid.build_command(&arguments).spawn().unwrap();
+        let mut child = spawn_server(&self.grid, &self.server);
         wait_until("the server listens or has exited", || {
             let is_listening = std::net::TcpStream::connect(&self.server.address).is_ok();
             if is_listening {
@@ -93,9 +127,7 @@ fn server_of_an_earlier_release_refuses_a_missing_disk() {
     let (head, tail) = text.split_once("initialize_at_first_start = true\n").unwrap();
     fs::write(&stopped.config_path, [head, tail].concat()).unwrap();
     for directory in [stopped.config_path.parent().unwrap(), &stopped.server.data_directory] {
-        let mut entries = fs::read_dir(directory).unwrap().flatten();
-        let entry = entries.find(|it| it.file_name().to_string_lossy().starts_with("store-id"));
-        fs::remove_file(entry.unwrap().path()).unwrap();
+        remove_store_id(directory);
     }
     for _ in 0..2 {
         stopped.detach_disk("disk");
@@ -103,4 +135,57 @@ fn server_of_an_earlier_release_refuses_a_missing_disk() {
         stopped.attach_disk("disk");
         stopped.run_server().expect_text();
     }
+}
+
+#[test]
+fn reinstalled_host_refuses_a_missing_disk_until_it_is_confirmed() {
+    let stopped = StoppedServer::from_grid(start_witnessed_grid());
+    reinstall_host(&stopped.server, &stopped.grid.get_path("disk"));
+    stopped.expect_refusal("has no store");
+    assert!(!stopped.server.data_directory.exists());
+    stopped.attach_disk("disk");
+    stopped.run_server().expect_text();
+    reinstall_host(&stopped.server, &stopped.grid.get_path("disk"));
+    stopped.confirm_disk();
+    stopped.run_server().expect_text();
+}
+
+#[test]
+fn reinstalled_hosts_store_nothing_while_their_witnesses_are_down() {
+    let grid = start_witnessed_grid();
+    let target = grid.put_data(b"old");
+    grid.wait_until_current(&target);
+    let servers = grid.list_servers();
+    grid.stop_servers();
+    let (reinstalled_servers, intact_server) = (&servers[..6], &servers[6]);
+    let mut children = Vec::new();
+    for server in reinstalled_servers {
+        reinstall_host(server, &server.data_directory.with_file_name("disk"));
+        children.push(spawn_server(&grid, server));
+        wait_until("the server listens", || std::net::TcpStream::connect(&server.address).is_ok());
+    }
+    // Six servers are a write quorum of this encoding.
+    let put_outcome = grid.run_with_input(&["put", "-", "-k", "2", "-n", "7"], b"new");
+    let witness = spawn_server(&grid, intact_server);
+    let deadline = Instant::now() + Duration::from_secs(60);
+    for child in &mut children {
+        while child.try_wait().unwrap().is_none() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        child.kill().unwrap();
+    }
+    common::send_signal(witness.id(), Signal::TERM);
+    Outcome::wait_for_child(witness).expect_text();
+    put_outcome.expect_failure(4, "");
+    for (server, child) in reinstalled_servers.iter().zip(children) {
+        Outcome::wait_for_child(child).expect_failure(1, "another store");
+        fs::remove_dir_all(&server.data_directory).unwrap();
+        fs::rename(server.data_directory.with_file_name("disk"), &server.data_directory).unwrap();
+        let config_path = server.data_directory.with_file_name("server.toml");
+        let config = truckee_config::ServerConfig::load(&config_path).unwrap();
+        assert!(!truckee_server::confirm_replaced_disk(&config).unwrap());
+    }
+    grid.restart_servers();
+    grid.wait_until_current(&target);
+    grid.assert_contents(&target, b"old");
 }

@@ -13,7 +13,7 @@ use truckee_store::FileSystemDisk;
 use truckee_transport::TlsListener;
 
 use crate::cache_budget::run_cache_sizing;
-use crate::expected_store::{StoreCheck, check_store, record_store};
+use crate::expected_store::{StoreCheck, check_store, finish_first_start, record_store};
 use crate::{Server, ServerError, ServerOptions};
 
 /// The longest wait for the checkpoint at a shutdown.
@@ -38,7 +38,7 @@ pub async fn run_server(
 ) -> Result<(), ServerError> {
     let pool = config.connect_pool()?;
     let address = config.get_listen_address(&pool.get_roster())?;
-    let store_check = check_store(&config)?;
+    let store_check = check_store(&config, &pool).await?;
     let path = &config.data_directory;
     let mut disk = FileSystemDisk::open(path)
         .map_err(|cause| ServerError::DataDirectory { path: path.clone(), cause })?;
@@ -62,11 +62,11 @@ pub async fn run_server(
             return Ok(());
         }
     };
-    // A server with a full disk must still start, so that files can be deleted.
-    if store_check == StoreCheck::Admitted
-        && let Err(error) = record_store(&config)
-    {
-        tracing::warn!(%error, "cannot record the store's identifier; the next start retries");
+    let is_first_start = store_check == StoreCheck::FirstStart;
+    if is_first_start {
+        server.rollback_detector.mark_first_start();
+    } else if store_check == StoreCheck::Admitted {
+        record_store(&config);
     }
     let mut metrics_task = None;
     if let Some(address) = config.metrics_address {
@@ -90,6 +90,7 @@ pub async fn run_server(
     let mut background = tokio::spawn(async move { background_server.run().await });
     let result = tokio::select! {
         biased;
+        Err(error) = finish_first_start(&config, &server), if is_first_start => Err(error),
         error = &mut background => Err(error.expect("the background task is neither cancelled nor unwound")),
         Some(Ok(Err(cause))) = OptionFuture::from(ring_task.ok()) => Err(ServerError::IoUring(cause)),
         () = shutdown => {

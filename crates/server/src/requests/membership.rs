@@ -17,6 +17,7 @@ use super::Answered;
 use crate::Server;
 use crate::error::convert_store_error;
 use crate::hosted_share::{HostedShare, LockedShare};
+use crate::rollback::StoreStatus;
 
 /// How long a copy belongs to the manager that last asked for it. Managers poll more often.
 const TARGET_CLAIM_TIME: Duration = Duration::from_secs(4);
@@ -50,6 +51,9 @@ impl Server {
         // A share is never freed completely, so creations must leave room for the writes that free space.
         if !(self.has_space() || (uses_reserve && self.store.has_spare_headroom())) {
             return Err(Refusal::DiskFull);
+        }
+        if self.rollback_detector.get_store_status() != StoreStatus::Established {
+            return Err(Refusal::Syncing);
         }
         self.read_quorums.check_reported(control.placement.quorums.read)?;
         self.replace_share(replaced, index, control).map_err(convert_store_error)

@@ -25,6 +25,8 @@ const MAX_QUEUED_BYTES: usize = 32 << 20;
 const REQUEST_OVERHEAD_BYTES: usize = 4096;
 /// How long a proposal waits for a checkpoint to make room for it. Its writer then has to repeat it.
 const DISK_SPACE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long the creation of a share waits for the witnesses of a new server.
+const PROVISIONAL_STORE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Answers the queued requests of one file.
 type QueueTask = BoxFuture<'static, ()>;
@@ -186,6 +188,8 @@ impl Server {
         Prerequisites { prefetch, proposal, placement }: Prerequisites,
     ) -> Option<Arc<HostedShare>> {
         if let Some(placement) = placement {
+            let store_status = self.rollback_detector.wait_for_store_status();
+            _ = Box::pin(timeout(PROVISIONAL_STORE_TIMEOUT, store_status)).await;
             Box::pin(self.report_read_quorum(&placement)).await;
         }
         let hosted = self.load_share(file_id).await.ok()??;

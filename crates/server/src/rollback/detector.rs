@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use truckee_format::{Entropy, SigningKey};
 use truckee_protocol::{BootHistory, ServerId, SignedPosition, SyncState};
 use truckee_store::{Disk, Store, StoreError};
 
-use super::DirectoryCheck;
 use super::state_file::{read_state_file, save_state_file, write_state_file};
+use super::{DirectoryCheck, StoreStatus};
 
 pub(super) const HISTORY_PATH: &str = "boot-history";
 const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -63,6 +63,7 @@ pub(crate) struct RollbackDetector {
     save_request: Notify,
     /// Signals that the sync state of all shares has changed.
     state_change: Notify,
+    store_status: watch::Sender<StoreStatus>,
 }
 
 impl RollbackDetector {
@@ -115,7 +116,36 @@ impl RollbackDetector {
             rollback_time: is_rolled_back.then(Instant::now),
         };
         let (save_request, state_change) = (Notify::new(), Notify::new());
-        Ok(Self { key, disk, store, entropy, state: Mutex::new(state), save_request, state_change })
+        let (state, store_status) =
+            (Mutex::new(state), watch::Sender::new(StoreStatus::Established));
+        Ok(Self { key, disk, store, entropy, state, save_request, state_change, store_status })
+    }
+
+    /// Makes a store without shares provisional. Call it before the server runs or listens.
+    pub(crate) fn mark_first_start(&self) {
+        if self.store.get_usage().share_count == 0 {
+            self.store_status.send_replace(StoreStatus::Provisional);
+        }
+    }
+
+    pub(crate) fn get_store_status(&self) -> StoreStatus {
+        *self.store_status.borrow()
+    }
+
+    /// Sets the store's status to `status`, if it is provisional.
+    pub(super) fn resolve_provisional_store(&self, status: StoreStatus) {
+        if self.get_store_status() == StoreStatus::Provisional {
+            self.store_status.send_replace(status);
+        }
+    }
+
+    /// Waits until the store is not provisional, and returns its status.
+    pub(crate) async fn wait_for_store_status(&self) -> StoreStatus {
+        let mut receiver = self.store_status.subscribe();
+        while self.get_store_status() == StoreStatus::Provisional {
+            _ = receiver.changed().await;
+        }
+        self.get_store_status()
     }
 
     /// Returns a number that changes with each start and each detected rollback.
@@ -153,10 +183,11 @@ impl RollbackDetector {
         self.state.lock().rollback_time
     }
 
-    /// Signs the log's durable position. Returns `None` while the history is not durable.
+    /// Signs the log's durable position. Returns `None` unless the history is durable and the store
+    /// is established.
     pub(crate) fn sign_position(&self) -> Option<Arc<SignedPosition>> {
         let mut state = self.state.lock();
-        if !state.is_saved {
+        if !state.is_saved || self.get_store_status() != StoreStatus::Established {
             return None;
         }
         let position = state.file.history.build_position(self.store.get_durable_position());
@@ -182,6 +213,10 @@ impl RollbackDetector {
             || !shown.is_signed_by(&self.key.get_public_key())
         {
             return;
+        }
+        // A new generation would make the server's real disk count as rolled back.
+        if self.get_store_status() != StoreStatus::Established {
+            return self.resolve_provisional_store(StoreStatus::Rejected);
         }
         tracing::error!(
             lost_boot_number = shown.boot_number,

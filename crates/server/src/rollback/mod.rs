@@ -3,6 +3,7 @@
 mod blocked_files;
 mod detector;
 mod directory_check;
+mod first_start;
 mod member_wait;
 mod publisher;
 pub(crate) mod state_file;
@@ -11,6 +12,7 @@ mod witness;
 pub(crate) use blocked_files::BlockedFiles;
 pub(crate) use detector::RollbackDetector;
 pub(crate) use directory_check::DirectoryCheck;
+pub(crate) use first_start::{StoreStatus, has_signed_position};
 pub(crate) use member_wait::MemberWait;
 pub(crate) use witness::WitnessTable;
 

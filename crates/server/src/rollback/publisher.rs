@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use truckee_protocol::{DurablePosition, Reply, Request, ServerId, select_witnesses};
 use truckee_transport::Lane;
 
+use super::first_start::verify_first_start;
 use crate::Server;
 
 /// After its start, a server contacts one running witness in this time, whatever the size of the grid.
@@ -39,6 +40,7 @@ async fn publish_position(
 }
 
 pub(super) async fn run_publisher(server: &Server) {
+    verify_first_start(server).await;
     let mut roster = server.pool.get_roster();
     let mut witnesses: BTreeMap<_, _> =
         select_witnesses(&roster, &server.id).into_iter().map(|id| (id, None)).collect();
