@@ -45,4 +45,4 @@ So random asynchronous calls are 5 to 13 times slower than they could be. A prog
 
 A call that fits one request cannot tear. The same commit asked for requests of 8 MiB. A 4 MiB append still made four versions, because `fs.fuse.max_pages_limit` is 256 by default.
 That setting is system-wide, so the mount must not change it, and a run with a higher one was not made on the shared test machine. It would only move the limit, to fuser's maximum.
-The mount would also have to learn the limit that Linux has granted, which no reply states.
+The belief that the mount must learn the granted limit was wrong, and it [now asks for 16 MiB](bugs/new-split-appends.md).

@@ -12,5 +12,4 @@ None of these is a wrong answer or a loss. None is diagnosed, and none has a tes
 
 Also seen once, on real processes:
 
-- At a load average of 150, `one_large_write_becomes_one_version` found two new versions after one write of 104 MiB by an unprivileged user. It is not known whether the first was empty or a part of the write.
 - At a load average of 140, one move took 231 s. Continuous retaining saves could starve a catch-up then; that is fixed, but not confirmed as the cause.

@@ -6,8 +6,10 @@ use std::ops::Range;
 use fuser::INodeNo;
 use futures::future::BoxFuture;
 
-/// The largest read or write request: 256 pages.
+/// The largest read request: 256 pages. It also limits writes at the default `fs.fuse.max_pages_limit`.
 pub const MAX_REQUEST_BYTES: usize = 1 << 20;
+/// The largest write request, if `fs.fuse.max_pages_limit` is at least 4,096. It is fuser's maximum.
+pub const MAX_WRITE_BYTES: usize = 16 << 20;
 
 /// The most ancestors of a process from which it may have inherited a lock or a mapping.
 const MAX_ANCESTOR_COUNT: usize = 64;
@@ -17,7 +19,7 @@ pub(crate) fn list_ancestor_pids(kernel: &dyn Kernel, pid: u32) -> impl Iterator
     std::iter::successors(Some(pid), |pid| kernel.get_parent_pid(*pid)).take(MAX_ANCESTOR_COUNT)
 }
 
-/// Returns whether a request of `byte_count` bytes spans 256 pages, so that its call may be longer.
+/// Returns whether a request of `byte_count` bytes spans at least 256 pages, so that its call may be longer.
 pub(crate) fn is_maximal_request(byte_count: u64) -> bool {
     byte_count > MAX_REQUEST_BYTES as u64 - 4096
 }

@@ -54,7 +54,9 @@ use crate::fuse::request_runner::{RequestRunner, RuntimeGuard};
 use crate::fuse::size_probe::SizeProbe;
 use crate::fuse::watchdog::Watchdog;
 pub use crate::interrupt::run_with_interrupt;
-pub use crate::kernel::{CloseCause, InodeGuard, Kernel, MAX_REQUEST_BYTES, ProcessId, ThreadId};
+pub use crate::kernel::{
+    CloseCause, InodeGuard, Kernel, MAX_REQUEST_BYTES, MAX_WRITE_BYTES, ProcessId, ThreadId,
+};
 pub use crate::lock::table::{LockKind, LockRequest};
 pub use crate::namespace::entries::Creation;
 pub use crate::unsaved::reader::{BaseComparison, ExtentSource, UnsavedChanges};
@@ -144,6 +146,7 @@ impl Mount {
             MountOption::NoSuid,
             MountOption::NoDev,
             MountOption::NoAtime,
+            MountOption::CUSTOM(format!("max_read={MAX_REQUEST_BYTES}")),
             if options.is_read_only { MountOption::RO } else { MountOption::RW },
         ];
         let size_probe = Arc::new(SizeProbe::new(mount_point.clone()));

@@ -24,6 +24,15 @@ fn get_version(grid: &Grid, target: &str) -> u64 {
         .unwrap()
 }
 
+/// Asserts that one version after `old_version` has changed the contents. A descriptor's first overwrite
+/// retains its parent, which may be the empty version of its lease's acquisition.
+fn assert_one_overwrite(grid: &Grid, target: &str, old_version: u64) {
+    let list = grid.run(&["version", "list", "--json", target]).expect_json::<serde_json::Value>();
+    let parent_version = list["versions"][0]["version"].as_u64().unwrap();
+    assert!((old_version..=old_version + 1).contains(&parent_version), "{old_version}: {list}");
+    assert_eq!(get_version(grid, target), parent_version + 1, "the overwrite is split");
+}
+
 #[test]
 fn large_sparse_rewrite_becomes_one_version_at_its_close() {
     let (grid, root) = start_grid();
@@ -50,7 +59,7 @@ fn large_sparse_rewrite_becomes_one_version_at_its_close() {
     };
     assert_contents(&mount);
     close_file(file).unwrap();
-    assert_eq!(get_version(&grid, &target), old_version + 1);
+    assert_one_overwrite(&grid, &target, old_version);
     assert_contents(&observer);
 }
 
@@ -68,10 +77,29 @@ fn one_large_write_becomes_one_version() {
         assert_eq!(file.write_at(&data, 1).unwrap(), length);
         let _open_file = (flags == libc::O_SYNC).then_some(file);
         if length != 1 << 20 {
-            assert_eq!(get_version(&grid, &target), old_version + 1, "length {length}");
+            assert_one_overwrite(&grid, &target, old_version);
         }
         grid.assert_contents(&target, &[b"o", &data[..]].concat());
     }
+}
+
+#[test]
+fn paused_server_adds_only_an_empty_version_before_a_large_write() {
+    let (grid, root) = start_grid();
+    let (mount, target) = (Mount::start(&grid, &root, &[]), format!("{root}/file"));
+    grid.run_with_input(&["put", "-", &target], b"old").expect_text();
+    let (old_version, data) = (get_version(&grid, &target), generate_data(20 << 20));
+    let paused_servers = &grid.list_share_servers(&target)[..1];
+    grid.signal_servers(paused_servers, Signal::STOP);
+    let file = mount.open_or_create("file");
+    assert_eq!(file.write_at(&data, 1).unwrap(), data.len());
+    close_file(file).unwrap();
+    grid.signal_servers(paused_servers, Signal::CONT);
+    assert_eq!(get_version(&grid, &target), old_version + 2);
+    assert_one_overwrite(&grid, &target, old_version);
+    let empty_version = (old_version + 1).to_string();
+    let contents = grid.run(&["get", "--at-version", &empty_version, &target, "-"]).expect_bytes();
+    assert_eq!(contents, b"old");
 }
 
 #[test]

@@ -28,7 +28,7 @@ use crate::fuse::parallel_writers::ParallelWriters;
 use crate::fuse::request_runner::RequestRunner;
 use crate::fuse::size_probe::{RemovalReply, SizeProbe};
 use crate::interrupt::run_until_killed;
-use crate::kernel::{MAX_REQUEST_BYTES, ThreadId};
+use crate::kernel::{MAX_WRITE_BYTES, ThreadId};
 use crate::lock::table::{LockKind, LockRequest};
 use crate::namespace::entries::Creation;
 use crate::open_file::has_flag;
@@ -216,7 +216,7 @@ impl Filesystem for Dispatcher {
         // With this capability Linux sends the requests of one asynchronous call at once, and releases
         // the inode's lock before their replies. `journal/mount-asynchronous-calls.md` has its gain.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
-        config.set_max_write(MAX_REQUEST_BYTES as u32).expect("the size is within fuser's limit");
+        config.set_max_write(MAX_WRITE_BYTES as u32).expect("the size is within fuser's limit");
         config.set_max_background(MAX_BACKGROUND_REQUESTS).expect("the count is not 0");
         Ok(())
     }

@@ -11,7 +11,7 @@ use std::sync::mpsc;
 
 use rustix::process::{Pid, PidfdFlags, WaitOptions, pidfd_open, waitpid};
 
-use crate::kernel::MAX_REQUEST_BYTES;
+use crate::kernel::MAX_WRITE_BYTES;
 
 /// The notification that queues each unanswered request again. It needs Linux 6.9, as does `PIDFD_THREAD`.
 const FUSE_NOTIFY_RESEND: i32 = 7;
@@ -47,7 +47,7 @@ fn fork_child(device: OwnedFd, pipe: OwnedFd) -> io::Result<Pid> {
     let thread_id = Pid::from_raw(unsafe { libc::gettid() }).expect("a thread ID is positive");
     let thread = pidfd_open(thread_id, PidfdFlags::from_bits_retain(libc::PIDFD_THREAD))?;
     // Linux refuses a buffer that cannot hold the largest write with its headers.
-    let mut buffer = vec![0; MAX_REQUEST_BYTES + 4096];
+    let mut buffer = vec![0; MAX_WRITE_BYTES + 4096];
     // SAFETY: the child makes only system calls, so it needs no lock of another thread.
     match unsafe { libc::fork() } {
         -1 => Err(io::Error::last_os_error()),

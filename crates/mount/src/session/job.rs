@@ -18,11 +18,12 @@ use super::batch::{Batch, BatchKind};
 use super::descriptor::{Comparison, Revision};
 use super::event::Event;
 use crate::errno::Failure;
+use crate::kernel::{InodeGuard, Kernel};
 use crate::unsaved::writer::{RecoveryFiles, RecoveryOrigin};
 use crate::write::changes::ChangeSet;
 
 /// How long changes wait for a background commit, and the pause between failed attempts.
-const TICK_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const TICK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) enum Job {
     Sleep,
@@ -104,6 +105,24 @@ async fn acquire_write_lease(session: &Arc<Session>, arrival_time: Instant) -> R
     Ok(Arc::new(lease))
 }
 
+/// Takes the lock of `inode`, and tries again after a shortage of threads or memory.
+async fn lock_inode_with_retries(kernel: &dyn Kernel, inode: INodeNo) -> io::Result<InodeGuard> {
+    loop {
+        match kernel.lock_inode(inode).await {
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::WouldBlock | io::ErrorKind::OutOfMemory
+                ) =>
+            {
+                tracing::warn!("cannot lock inode {inode} yet, and will try again: {error}");
+                sleep(TICK_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
+}
+
 impl Job {
     /// The task keeps `session` alive.
     pub(super) fn spawn_task(self, session: Arc<Session>) {
@@ -150,7 +169,7 @@ impl Job {
                     return drop(write_back.kernel.refresh_size(inode).await);
                 }
                 Self::LockInode(inode) => {
-                    let guard = write_back.kernel.lock_inode(inode).await;
+                    let guard = lock_inode_with_retries(&*write_back.kernel, inode).await;
                     if let Err(error) = &guard {
                         tracing::debug!("cannot wait for the writes to inode {inode}: {error}");
                     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use fuser::{FileHandle, INodeNo};
+use fuser::{Errno, FileHandle, INodeNo};
 use tokio::time::{Instant, sleep};
 use truckee_client::LeaseMode;
 
@@ -17,7 +17,7 @@ use super::Session;
 use super::admission::WaitingChange;
 use super::batch::{Batch, BatchKind, COMMIT_THRESHOLD_BYTES};
 use super::event::{Change, Event, WriteRequest};
-use super::job::Job;
+use super::job::{Job, TICK_INTERVAL};
 use super::state::State;
 use super::write_back::STALL_TIMEOUT;
 use crate::inode::Location;
@@ -49,7 +49,8 @@ pub(super) struct PartialWrite {
     /// The key is the thread ID and the inode.
     calls: BTreeMap<(u32, INodeNo), SplitCall>,
     start_time: Instant,
-    last_request_time: Instant,
+    /// The ticks with a waiter since the last request. Unlike a clock, they stop while the mount is paused.
+    idle_tick_count: u32,
 }
 
 /// Selects the calls that are known to have ended.
@@ -125,12 +126,12 @@ impl State {
         let partial_write = last.partial_write.get_or_insert(PartialWrite {
             calls: BTreeMap::new(),
             start_time: now,
-            last_request_time: now,
+            idle_tick_count: 0,
         });
         let end = length + if request.is_append { size } else { request.offset };
         let call = SplitCall { end, is_maximal: is_maximal_request(length) };
         partial_write.calls.insert((caller.0, inode), call);
-        partial_write.last_request_time = now;
+        partial_write.idle_tick_count = 0;
     }
 
     fn find_partial_write(&self) -> Option<&PartialWrite> {
@@ -192,14 +193,8 @@ impl State {
         else {
             return false;
         };
-        // A rename names no inode, so a waiter may hold the lock without the mount's knowledge.
-        let is_deadlocked = !waiters.is_empty()
-            && self.waiting_changes.is_empty()
-            && !self.write_back.is_memory_exhausted()
-            && partial_write.last_request_time.elapsed() > STALL_TIMEOUT;
         // A replacement is staged as one range, however many extents it has.
-        let is_full = *kind != BatchKind::Replacement && changes.needs_node_count(HARD_NODE_LIMIT);
-        if is_deadlocked || is_full {
+        if *kind != BatchKind::Replacement && changes.needs_node_count(HARD_NODE_LIMIT) {
             self.queue.end_partial_write();
             return false;
         }
@@ -211,6 +206,20 @@ impl State {
             || ((is_tick || changes.get_byte_count() >= COMMIT_THRESHOLD_BYTES)
                 && partial_write.calls.values().any(|call| !call.is_maximal));
         is_due && self.request_inode_locks(self.list_call_inodes())
+    }
+
+    /// Handles a tick. After [`STALL_TIMEOUT`] without a request of the partial write, its waiters fail
+    /// with `EIO`, and it stays buffered. A rename names no inode, so a waiter may hold the awaited lock.
+    pub(super) fn fail_stalled_waiters(&mut self) {
+        let is_blocked = !self.waiting_changes.is_empty() || self.write_back.is_memory_exhausted();
+        let Some(last) = self.queue.batches.back_mut().filter(|_| !is_blocked) else { return };
+        let Some(partial_write) = &mut last.partial_write else { return };
+        partial_write.idle_tick_count += u32::from(!last.waiters.is_empty());
+        if partial_write.idle_tick_count * TICK_INTERVAL > STALL_TIMEOUT {
+            partial_write.idle_tick_count = 0;
+            tracing::warn!("cannot commit {} yet: a write call has not returned", self.path);
+            last.report_outcome(Err(Errno::EIO.into()));
+        }
     }
 
     /// Ends the partial write if it has no other calls than `ended`.

@@ -295,6 +295,7 @@ impl State {
         if self.commits.is_delayed || (self.is_preparing && self.exclusive_lease.is_none()) {
             self.fail_waiting_changes(|arrival| arrival.is_interrupted().then_some(Errno::EINTR));
         }
+        self.fail_stalled_waiters();
         if !self.limit_partial_write(true) {
             self.queue.request_commit();
         }

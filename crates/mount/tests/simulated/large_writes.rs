@@ -1,5 +1,6 @@
 //! Writes that the kernel splits into several requests, beside another mount.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +10,7 @@ use libc::{O_APPEND, O_RDONLY, O_SYNC, O_TRUNC, O_WRONLY};
 use tokio::join;
 use tokio::time::{Instant, sleep};
 use truckee_client::Edit;
-use truckee_mount::{MAX_REQUEST_BYTES, ThreadId, Volume};
+use truckee_mount::{MAX_REQUEST_BYTES, MAX_WRITE_BYTES, ThreadId, Volume};
 
 use crate::page_cache::{PageCache, SECOND, TwoMounts, run_with_page_cache};
 use crate::support::Descriptor;
@@ -127,6 +128,59 @@ fn large_or_slow_write_is_committed_whole() {
                 (old_version.get_next(), request_count * MIB)
             );
             assert_eq!(observer.read(status.size - 2, 2).await.unwrap().data[..], [1, 1]);
+        });
+    }
+}
+
+/// A page fault in the caller's buffer can delay the next request for any time.
+#[test]
+fn acknowledgement_fails_instead_of_committing_part_of_a_stalled_call() {
+    run_with_page_cache(async |mounts| {
+        mounts.create_file("image", "").await;
+        let file = mounts.open_file("image", O_WRONLY).await;
+        let sync_later = async {
+            sleep(SECOND).await;
+            let result = mounts.local.sync_volume().await.map_err(|failure| failure.0);
+            assert_eq!(list_runs(mounts, "image").await, [], "part of the call is committed");
+            assert_eq!(result, Err(Errno::EIO));
+        };
+        join!(write_call((&mounts.pages, &file), (0, 1), &[MIB; 2], 40 * SECOND), sync_later);
+        mounts.local.sync_volume().await.unwrap();
+        assert_eq!(list_runs(mounts, "image").await, [(1, 2 * MIB)]);
+    });
+}
+
+#[test]
+fn thread_limit_commits_no_part_of_a_call() {
+    run_with_page_cache(async |mounts| {
+        mounts.create_file("image", "").await;
+        let file = mounts.open_file("image", O_WRONLY).await;
+        mounts.pages.is_at_thread_limit.store(true, Ordering::Relaxed);
+        let check_later = async {
+            sleep(8 * SECOND).await;
+            assert_eq!(list_runs(mounts, "image").await, [], "part of the call is committed");
+            mounts.pages.is_at_thread_limit.store(false, Ordering::Relaxed);
+        };
+        join!(write_call((&mounts.pages, &file), (0, 1), &[MIB; 12], SECOND), check_later);
+        sleep(2 * SECOND).await;
+        assert_eq!(list_runs(mounts, "image").await, [(1, 12 * MIB)]);
+    });
+}
+
+/// Linux sends such requests if `fs.fuse.max_pages_limit` allows them.
+#[test]
+fn request_of_max_write_bytes_becomes_one_version() {
+    for flags in [O_APPEND, O_SYNC] {
+        run_with_page_cache(async |mounts| {
+            mounts.create_file("log", "").await;
+            let (log, observer) = (
+                mounts.open_file("log", O_WRONLY | flags).await,
+                mounts.open_with_library("log").await,
+            );
+            let old_version = observer.get_status().await.unwrap().version;
+            log.write_bytes(0, vec![1; MAX_WRITE_BYTES]).await.unwrap();
+            assert_eq!(observer.get_status().await.unwrap().version, old_version.get_next());
+            assert_eq!(list_runs(mounts, "log").await, [(1, MAX_WRITE_BYTES as u64)]);
         });
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -33,6 +33,8 @@ pub struct PageCache {
     pub invalidation_count: AtomicUsize,
     /// A test holds it for a call that has several requests.
     pub inode_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Whether `lock_inode` fails as if it could not start its thread.
+    pub is_at_thread_limit: AtomicBool,
 }
 
 impl PageCache {
@@ -61,6 +63,9 @@ impl Kernel for PageCache {
     }
 
     fn lock_inode(&self, _: INodeNo) -> BoxFuture<'static, io::Result<InodeGuard>> {
+        if self.is_at_thread_limit.load(Ordering::Relaxed) {
+            return ready(Err(io::Error::from_raw_os_error(libc::EAGAIN))).boxed();
+        }
         self.inode_lock.clone().lock_owned().map(|guard| Ok(Box::new(guard) as InodeGuard)).boxed()
     }
 
