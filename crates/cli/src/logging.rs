@@ -1,5 +1,6 @@
 //! Sends `tracing` events to standard error.
 
+use std::sync::Arc;
 use std::{fmt, io};
 
 use anyhow::{Context, Result};
@@ -7,8 +8,11 @@ use clap::ValueEnum;
 use tracing::field::Field;
 use tracing::{Event, Level, Subscriber};
 use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
 use tracing_subscriber::{EnvFilter, Layer, layer};
+
+use crate::log_queue::LogQueue;
 
 const FILTER_VARIABLE: &str = "TRUCKEE_LOG";
 const ABORTED_REPLY_MESSAGE: &str =
@@ -37,8 +41,26 @@ impl<S: Subscriber> Layer<S> for AbortedReplyFilter {
     }
 }
 
+/// Runs `command` with a subscriber. A service logs through a [`LogQueue`].
+pub fn run_with_logging(
+    format: LogFormat,
+    is_service: bool,
+    command: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    if !is_service {
+        install_subscriber(format, BoxMakeWriter::new(io::stderr))?;
+        return command();
+    }
+    let queue = LogQueue::start_thread(io::stderr()).context("cannot start the log's thread")?;
+    let queue = Arc::new(queue);
+    install_subscriber(format, BoxMakeWriter::new(queue.clone()))?;
+    let result = command();
+    queue.flush_lines();
+    result
+}
+
 /// Installs the process's subscriber. `TRUCKEE_LOG` is its filter, and the default is `info`.
-pub fn install_subscriber(format: LogFormat) -> Result<()> {
+fn install_subscriber(format: LogFormat, writer: BoxMakeWriter) -> Result<()> {
     let filter = EnvFilter::builder()
         .with_default_directive(LevelFilter::INFO.into())
         .with_env_var(FILTER_VARIABLE)
@@ -47,7 +69,7 @@ pub fn install_subscriber(format: LogFormat) -> Result<()> {
         // It warns of each optional request that the kernel probes for.
         .add_directive("fuser=error".parse()?);
     let output = tracing_subscriber::fmt::layer()
-        .with_writer(io::stderr)
+        .with_writer(writer)
         .with_ansi(false)
         // Reporting a failed write to standard error would panic.
         .log_internal_errors(false);

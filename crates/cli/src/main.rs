@@ -5,6 +5,7 @@ mod copy;
 mod directories;
 mod exit;
 mod local;
+mod log_queue;
 mod logging;
 mod metrics;
 mod options;
@@ -59,7 +60,9 @@ fn main() -> ExitCode {
         Err(error) => return exit::report_usage(&error),
     };
     raise_open_file_limit();
-    match logging::install_subscriber(options.log_format).and_then(|()| command.run(&options)) {
+    use Command::{Http, Manager, Mount, Nbd, Server};
+    let is_service = matches!(command, Mount(_) | Nbd(_) | Http(_) | Server(_) | Manager(_));
+    match logging::run_with_logging(options.log_format, is_service, || command.run(&options)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit::report_error(&error),
     }

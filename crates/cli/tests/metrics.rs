@@ -28,7 +28,7 @@ impl Daemon {
         let mut daemon = Self { process, log_path, metrics_address: String::new() };
         wait_until("the process listens", || {
             let log = daemon.read_log();
-            log.contains("listening") && log.ends_with('\n')
+            log.contains("listening") && log.contains("serving metrics") && log.ends_with('\n')
         });
         let log = daemon.read_log();
         let event = log.lines().find(|line| line.contains("serving metrics")).unwrap();

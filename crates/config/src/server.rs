@@ -214,9 +214,10 @@ impl ServerConfig {
         })?;
         let port = entry.address.rsplit(':').next().and_then(|port| port.parse().ok());
         let port = port.expect("a verified roster's addresses end in a port");
-        let interface: IpAddr = match entry.address.starts_with('[') {
-            true => Ipv6Addr::UNSPECIFIED.into(),
-            false => Ipv4Addr::UNSPECIFIED.into(),
+        let interface: IpAddr = match entry.address.parse() {
+            Ok(SocketAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
+            // A host name may resolve to either family, and this accepts both.
+            _ => Ipv6Addr::UNSPECIFIED.into(),
         };
         Ok(self.listen_address.unwrap_or(SocketAddr::new(interface, port)))
     }

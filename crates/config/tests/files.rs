@@ -53,7 +53,7 @@ fn grid_directory_loads_after_it_is_moved() {
         assert_eq!(config.load_roster().unwrap().check_credential(&config.credential), Ok(()));
     }
     for (name, expected) in
-        [("local", "127.0.0.1:7001"), ("named", "0.0.0.0:7002"), ("ipv6", "[::]:7003")]
+        [("local", "127.0.0.1:7001"), ("named", "[::]:7002"), ("ipv6", "[::]:7003")]
     {
         let path = grid.get_server_path(name);
         let config = ServerConfig::load(&path).unwrap();

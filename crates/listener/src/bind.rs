@@ -1,11 +1,15 @@
-//! Binds the TCP address of a gateway.
+//! Binds TCP addresses.
 
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::Duration;
 
 use rustix::io::Errno;
-use tokio::net::TcpListener;
+use rustix::net::sockopt::set_ipv6_v6only;
+use tokio::net::{TcpListener, TcpSocket};
 
+const LISTEN_BACKLOG: u32 = 4096;
+const BIND_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The free ports that are tried for port 0, until one is free on both loopback addresses.
 const MAX_PORT_ATTEMPTS: usize = 16;
 
@@ -45,4 +49,40 @@ pub async fn bind_listeners(address: &str) -> io::Result<Vec<TcpListener>> {
         }
     }
     bind_with_other_loopback(address).await
+}
+
+/// Binds `address` for a service with thousands of callers. `[::]` stands for all interfaces in both
+/// families, also on a kernel without IPv6.
+pub fn bind_service_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = match address.is_ipv6().then(TcpSocket::new_v6) {
+        None => TcpSocket::new_v4()?,
+        Some(Ok(socket)) => set_ipv6_v6only(&socket, false).map(|()| socket)?,
+        Some(Err(error))
+            if address.ip().is_unspecified()
+                && Errno::from_io_error(&error) == Some(Errno::AFNOSUPPORT) =>
+        {
+            return bind_service_listener((Ipv4Addr::UNSPECIFIED, address.port()).into());
+        }
+        Some(Err(error)) => return Err(error),
+    };
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Calls `bind_once` each second until it succeeds, for a listener that a service can run without. It
+/// logs each new kind of error with `address`.
+pub async fn retry_bind<T, F: Future<Output = io::Result<T>>>(
+    address: SocketAddr,
+    mut bind_once: impl FnMut() -> F,
+) -> T {
+    let mut logged_kind = None;
+    loop {
+        match bind_once().await {
+            Ok(listener) => return listener,
+            Err(error) if logged_kind.replace(error.kind()) == Some(error.kind()) => {}
+            Err(error) => tracing::warn!(%address, %error, "cannot listen; retrying each second"),
+        }
+        tokio::time::sleep(BIND_RETRY_DELAY).await;
+    }
 }

@@ -4,4 +4,4 @@ mod accept;
 mod bind;
 
 pub use accept::{accept_tcp_connection, accept_unix_connection};
-pub use bind::bind_listeners;
+pub use bind::{bind_listeners, bind_service_listener, retry_bind};

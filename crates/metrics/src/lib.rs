@@ -28,7 +28,7 @@ use prometheus_client::registry::Registry;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use truckee_listener::accept_tcp_connection;
+use truckee_listener::{accept_tcp_connection, retry_bind};
 
 /// The most open connections. Any further one is closed at once.
 const MAX_CONNECTIONS: usize = 64;
@@ -90,6 +90,14 @@ impl MetricsListener {
             }
         }
     }
+}
+
+/// Serves the result of `build_registry` at `address`, from whenever that can be bound until the future
+/// is dropped.
+pub async fn serve_metrics(address: SocketAddr, build_registry: impl Fn() -> Registry) {
+    let listener = retry_bind(address, || MetricsListener::bind(address, build_registry())).await;
+    tracing::info!(address = %listener.get_address().unwrap_or(address), "serving metrics");
+    listener.serve().await;
 }
 
 async fn serve_connection(stream: TcpStream, pages: Arc<Pages>) {

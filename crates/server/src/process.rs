@@ -8,7 +8,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use truckee_config::ServerConfig;
 use truckee_format::Entropy;
-use truckee_metrics::MetricsListener;
+use truckee_metrics::serve_metrics;
 use truckee_store::FileSystemDisk;
 use truckee_transport::TlsListener;
 
@@ -68,15 +68,10 @@ pub async fn run_server(
     } else if store_check == StoreCheck::Admitted {
         record_store(&config);
     }
-    let mut metrics_task = None;
-    if let Some(address) = config.metrics_address {
-        let convert_error = |cause| ServerError::Listen { address, cause };
-        let metrics =
-            MetricsListener::bind(address, server.build_registry()).await.map_err(convert_error)?;
-        let address = metrics.get_address().map_err(convert_error)?;
-        tracing::info!(%address, "serving metrics");
-        metrics_task = Some(tokio::spawn(metrics.serve()));
-    }
+    let metrics_task = config.metrics_address.map(|address| {
+        let server = server.clone();
+        tokio::spawn(serve_metrics(address, move || server.build_registry()))
+    });
     let listener = TlsListener::bind(address, config.private_key.clone())
         .await
         .map_err(|cause| ServerError::Listen { address, cause })?;

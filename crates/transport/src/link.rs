@@ -26,6 +26,11 @@ pub struct Link {
 
 /// Opens links to servers, and reads the local machine's clock for leases.
 pub trait Network: Send + Sync {
+    /// Resolves the host name in `address` for a following [`Network::connect`].
+    fn resolve_address(&self, _address: &str) -> BoxFuture<'static, io::Result<()>> {
+        Box::pin(std::future::ready(Ok(())))
+    }
+
     /// Connects to `server`. The caller applies the timeout, and compares the link's `peer_key`
     /// with `server.id` before it writes to the stream.
     fn connect(&self, server: &ServerEntry) -> BoxFuture<'static, io::Result<Link>>;

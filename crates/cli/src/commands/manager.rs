@@ -1,13 +1,16 @@
 //! `truckee manager`.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use truckee_config::ClientConfig;
-use truckee_manager::ManagerOptions;
+use truckee_listener::retry_bind;
+use truckee_manager::{Manager, ManagerOptions};
 
 use crate::options::GlobalOptions;
 use crate::runtime::{Threading, run_future};
@@ -44,6 +47,29 @@ pub struct Arguments {
 }
 
 impl Arguments {
+    async fn start_status_page(
+        &self,
+        manager: &Arc<Manager>,
+        repair_delay: Duration,
+    ) -> Result<()> {
+        let bind_listener = || manager.bind_listener(self.listen);
+        let listener = match bind_listener().await {
+            // At a boot, the interface may get its address later.
+            Err(error) if error.kind() == ErrorKind::AddrNotAvailable => {
+                retry_bind(self.listen, bind_listener).await
+            }
+            result => result.with_context(|| format!("cannot listen on {}", self.listen))?,
+        };
+        let address = listener.get_address()?;
+        if let Some(path) = &self.address_file {
+            fs::write(path, format!("{address}\n"))
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        tracing::info!(status_page = %format_args!("http://{address}/"), ?repair_delay, "the manager is running");
+        tokio::spawn(listener.serve());
+        Ok(())
+    }
+
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         let path = ClientConfig::find_path(options.config.as_deref())?;
         let defaults = ManagerOptions::default();
@@ -57,16 +83,9 @@ impl Arguments {
         run_future(Threading::Multiple, async {
             let (signal, repair_delay) = (listen_for_shutdown()?, options.repair_delay);
             let manager = connect_manager(&path, options)?;
-            let listener = manager.bind_listener(self.listen).await;
-            let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
-            let address = listener.get_address()?;
-            if let Some(path) = &self.address_file {
-                fs::write(path, format!("{address}\n"))
-                    .with_context(|| format!("cannot write {}", path.display()))?;
-            }
-            tracing::info!(status_page = %format_args!("http://{address}/"), ?repair_delay, "the manager is running");
-            tokio::spawn(listener.serve());
             tokio::select! {
+                biased;
+                Err(error) = self.start_status_page(&manager, repair_delay) => Err(error),
                 never = manager.run() => match never {},
                 _ = signal => Ok(()),
             }

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, timeout};
-use truckee_protocol::{Reply, Response};
+use truckee_protocol::{Reply, Response, ServerEntry};
 
 use super::peer::{Call, LaneGuard, Peer, QueuedCall};
 use super::{CallError, Direction, Lane, Traffic};
@@ -24,9 +24,7 @@ const ADVANCE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Connects, then carries the lane's requests until it fails or is idle.
 pub(super) async fn run_connection(mut guard: LaneGuard) {
-    let connect_timeout = guard.peer.shared.options.connect_timeout;
-    let opened = timeout(connect_timeout, Box::pin(open_channel(&guard.peer))).await;
-    let (channel, proofs, round_trip) = match opened.unwrap_or(Err(CallError::TimedOut)) {
+    let (channel, proofs, round_trip) = match Box::pin(connect_peer(&guard.peer)).await {
         Ok(opened) => opened,
         Err(error) => return guard.close_with_error(&error),
     };
@@ -43,13 +41,26 @@ pub(super) async fn run_connection(mut guard: LaneGuard) {
     }
 }
 
-/// Returns an admitted channel and the round trip of its hello.
-async fn open_channel(peer: &Peer) -> Result<(Channel, ProofCache, Duration), CallError> {
+/// An admitted channel, and the round trip of its hello.
+type OpenChannel = (Channel, ProofCache, Duration);
+
+fn convert_connect_error(error: std::io::Error) -> CallError {
+    CallError::Unreachable(error.to_string().into())
+}
+
+async fn connect_peer(peer: &Peer) -> Result<OpenChannel, CallError> {
     let shared = &peer.shared;
     let roster = shared.roster.get();
     let entry = roster.get_live_server(&peer.id).ok_or(CallError::RevokedServer)?;
-    let link = (shared.network.connect(entry).await)
-        .map_err(|error| CallError::Unreachable(error.to_string().into()))?;
+    // The resolver's failover to a second name server takes longer than `connect_timeout`.
+    shared.network.resolve_address(&entry.address).await.map_err(convert_connect_error)?;
+    let opened = timeout(shared.options.connect_timeout, open_channel(peer, entry)).await;
+    opened.unwrap_or(Err(CallError::TimedOut))
+}
+
+async fn open_channel(peer: &Peer, entry: &ServerEntry) -> Result<OpenChannel, CallError> {
+    let shared = &peer.shared;
+    let link = shared.network.connect(entry).await.map_err(convert_connect_error)?;
     if link.peer_key != peer.id.0 {
         return Err(CallError::WrongServerKey);
     }

@@ -1,5 +1,6 @@
 //! Links over TLS 1.3 and TCP.
 
+mod addresses;
 mod handshake;
 mod identity;
 mod randomness;
@@ -16,19 +17,19 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rustix::process::{Resource, getrlimit};
 use rustls::{ClientConfig, ServerConfig};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, ToSocketAddrs, lookup_host};
+use tokio::net::{TcpListener, ToSocketAddrs, lookup_host};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 use truckee_format::SigningKey;
-use truckee_listener::accept_tcp_connection;
+use truckee_listener::{accept_tcp_connection, bind_service_listener};
 use truckee_protocol::ServerEntry;
 
 use crate::{Handler, Link, Network, RosterCell, ServeBudget, serve_link};
+use addresses::{AddressCache, connect_any_address};
 use handshake::{accept_link, connect_link};
 use identity::{create_client_config, create_server_config};
 
-const LISTEN_BACKLOG: u32 = 4096;
 /// Further connections wait in the listen backlog.
 const MAX_HANDSHAKE_COUNT: usize = 1024;
 /// Further connections are closed at once.
@@ -41,19 +42,28 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Connects to the addresses in the roster.
-pub struct TlsNetwork(Arc<ClientConfig>);
+pub struct TlsNetwork {
+    config: Arc<ClientConfig>,
+    addresses: Arc<AddressCache>,
+}
 
 impl TlsNetwork {
     /// Creates a network whose connections prove `key`.
     pub fn new(key: Arc<SigningKey>) -> Self {
-        Self(create_client_config(&key))
+        let addresses = Arc::new(AddressCache::from_system_resolver());
+        Self { config: create_client_config(&key), addresses }
     }
 }
 
 impl Network for TlsNetwork {
+    fn resolve_address(&self, address: &str) -> BoxFuture<'static, io::Result<()>> {
+        self.addresses.clone().refresh_name(address.into()).boxed()
+    }
+
     fn connect(&self, server: &ServerEntry) -> BoxFuture<'static, io::Result<Link>> {
-        let (config, address) = (self.0.clone(), server.address.clone());
-        async move { connect_link(config, TcpStream::connect(address).await?).await }.boxed()
+        let (config, addresses) =
+            (self.config.clone(), self.addresses.get_addresses(&server.address));
+        async move { connect_link(config, connect_any_address(&addresses).await?).await }.boxed()
     }
 }
 
@@ -68,10 +78,7 @@ impl TlsListener {
     /// Listens on the first address to which `address` resolves. Connections prove `key`.
     pub async fn bind(address: impl ToSocketAddrs, key: Arc<SigningKey>) -> io::Result<Self> {
         let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        let listener = socket.listen(LISTEN_BACKLOG)?;
+        let listener = bind_service_listener(address)?;
         let local_address = listener.local_addr()?;
         Ok(Self { listener, local_address, config: create_server_config(&key) })
     }

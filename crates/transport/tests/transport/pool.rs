@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use futures::future::{join_all, pending};
 use tokio::time::{Instant, sleep};
 use truckee_format::{FileId, SigningKey};
+use truckee_protocol::ServerEntry;
 use truckee_protocol::{FileRequest, MAX_MESSAGE_BYTES, Refusal, Reply, Request, ServerId};
 use truckee_transport::*;
 
@@ -139,4 +141,27 @@ async fn requests_past_a_limit_fail_at_once() {
     let unknown = ServerId(create_key(OTHER).get_public_key());
     assert_eq!(pool.probe(unknown).await, Err(CallError::RevokedServer));
     assert_eq!(pool.estimate_latency(unknown), None);
+}
+
+/// Its lookups take as long as two failovers between name servers, and its connections are refused.
+struct SlowResolver;
+
+impl Network for SlowResolver {
+    fn resolve_address(&self, _: &str) -> BoxFuture<'static, std::io::Result<()>> {
+        Box::pin(async {
+            tokio::time::sleep(Duration::from_secs(10)).await;
+            Ok(())
+        })
+    }
+
+    fn connect(&self, _: &ServerEntry) -> BoxFuture<'static, std::io::Result<Link>> {
+        Box::pin(async { Err(std::io::Error::other("refused")) })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookup_does_not_count_toward_the_connect_timeout() {
+    let roster = create_cell(sign_roster(1, |_| {}));
+    let pool = Pool::new(std::sync::Arc::new(SlowResolver), None, roster, PoolOptions::default());
+    assert_eq!(pool.probe(get_server_id()).await, Err(CallError::Unreachable("refused".into())));
 }

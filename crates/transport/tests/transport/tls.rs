@@ -87,3 +87,15 @@ async fn dropping_the_serve_future_closes_connections() {
         tokio::time::sleep(Duration::from_millis(1)).await;
     }
 }
+
+#[tokio::test]
+async fn listener_on_all_interfaces_is_reached_by_host_name_and_by_ipv4() {
+    let (address, _, _task) = start_server("[::]:0", SERVER).await;
+    for host in ["localhost", "127.0.0.1"] {
+        let pool = create_pool(address, CLIENT);
+        let address = format!("{host}:{}", address.port());
+        let roster = sign_roster(2, |roster| roster.servers[0].address = address);
+        assert!(pool.get_roster_cell().offer_roster(roster).unwrap());
+        assert_eq!(pool.probe(get_server_id()).await, Ok(Ok(Reply::Done)));
+    }
+}
