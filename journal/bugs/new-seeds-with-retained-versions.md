@@ -1,14 +1,15 @@
 # Open failures of the simulation and the model with retained versions
 
-None of these is a wrong answer or a loss. None is diagnosed, and none has a test. The simulation's seeds replay on 280dad2f.
+None of these is a wrong answer or a loss. The seeds replay on 280dad2f.
 
-| Run | Seed | Failure |
-|---|---|---|
-| Simulation | 2200060382 | A write fails under tolerable faults, because nine servers do not answer its promise in time |
-| Simulation | 2200110349 | After the faults have ended, four shares still sync beside lying servers, so a write fails. It may be a waiting state of the sync rule |
-| `--managed` | 2200087079 | One share stays at version 2 of 5, which is a retained version |
-| Model, `retained-versions` | 17968, 32338 | A move of a 2-of-7 file does not finish beside a liar and power losses. The second retains no version |
-| Model, `small-grids` | 1003539 | No progress with two lost servers and a liar |
+| Run | Seed | Cause | State |
+|---|---|---|---|
+| `--managed` | 2200087079 | [Damage blocked a catch-up](damage-blocks-catch-up-past-a-listed-proposal.md) | Fixed |
+| Model, `retained-versions` | 32338 | A 2-of-7 file waits for one more server, as the [sync rule](../sync-rule.md) requires. The check reconnected a liar, which does nothing | The check now reconnects an honest server |
+| Model, `retained-versions` | 17968 | The same wait, which the check did not know for 2-of-7 | Passes |
+| Simulation | 2200110349 | Four servers are killed during a proposal that two honest ones accept, and both liars withhold their reports. Those four members could restore a decided write, so the restarted shares wait for up to 60 s. The check allows 13 s | Intended wait |
+| Simulation | 2200060382 | A killed client leaves a shared lease on three servers. Their fences and two liars block a takeover, which times out 0.4 s before the lease expires | Open: only an operation with a write of its own extends its deadline |
+| Model, `small-grids` | 1003539 | In a 1-of-6 file with a liar and two lost servers, only a move's target has a certified root. It seems that nobody can corroborate it, and that a new recovery lacks that share's vote | Open, for k ≤ f |
 
 Also seen once, on real processes:
 

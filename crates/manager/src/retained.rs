@@ -11,9 +11,9 @@ use crate::file::{FileState, ShareCondition};
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RetainedVersion {
     pub(crate) version: Version,
-    /// The members that have yet to fetch or heal it.
+    /// The members that have yet to fetch or heal it, or its intact ranges if it is unrecoverable.
     pub(crate) missing_shares: ShareSet,
-    /// Whether an honest member has found fewer than k copies in the grid. It then blocks nothing.
+    /// Whether an honest member has found fewer than k copies of a range in the grid.
     pub(crate) is_unrecoverable: bool,
 }
 
@@ -49,19 +49,21 @@ impl FileState {
         claims.retain(|_, it| is_credible(it.stored.union(it.missing)) && !is_credible(it.expired));
         let build_version = |(version, claims): (Version, Claims)| RetainedVersion {
             version,
-            missing_shares: claims.missing,
+            missing_shares: match is_credible(claims.unrecoverable) {
+                true => claims.missing.difference(claims.unrecoverable),
+                false => claims.missing,
+            },
             is_unrecoverable: is_credible(claims.unrecoverable),
         };
         self.retained_versions = claims.into_iter().map(build_version).collect();
     }
 
-    /// Iterates over the recoverable versions, and returns those of the sound `shares` that store each.
+    /// Iterates over the retained versions, and returns those of the sound `shares` that store each.
     pub(crate) fn list_version_holders(&self, shares: ShareSet) -> impl Iterator<Item = ShareSet> {
-        let recoverable = self.retained_versions.iter().filter(|it| !it.is_unrecoverable);
-        recoverable.map(move |version| shares.difference(version.missing_shares))
+        self.retained_versions.iter().map(move |version| shares.difference(version.missing_shares))
     }
 
-    /// Returns the sound shares that lack a recoverable version of which `min_holder_count` have a copy.
+    /// Returns the sound shares that lack a retained version of which `min_holder_count` have a copy.
     fn select_lacking(&self, min_holder_count: usize) -> ShareSet {
         let sound = self.select_shares(&[ShareCondition::Sound]);
         let holders = self.list_version_holders(sound);
@@ -69,7 +71,7 @@ impl FileState {
         sound.difference(holders.fold(sound, ShareSet::intersection))
     }
 
-    /// Returns the sound shares that lack a recoverable version.
+    /// Returns the sound shares that lack a retained version.
     pub(crate) fn select_incomplete(&self) -> ShareSet {
         self.select_lacking(0)
     }
@@ -79,7 +81,7 @@ impl FileState {
         self.select_lacking(Quorums::get_block_quorum(&self.placement.encoding))
     }
 
-    /// Returns whether fewer than W members store a recoverable version.
+    /// Returns whether fewer than W members store a retained version.
     pub(crate) fn needs_former_holders(&self) -> bool {
         let mut holders = self.list_version_holders(self.select_shares(&[ShareCondition::Sound]));
         holders.any(|holders| !self.placement.quorums.is_write_quorum(holders))

@@ -10,7 +10,7 @@ pub enum CopyState {
     Stored,
     /// The share has yet to fetch or heal it.
     Missing,
-    /// It is missing, and the grid has fewer than k intact copies.
+    /// The share lacks only ranges of which the grid has fewer than k intact copies.
     Unrecoverable,
     /// The share has freed it, or never fetched it, since its peers agreed on its expiry.
     Expired,
@@ -25,7 +25,8 @@ pub struct RetentionReport {
     pub missing_versions: Vec<Version>,
     /// The listed versions whose expiry has passed by its own clock.
     pub expired_versions: Vec<Version>,
-    /// The missing versions of which it has found fewer than k intact copies in the grid.
+    /// The missing versions with a range of which it has found fewer than k intact copies in the grid.
+    /// It stores their other ranges.
     pub unrecoverable_versions: Vec<Version>,
 }
 

@@ -143,7 +143,10 @@ impl Run<'_> {
         let restart_quorum = self.model.placements[0].quorums.get_restart_quorum(encoding);
         let has_bare_quorum = silent_servers.len() + restart_quorum == encoding.total_shares();
         let must_wait = is_ambiguous && has_bare_quorum && self.state.power_loss_count > 0;
-        silent_servers.first().copied().filter(|_| must_wait)
+        // A liar may stay silent for good.
+        let mut honest_servers =
+            silent_servers.iter().filter(|it| !self.model.servers[**it].is_liar);
+        honest_servers.next().copied().filter(|_| must_wait)
     }
 
     fn find_promised_availability(&self, id: PlacementId) -> Option<Availability> {

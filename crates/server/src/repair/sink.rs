@@ -100,8 +100,20 @@ impl<'a> Sink<'a> {
         &mut self,
         remote: &RemoteFile,
         source: &TreeSource,
-        mut walk: TreeWalk<'_>,
+        walk: TreeWalk<'_>,
         mut difference: Option<Difference<'_>>,
+    ) -> RepairResult {
+        self.copy_subtrees(remote, source, walk, difference.as_mut()).await?;
+        self.finish_copy().await
+    }
+
+    /// Like [`Self::copy_tree`], but further subtrees may follow, also after a failed fetch.
+    pub(super) async fn copy_subtrees(
+        &mut self,
+        remote: &RemoteFile,
+        source: &TreeSource,
+        mut walk: TreeWalk<'_>,
+        mut difference: Option<&mut Difference<'_>>,
     ) -> RepairResult {
         let encoding = remote.get_encoding();
         let group_length =
@@ -123,7 +135,7 @@ impl<'a> Sink<'a> {
                 continue;
             };
             if batch.is_empty() {
-                break;
+                return Ok(());
             }
             let data_nodes = batch.iter().filter(|it| !it.hash.is_hole());
             let segment_count: u64 =
@@ -133,6 +145,10 @@ impl<'a> Sink<'a> {
             }
             self.copy_batch(remote, source, &batch).await?;
         }
+    }
+
+    /// Makes the copy ready for its installation.
+    pub(super) async fn finish_copy(&mut self) -> RepairResult {
         if self.staging_id.is_none() {
             let (store, share) = (&self.repair.server.store, self.get_share());
             store.wait_for_log_space().await?;
@@ -287,6 +303,12 @@ impl<'a> Sink<'a> {
         self.start_staging().await.map(drop)
     }
 
+    /// Stages only the hash of `subtree`, which is damaged from then on.
+    pub(super) async fn stage_lost_subtree(&mut self, subtree: Change) -> RepairResult {
+        let staging_id = self.start_staging().await?;
+        self.stage_hash(staging_id, subtree).await
+    }
+
     /// Waits until replacing `range` in the staging neither blocks nor overfills the log.
     async fn prepare_range(&self, range: SegmentRange) -> RepairResult {
         self.repair.server.store.wait_for_log_space().await?;
@@ -300,7 +322,7 @@ impl<'a> Sink<'a> {
         let Some(staging_id) = self.staging_id else { return Ok(()) };
         for Change { node, hash } in std::mem::take(&mut self.changes) {
             if hash.is_hole() && self.purpose != CopyPurpose::Proposal {
-                self.stage_hole(staging_id, node).await?;
+                self.stage_hash(staging_id, Change { node, hash }).await?;
                 self.superseded_ranges.add_range(self.get_share(), node.get_segments());
             }
         }
@@ -375,11 +397,11 @@ impl<'a> Sink<'a> {
         Ok(())
     }
 
-    async fn stage_hole(&mut self, staging_id: StagingId, node: NodeId) -> RepairResult {
+    async fn stage_hash(&mut self, staging_id: StagingId, change: Change) -> RepairResult {
         let start_time = Instant::now();
         loop {
-            self.prepare_range(node.get_segments()).await?;
-            let result = self.get_share().lock().stage_hole(staging_id, node);
+            self.prepare_range(change.node.get_segments()).await?;
+            let result = self.get_share().lock().stage_damage(staging_id, change);
             let Err(error) = result else { return Ok(()) };
             self.make_room(error, start_time).await?;
         }

@@ -95,8 +95,12 @@ impl RedundancyCheck {
                     select_voters(&|it| it.retention.missing_versions.contains(missing));
                 let witnesses =
                     select_voters(&|it| it.retention.unrecoverable_versions.contains(missing));
+                // Each witness has copied the ranges that remain of an unrecoverable version.
+                let is_unrecoverable =
+                    witnesses.count_shares() > self.placement.encoding.tolerated_liars();
+                let non_holders =
+                    if is_unrecoverable { non_holders.difference(witnesses) } else { non_holders };
                 !self.is_stored_by(holders.difference(non_holders))
-                    && witnesses.count_shares() <= self.placement.encoding.tolerated_liars()
             });
         match self.is_stored_by(holders) && !awaits_handover && !awaits_retained_version {
             true => RedundancyVerdict::Redundant,

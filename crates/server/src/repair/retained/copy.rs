@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tokio::time::Instant;
-use truckee_format::{SignedRoot, Version, View};
+use truckee_format::{NodeId, SignedRoot, Version, View};
 use truckee_protocol::machine::repair::InspectionMachine;
 use truckee_protocol::machine::share::ShareHost;
 use truckee_quorum::{RemoteFile, TreeSource, TreeWalk};
@@ -43,27 +43,37 @@ impl Repair<'_> {
 
     /// Copies `version` from the members, or else from any other holders in the grid.
     pub(super) async fn fetch_retained_version(&self, version: Version) -> RepairResult {
-        let result = self.copy_retained_version(&self.remote, version).await;
+        let result = self.copy_retained_version(&self.remote, version, None).await.map(drop);
         let placement = self.remote.get_placement();
         if !matches!(result, Err(RepairError::Fetch(_)))
             || !placement.quorums.is_read_quorum(self.remote.get_reachable_shares(&placement))
         {
             return result;
         }
-        let mut holders = Holders::search_grid(self.server, &self.remote, version).await;
+        let all_holders = Holders::search_grid(self.server, &self.remote, version).await;
+        let mut holders = all_holders.clone();
         loop {
             self.adopt_findings()?;
             let remote = self.server.open_remote_file(holders.build_placement());
-            let error = match self.copy_retained_version(&remote, version).await {
+            let error = match self.copy_retained_version(&remote, version, None).await {
                 Err(RepairError::Fetch(error)) => error,
-                result => return result,
+                result => return result.map(drop),
             };
             if holders.replace_failed_servers(&error) {
                 continue;
             }
+            if !holders.is_unrecoverable(&remote, &error) {
+                return Err(error.into());
+            }
+            // Former members free the version after this share's verdict, so the copy comes first.
+            if self.find_retained_root(&remote, version).await.is_ok() {
+                let copy = self.copy_retained_version(&remote, version, Some(&all_holders));
+                if Box::pin(copy).await?.is_empty() {
+                    return Ok(());
+                }
+            }
             let mut share = self.hosted.lock(self.server);
-            if holders.is_unrecoverable(&remote, &error)
-                && share.list_versions_to_fetch().contains(&version)
+            if share.list_versions_to_fetch().contains(&version)
                 && share.state.retention.mark_unrecoverable(version)
             {
                 tracing::error!(file_id = %placement.file_id, version = version.0, %error, "a retained version is unrecoverable");
@@ -88,7 +98,13 @@ impl Repair<'_> {
         Ok(remote.fetch_retained_root(entry, FETCH_TIMEOUT).await?)
     }
 
-    async fn copy_retained_version(&self, remote: &RemoteFile, version: Version) -> RepairResult {
+    /// With `partial_holders`, it skips the subtrees that those cannot supply, and returns them.
+    async fn copy_retained_version(
+        &self,
+        remote: &RemoteFile,
+        version: Version,
+        partial_holders: Option<&Holders>,
+    ) -> RepairResult<Vec<NodeId>> {
         let (server, hosted) = (self.server, self.hosted);
         let damaged_nodes = hosted.lock(server).state.retention.list_damaged_nodes(version);
         let purpose = CopyPurpose::RetainedVersion { is_healing: !damaged_nodes.is_empty() };
@@ -114,9 +130,17 @@ impl Repair<'_> {
         source.excluded = remote.get_placement().find_share_index(&server.id).into_iter().collect();
         let copy = async {
             let base = View::Staged(staging_id);
-            let difference = Difference::new(&mut sink, base, &damaged_nodes).await?;
-            let walk = TreeWalk::from_root(remote, &source);
-            sink.copy_tree(remote, &source, walk, Some(difference)).await
+            let mut difference = Difference::new(&mut sink, base, &damaged_nodes).await?;
+            let Some(holders) = partial_holders else {
+                let walk = TreeWalk::from_root(remote, &source);
+                return sink
+                    .copy_tree(remote, &source, walk, Some(difference))
+                    .await
+                    .map(|()| Vec::new());
+            };
+            let lost_nodes =
+                self.copy_intact_ranges(holders, &source, &mut sink, &mut difference).await?;
+            sink.finish_copy().await.map(|()| lost_nodes)
         };
         let result = Box::pin(copy).await;
         if let Err(RepairError::Store(StoreError::Damaged { node })) = result {
@@ -138,13 +162,19 @@ impl Repair<'_> {
             };
             hosted.lock(server).state.retention.space_shortages.insert(version, shortage);
         }
-        result.inspect_err(|_| {
+        let lost_nodes = result.inspect_err(|_| {
             hosted.lock(server).state.retention.discarded_bytes += sink.staged_bytes
         })?;
         hosted.store_share.lock().install_retained(root, staging_id)?;
-        hosted.lock(server).state.retention.record_copy(version, &damaged_nodes);
-        self.share_healed_subtrees(version, &damaged_nodes).await;
-        server.repair_metrics.healed_ranges.inc_by(damaged_nodes.len() as u64);
-        Ok(())
+        if lost_nodes.is_empty() {
+            hosted.lock(server).state.retention.record_copy(version, &damaged_nodes);
+            self.share_healed_subtrees(version, &damaged_nodes).await;
+            server.repair_metrics.healed_ranges.inc_by(damaged_nodes.len() as u64);
+        } else {
+            let retention = &mut hosted.lock(server).state.retention;
+            retention.record_healing(version, &damaged_nodes);
+            lost_nodes.iter().for_each(|node| _ = retention.add_damage(version, *node));
+        }
+        Ok(lost_nodes)
     }
 }

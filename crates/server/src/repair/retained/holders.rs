@@ -33,6 +33,7 @@ fn is_denial(failure: &Failure) -> bool {
 }
 
 /// The servers to ask for each share of one version.
+#[derive(Clone)]
 pub(super) struct Holders {
     placement: Arc<SignedPlacement>,
     roster: Arc<VerifiedRoster>,

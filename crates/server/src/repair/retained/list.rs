@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 use truckee_format::{RetainedList, SignedRoot, Version};
+use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{CopyState, FileRequest, Reply, RetentionReport};
 use truckee_quorum::{Event, RemoteFile, Round};
 use truckee_store::RetainedState;
@@ -78,7 +79,8 @@ impl Repair<'_> {
             match remote.fetch_retained_root(entry, FETCH_TIMEOUT).await {
                 Ok(root) => {
                     Box::pin(Prefetch::from_root(&root).fill_caches(self.hosted)).await;
-                    self.hosted.lock(self.server).record_root(&root)?;
+                    // Damage that keeps the proposal from being applied must not block its own healing.
+                    self.hosted.lock(self.server).adopt_root(&root)?;
                 }
                 // An entry whose root is lost must not block the catch-up.
                 Err(error)

@@ -5,6 +5,7 @@
 mod copy;
 mod healing;
 mod holders;
+mod intact_ranges;
 mod list;
 mod replaced_lists;
 mod state;

@@ -1,13 +1,18 @@
 //! Retained versions survive lost racks, liars, restarts, outages, rot and full disks.
 
+use std::time::Duration;
+
 use tokio::time::{Instant, sleep};
 use truckee_client::{DEFAULT_VERSION_RETENTION, Edit, Error, Retention, Version};
+use truckee_protocol::FileRequest;
 use truckee_quorum::RemoteFile;
-use truckee_testkit::{Lie, PowerLoss, run_simulation};
+use truckee_store::{BlockKind, find_blocks};
+use truckee_testkit::{Disk, Lie, PowerLoss, run_simulation};
 
 use super::fixture::{FILE_BYTES, Fixture, SETTLING_TIME, SWEEP_TIME};
 use crate::support::{
-    KIB, MIB, RACK_COUNTS, assert_contents, reopen_file, start_grid, wait_until_current,
+    KIB, MIB, RACK_COUNTS, assert_contents, drop_requests, reopen_file, start_grid,
+    wait_until_current,
 };
 
 #[test]
@@ -98,6 +103,40 @@ fn rot_in_all_versions_is_healed_and_they_share_the_replacement() {
         sleep(10 * SWEEP_TIME).await;
         fixture.assert_versions_sound().await;
         fixture.assert_sharing(server, expected_bytes).await;
+    });
+}
+
+#[test]
+fn share_catches_up_past_a_listed_proposal_that_damage_keeps_it_from_applying() {
+    run_simulation(async {
+        let fixture = Fixture::start(10).await;
+        // A checkpoint writes a tile above each of the file's two ranges.
+        fixture.file.write(50 << 30, "end").await.unwrap();
+        sleep(3 * SETTLING_TIME).await;
+        let (Fixture { grid, file, .. }, server) = (&fixture, fixture.holders[0]);
+        let save_byte = async |byte| {
+            let edit = Edit::new().write(0, vec![byte]).retain_parent(Retention::Always);
+            file.commit(edit).await.unwrap();
+        };
+        drop_requests(grid, &[server], |request| !matches!(request, FileRequest::Propose { .. }));
+        save_byte(1).await;
+        sleep(Duration::from_millis(20)).await;
+        grid.kill_server(server);
+        grid.set_interceptor(server, None);
+        save_byte(2).await;
+        save_byte(3).await;
+        let metadata = grid.get_disk(server).open_file("metadata.0").unwrap();
+        let mut bytes = vec![0; metadata.get_length().unwrap() as usize];
+        metadata.read_at(0, &mut bytes).unwrap();
+        let mut tiles = find_blocks(&bytes);
+        tiles.retain(|block| block.kind == BlockKind::Tile);
+        assert!(!tiles.is_empty());
+        for tile in tiles {
+            assert!(grid.get_disk(server).corrupt_byte("metadata.0", tile.offset + 53));
+        }
+        sleep(SETTLING_TIME).await;
+        grid.start_server(server);
+        wait_until_current(file).await;
     });
 }
 

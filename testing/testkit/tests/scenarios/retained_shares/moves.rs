@@ -16,7 +16,7 @@ use truckee_protocol::{
 use truckee_testkit::{DiskSnapshot, Lie, run_simulation};
 use truckee_transport::{Caller, Handler, Lane, Outcome};
 
-use super::fixture::{Fixture, SETTLING_TIME, SWEEP_TIME};
+use super::fixture::{FILE_BYTES, Fixture, SETTLING_TIME, SWEEP_TIME};
 use crate::support::{KIB, reopen_file, start_grid};
 
 impl Fixture {
@@ -211,6 +211,45 @@ fn unrecoverable_version_raises_an_alarm_and_blocks_no_drain() {
         file.delete_version(Version(1)).await.unwrap();
         sleep(SETTLING_TIME).await;
         assert_eq!(fixture.fetch_health(server).await.describe_problem(), None);
+    });
+}
+
+#[test]
+fn drain_keeps_the_intact_ranges_of_an_unrecoverable_version() {
+    const GROUP_BYTES: u64 = 64 * KIB;
+    run_simulation(async {
+        let fixture = Fixture::start(20).await;
+        let edit = Edit::new().set_size(0).retain_parent(Retention::Always);
+        fixture.file.commit(edit).await.unwrap();
+        sleep(SETTLING_TIME).await;
+        for &server in &fixture.holders[..8] {
+            fixture.grid.kill_server(server);
+            let (disk, offsets) =
+                (fixture.grid.get_disk(server), (100..64 << 20).step_by(16 << 10));
+            assert_eq!(
+                offsets.filter(|it| disk.corrupt_byte("records.0", *it)).take(16).count(),
+                16
+            );
+            fixture.grid.start_server(server);
+        }
+        sleep(SETTLING_TIME).await;
+        let list_readable_offsets = async || {
+            let file = reopen_file(&fixture.grid, &fixture.file).await;
+            let (reader, mut offsets) = (file.open_version(Version(1)).await.unwrap(), Vec::new());
+            for offset in (0..FILE_BYTES / GROUP_BYTES).rev().map(|index| index * GROUP_BYTES) {
+                if let Ok(data) = reader.read(offset, GROUP_BYTES).await {
+                    assert!(data == fixture.contents[offset as usize..][..data.len()]);
+                    offsets.push(offset);
+                }
+            }
+            offsets
+        };
+        let expected_offsets = list_readable_offsets().await;
+        assert!((1..FILE_BYTES / GROUP_BYTES).contains(&(expected_offsets.len() as u64)));
+        fixture.drain_holders().await;
+        sleep(SWEEP_TIME).await;
+        fixture.assert_membership_state(&fixture.holders, MembershipState::Released).await;
+        assert_eq!(list_readable_offsets().await, expected_offsets);
     });
 }
 
