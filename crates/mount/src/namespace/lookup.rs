@@ -66,6 +66,7 @@ impl Volume {
         (node.is_renamed_to(location, is_owner) && (is_owner || !may_be_mapped))
             || (!modes.is_empty() && has_unpinned_readers)
             || self.has_old_pages(node, snapshot)
+            || (std::env::var_os("TRUCKEE_TRIAL_OWN_INODES").is_some() && !modes.is_empty())
             // A new descriptor's size and pages would reach a copy of the older version.
             || (modes.iter().all(|(.., can_write)| !can_write) && self.has_conflicting_pass(node, snapshot.size, true))
     }
