@@ -32,5 +32,4 @@ The right column wins, since it would otherwise get old data for good, and a map
 **Cost:** A new mapping through an old descriptor, with no `fstat` or lock before it, shows the old version. Each release of the exclusive lease
 sends a pin request if the file has cached pages of a new version. With `--pin`, an `open` waits up to 0.1 s for the release of a writer that was just closed.
 
-**Test:** `mappings` in `crates/cli/tests/mount`. `mapping_keeps_its_version_at_its_own_fstat`, the two tests after it for `SEEK_END` and `stat`, and
-`mapping_of_a_file_open_for_writing_keeps_its_version_at_an_open_for_writing` are expected failures.
+**Test:** `mappings` in `crates/cli/tests/mount`. `mapping_keeps_its_version_at_its_own_fstat` and the two tests after it for `SEEK_END` and `stat` are expected failures.

@@ -116,6 +116,29 @@ fn copy_has_the_size_of_its_version() {
     assert_eq!(copy_across_save(200, 1, false), [1; 500]);
 }
 
+#[test]
+fn copy_beside_an_idle_writer_keeps_its_size_at_other_calls_by_path() {
+    let (grid, root) = start_grid();
+    let [saver, copier] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    for can_writer_read in [false, true] {
+        let name = can_writer_read.to_string();
+        let path = copier.get_path(&name);
+        fs::write(saver.get_path(&name), [1; 500]).unwrap();
+        let mut writer = File::options().read(can_writer_read).append(true).open(&path).unwrap();
+        let (input, mut context) = (File::open(&path).unwrap(), AioContext::new());
+        let mut copy = [0; 500];
+        assert_eq!(context.read_at(&input, &mut copy[..300], 0).unwrap(), 300);
+        fs::write(saver.get_path(&name), [2; 200]).unwrap();
+        assert_eq!(path.metadata().unwrap().len(), 200);
+        let later_input = File::open(&path).unwrap();
+        assert_eq!(read_range(&later_input, 0, 500).unwrap(), [2; 200]);
+        assert_eq!(context.read_at(&input, &mut copy[300..], 300).unwrap(), 200);
+        assert_eq!(copy, [1; 500]);
+        writer.write_all(&[3]).unwrap();
+        assert_eq!(context.read_at(&later_input, &mut copy, 200).unwrap(), 1);
+    }
+}
+
 /// A known bug: Linux has one size for the old pages and for asynchronous reads, and sends no request past it.
 #[test]
 #[should_panic(expected = "the copy ends at the size of the cached pages")]

@@ -214,9 +214,7 @@ fn mapping_of_a_file_that_was_locked_keeps_its_version_at_open() {
     assert_mapping_keeps_version(FileState::PreviouslyLocked, "exec 3<f; exec 4<>f");
 }
 
-/// A known bug: descriptors that can map the file for writing must share one page cache.
 #[test]
-#[should_panic(expected = "the mapping has switched versions")]
 fn mapping_of_a_file_open_for_writing_keeps_its_version_at_an_open_for_writing() {
     assert_mapping_keeps_version(FileState::OpenForWriting, "exec 3<>f");
 }

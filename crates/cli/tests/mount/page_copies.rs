@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::process::{Command, Stdio};
 
 use rustix::io::Errno;
@@ -35,6 +36,46 @@ fn copy_has_the_size_of_its_version_beside_a_writable_descriptor() {
         }
         let copy = send_bytes(&input, MIB).unwrap();
         assert!(copy == vec![2; new_size], "the copy of {name} has {} bytes", copy.len());
+    }
+}
+
+#[test]
+fn copy_keeps_its_version_when_a_second_writer_opens_the_file() {
+    let (grid, root) = start_grid();
+    let [saver, copier] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    for new_size in [4 * MIB, 100, 5 * MIB] {
+        let name = new_size.to_string();
+        let path = copier.get_path(&name);
+        fs::write(saver.get_path(&name), vec![1; 4 * MIB]).unwrap();
+        let (_first_writer, input) = (open_read_write(&path), File::open(&path).unwrap());
+        assert_eq!(send_bytes(&input, 4096).unwrap(), [1; 4096]);
+        fs::write(saver.get_path(&name), vec![2; new_size]).unwrap();
+        let second_writer = open_read_write(&path);
+        assert!(send_bytes(&second_writer, 8 * MIB).unwrap() == vec![2; new_size]);
+        let rest = send_bytes(&input, 8 * MIB).unwrap();
+        assert!(
+            rest == vec![1; 4 * MIB - 4096],
+            "the copy is cut or mixed with new_size={new_size}"
+        );
+    }
+}
+
+/// `O_DIRECT` makes Linux splice with `read` requests, as newer kernels do for every descriptor of a mount.
+#[test]
+fn direct_copy_fails_after_a_lock_has_moved_the_cached_pages() {
+    let (grid, root) = start_grid();
+    let saver = Mount::start(&grid, &root, &[]);
+    let copier = Mount::start_in_shared_namespace(&grid, &root);
+    for new_size in [MIB, 100] {
+        let name = new_size.to_string();
+        let path = copier.get_path(&name);
+        fs::write(saver.get_path(&name), vec![1; MIB]).unwrap();
+        let input = File::options().read(true).custom_flags(libc::O_DIRECT).open(&path).unwrap();
+        send_bytes(&File::open(&path).unwrap(), MIB).unwrap();
+        assert_eq!(send_bytes(&input, 4096).unwrap(), [1; 4096]);
+        fs::write(saver.get_path(&name), vec![2; new_size]).unwrap();
+        assert!(Command::new("flock").arg(&path).arg("true").status().unwrap().success());
+        assert_errno(send_bytes(&input, MIB).map(|rest| rest.len()), Errno::STALE);
     }
 }
 

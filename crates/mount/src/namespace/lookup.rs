@@ -59,16 +59,15 @@ impl Volume {
         let modes = self.list_access_modes(node);
         // Writable mappings must share their pages, and another link is rarely a renamed one.
         let may_be_mapped = modes.iter().any(|(_, can_read, can_write)| *can_read && *can_write);
+        let has_only_readers = modes.iter().all(|(.., can_write)| !can_write);
         // These readers were opened beside a writer, and keep the inode from having a pin.
-        let has_unpinned_readers = self.options.pins_open_files
-            && node.get_pin().is_none()
-            && modes.iter().all(|(.., can_write)| !can_write);
+        let has_unpinned_readers =
+            self.options.pins_open_files && node.get_pin().is_none() && has_only_readers;
         (node.is_renamed_to(location, is_owner) && (is_owner || !may_be_mapped))
             || (!modes.is_empty() && has_unpinned_readers)
             || self.has_old_pages(node, snapshot)
-            || (std::env::var_os("TRUCKEE_TRIAL_OWN_INODES").is_some() && !modes.is_empty())
             // A new descriptor's size and pages would reach a copy of the older version.
-            || (modes.iter().all(|(.., can_write)| !can_write) && self.has_conflicting_pass(node, snapshot.size, true))
+            || self.has_conflicting_pass(node, snapshot.size, has_only_readers)
     }
 
     /// Gives the file of `entry` a new node if it is closed and has another entry. That stands in for an

@@ -42,6 +42,20 @@ impl State {
         }
     }
 
+    /// Returns the inodes without pages that must follow a change through `handle`, and were last told another
+    /// size. The kernel updates only the size of the inode that it writes.
+    fn list_resized_inodes(&self, handle: FileHandle) -> BTreeSet<INodeNo> {
+        let written = self.get_descriptor(handle).map(|it| it.inode).ok();
+        let is_resized = |it: &&Descriptor| {
+            Some(it.inode) != written
+                && it.can_read
+                && !(self.pages.contains_key(&it.inode) || self.can_keep_pages(it.inode))
+                && it.node.get_pin().is_none()
+                && it.node.state.lock().recent_sizes.front() != Some(&self.get_size())
+        };
+        self.descriptors.values().filter(is_resized).map(|it| it.inode).collect()
+    }
+
     /// Returns the inodes of the descriptors that `is_selected` accepts whose size may be out of date. One
     /// that stays at an older version keeps its size.
     fn list_stale_sizes(&self, is_selected: impl Fn(&Descriptor) -> bool) -> BTreeSet<INodeNo> {
@@ -149,7 +163,8 @@ impl Session {
             .await
     }
 
-    /// Follows a change by `caller` through `handle`. Drops the stale pages of that process's other inodes.
+    /// Follows a change by `caller` through `handle`. Drops the stale pages of that process's other inodes,
+    /// and updates the sizes of the inodes that were opened beside a writer.
     pub(crate) async fn refresh_writer_pages(
         self: &Arc<Self>,
         handle: FileHandle,
@@ -170,6 +185,9 @@ impl Session {
             // After a failure, the next page read corrects the size.
             _ = kernel.refresh_size(inode).await;
             Box::pin(self.invalidate_inodes([inode])).await;
+        }
+        for inode in self.inspect_state(|state| state.list_resized_inodes(handle)) {
+            _ = kernel.refresh_size(inode).await;
         }
     }
 

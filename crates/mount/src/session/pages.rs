@@ -165,11 +165,6 @@ impl State {
         let selected = self.descriptors.values().filter(|descriptor| predicate(self, descriptor));
         let inodes: BTreeSet<_> = selected.map(|descriptor| descriptor.inode).collect();
         self.pages.retain(|inode, _| !inodes.contains(inode));
-        if std::env::var_os("TRUCKEE_TRIAL_FAILED_COPIES").is_some() {
-            for it in self.descriptors.values_mut().filter(|it| inodes.contains(&it.inode)) {
-                it.has_lost_pages |= it.may_share_pages && !it.can_write;
-            }
-        }
         inodes
     }
 
@@ -384,12 +379,6 @@ impl State {
         let SizeRequest { inode, caller, is_seek, follows_lookup, .. } = request;
         let process = LazyCell::new(|| self.write_back.kernel.get_process_id(caller));
         let is_opener = |it: &Descriptor| it.thread == caller && caller != ThreadId::UNMAPPED;
-        if std::env::var_os("TRUCKEE_TRIAL_REFUSED_STATUS").is_some()
-            && self.can_keep_stale_pages(inode)
-            && self.may_have_copier(request)
-        {
-            return false;
-        }
         is_seek
             || !self.can_keep_stale_pages(inode)
             || self.is_only_page_reader(inode, caller, true)

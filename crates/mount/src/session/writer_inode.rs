@@ -18,6 +18,15 @@ use crate::kernel::ThreadId;
 const MAX_REDIRECT_COUNT: usize = 1024;
 
 impl State {
+    /// Returns whether `inode` has stale pages that a read-only descriptor may be copying, and that no
+    /// writable one has read.
+    fn keeps_pages_for_readers(&self, inode: INodeNo) -> bool {
+        self.has_stale_pages(inode)
+            && self.can_keep_stale_pages(inode)
+            && self.list_descriptors(inode).any(|it| !it.can_write && it.may_share_pages)
+            && self.list_descriptors(inode).all(|it| !it.can_write || it.page_reader.is_none())
+    }
+
     fn redirect_open(
         &mut self,
         node: &Node,
@@ -36,6 +45,7 @@ impl State {
         let is_shared = |writer: &&Descriptor| {
             writer.can_write
                 && !self.has_dropped_pages(writer.inode)
+                && !self.keeps_pages_for_readers(writer.inode)
                 && writer.node.is_writable() == node.is_writable()
                 && writer.node.get_location().entry == node.get_location().entry
                 && (is_mappable(writer) || !(has_writer || self.has_stale_pages(writer.inode)))
@@ -65,14 +75,21 @@ impl Session {
         }
     }
 
-    /// Returns the node that `caller` must open with `access` instead of `node`.
+    /// Returns the node that `caller` must open with `access` instead of `node`. `keeps_size` tells whether
+    /// a pass needs a node's old size, which a lookup of that node would replace.
     pub(crate) async fn redirect_open(
         self: &Arc<Self>,
         node: &Node,
         access: OpenAccMode,
         caller: ThreadId,
+        keeps_size: impl Fn(&Node) -> bool,
     ) -> Option<Arc<Node>> {
         let target = self.update_pages(|state| state.redirect_open(node, access, caller))?;
+        if access == OpenAccMode::O_RDONLY && !self.has_pages(target.number) && keeps_size(&target)
+        {
+            self.state.lock().redirected_opens.remove(&caller.0);
+            return None;
+        }
         self.refresh_opened_pages(target.number, access).await;
         Some(target)
     }
