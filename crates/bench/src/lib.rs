@@ -3,9 +3,12 @@
 //! [`prepare_files`] fills files with known content and returns a [`Manifest`]. [`run_load`] drives
 //! them from many simulated clients and returns a [`Report`], which merges with those of other
 //! machines. All clients of one file live in one process, where they share its exact model.
+//!
+//! [`run_farm`] offers the load of a render farm instead, which is mostly on directories.
 
 mod content;
 mod driver;
+mod farm;
 mod histogram;
 mod history;
 mod interface;
@@ -23,6 +26,7 @@ mod timer;
 mod workers;
 mod workload;
 
+pub use farm::{FarmLoad, FarmOptions, FarmReport, create_farm_root, delete_farm_root, run_farm};
 pub use interface::{Interface, ServiceCommand};
 pub use manifest::{Manifest, Part};
 pub use prepare::{delete_files, prepare_files};

@@ -85,21 +85,25 @@ async fn open_library_file(client: &Client, subject: &Subject, role: Role) -> Re
     Ok(retry_transient_errors(open_file).await?)
 }
 
+/// Fails if the clients would lack file descriptors, which would be measured as unreachable servers.
+pub(crate) fn check_descriptor_limit(client_count: usize, connection_count: usize) -> Result<()> {
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    ensure!(
+        (connection_count + client_count + SPARE_DESCRIPTOR_COUNT) as u64 <= limit,
+        "{client_count} clients need {connection_count} connections, a timer each and {SPARE_DESCRIPTOR_COUNT} \
+         spare file descriptors, but the limit on open files is {limit}; raise it, or use more processes"
+    );
+    Ok(())
+}
+
 /// Opens each client's file and connections on the thread that its index selects.
 async fn connect_clients(
     workers: &Workers,
     services: Option<&Services>,
     assignments: Vec<(Arc<Subject>, Role)>,
 ) -> Result<Vec<(Client, (Driver, PreciseTimer))>> {
-    // Without this check, a lack of descriptors would be measured as unreachable servers.
-    let connection_count: usize = assignments.iter().map(|(subject, _)| subject.share_count).sum();
-    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    ensure!(
-        (connection_count + assignments.len() + SPARE_DESCRIPTOR_COUNT) as u64 <= limit,
-        "{} clients need {connection_count} connections, a timer each and {SPARE_DESCRIPTOR_COUNT} \
-         spare file descriptors, but the limit on open files is {limit}; raise it, or use more processes",
-        assignments.len()
-    );
+    let connection_count = assignments.iter().map(|(subject, _)| subject.share_count).sum();
+    check_descriptor_limit(assignments.len(), connection_count)?;
     let start_connecting = |(client_index, (subject, role)): (usize, (Arc<Subject>, Role))| {
         let create_client = workers.create_client.clone();
         let endpoint = services.map(|services| services.get_endpoint(subject.file_index));

@@ -1,4 +1,4 @@
-//! Starts and stops the child processes that serve a run: one mount, or one export for each file.
+//! Starts and stops the child processes that serve a run: mounts, or one export for each file.
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
@@ -58,6 +58,29 @@ async fn wait_until_ready(child: &mut Child, is_ready: impl Fn() -> bool) -> Res
 }
 
 impl Services {
+    fn create_directory() -> Result<Self> {
+        let mut builder = tempfile::Builder::new();
+        builder.prefix("truckee-bench-").permissions(Permissions::from_mode(0o700));
+        Ok(Self {
+            children: Vec::new(),
+            link_directory: None,
+            private_directory: builder.tempdir()?,
+        })
+    }
+
+    /// Starts `mount_count` mounts of the directory `root`.
+    pub(crate) async fn start_root_mounts(
+        template: &ServiceCommand,
+        root: &Capability,
+        mount_count: usize,
+    ) -> Result<Self> {
+        let mut services = Self::create_directory()?;
+        for _ in 0..mount_count {
+            services.add_mount(template, root).await?;
+        }
+        Ok(services)
+    }
+
     /// Serves `subjects` through `interface`. The library needs no process.
     pub(crate) async fn start_processes(
         workers: &Workers,
@@ -67,10 +90,7 @@ impl Services {
         let (Interface::Mount(command) | Interface::Nbd(command)) = interface else {
             return Ok(None);
         };
-        let mut builder = tempfile::Builder::new();
-        builder.prefix("truckee-bench-").permissions(Permissions::from_mode(0o700));
-        let private_directory = builder.tempdir()?;
-        let mut services = Self { children: Vec::new(), link_directory: None, private_directory };
+        let mut services = Self::create_directory()?;
         if let Interface::Mount(_) = interface {
             services.start_mount(workers, command, subjects).await?;
         } else {
@@ -79,8 +99,8 @@ impl Services {
         Ok(Some(services))
     }
 
-    fn get_mount_point(&self) -> PathBuf {
-        self.private_directory.path().join("mount")
+    pub(crate) fn get_mount_point(&self, mount_index: usize) -> PathBuf {
+        self.private_directory.path().join(format!("mount{mount_index}"))
     }
 
     fn get_socket_path(&self, file_index: usize) -> PathBuf {
@@ -89,7 +109,7 @@ impl Services {
 
     pub(crate) fn get_endpoint(&self, file_index: usize) -> Endpoint {
         match self.link_directory {
-            Some(_) => Endpoint::MountedPath(self.get_mount_point().join(file_index.to_string())),
+            Some(_) => Endpoint::MountedPath(self.get_mount_point(0).join(file_index.to_string())),
             None => Endpoint::NbdSocket(self.get_socket_path(file_index)),
         }
     }
@@ -119,14 +139,25 @@ impl Services {
         let (runtime, create_client) = (workers.get_runtime(0), workers.create_client.clone());
         let links =
             LinkDirectory::create_links(runtime.clone(), move || create_client(), subjects).await?;
-        let mut command = self.build_command(template, "mount", links.get_capability())?;
-        self.link_directory = Some(links);
-        let mount_point = self.get_mount_point();
+        let capability = self.link_directory.insert(links).get_capability().clone();
+        self.add_mount(template, &capability).await
+    }
+
+    async fn add_mount(
+        &mut self,
+        template: &ServiceCommand,
+        capability: &Capability,
+    ) -> Result<()> {
+        let (mut command, mount_index) =
+            (self.build_command(template, "mount", capability)?, self.children.len());
+        let mount_point = self.get_mount_point(mount_index);
         fs::create_dir(&mount_point)?;
         let local_device = mount_point.metadata()?.dev();
         self.children.push(command.arg(&mount_point).spawn().context("cannot start the mount")?);
         let is_mounted = || mount_point.metadata().is_ok_and(|it| it.dev() != local_device);
-        wait_until_ready(&mut self.children[0], is_mounted).await.context("cannot mount the files")
+        wait_until_ready(&mut self.children[mount_index], is_mounted)
+            .await
+            .context("cannot mount the files")
     }
 
     async fn start_exports(

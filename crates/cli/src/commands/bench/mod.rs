@@ -1,5 +1,7 @@
 //! `truckee bench`.
 
+mod farm;
+
 use std::fs::{self, File, OpenOptions};
 use std::io::{BufWriter, Write};
 use std::num::NonZeroUsize;
@@ -97,6 +99,8 @@ enum Step {
         /// The manifest of the files
         manifest: PathBuf,
     },
+    /// Runs a render farm's load on a temporary tree: metadata calls, small files, frames and shared assets
+    Farm(farm::Arguments),
 }
 
 #[derive(Args)]
@@ -379,6 +383,7 @@ impl Arguments {
                 Some(Step::Merge { reports, output }) => {
                     output.print_report(&merge_reports(&reports)?)
                 }
+                Some(Step::Farm(farm)) => farm.run_load(&start_workers()?, options).await,
                 Some(Step::Delete { manifest }) => {
                     let state_directory = get_state_directory(&manifest);
                     let manifest = load_file(&manifest, str::parse)?;
