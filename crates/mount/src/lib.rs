@@ -49,6 +49,7 @@ use truckee_directory::Directory;
 
 pub use crate::errno::Failure;
 use crate::fuse::dispatch::Dispatcher;
+use crate::fuse::inode_pruner::InodePruner;
 use crate::fuse::linux::LinuxKernel;
 use crate::fuse::request_runner::{RequestRunner, RuntimeGuard};
 use crate::fuse::size_probe::SizeProbe;
@@ -102,6 +103,7 @@ pub struct Mount {
     unmounter: SessionUnmounter,
     request_loop: JoinHandle<io::Result<()>>,
     _watchdog: Option<Watchdog>,
+    _inode_pruner: InodePruner,
     _runtime_guard: RuntimeGuard,
 }
 
@@ -158,6 +160,7 @@ impl Mount {
         let mut session = Session::new(dispatcher, &mount_point, &config).map_err(to_error)?;
         let unmounter = session.unmount_callable();
         kernel.notifier.get_or_init(|| session.notifier());
+        let _inode_pruner = InodePruner::start_task(volume.clone(), session.notifier());
         let _watchdog = (session.as_fd().try_clone_to_owned().and_then(Watchdog::start_process))
             .inspect_err(|error| {
                 tracing::info!("cannot start the watchdog process, which needs Linux 6.9: {error}")
@@ -165,7 +168,15 @@ impl Mount {
             .ok();
         let request_loop = spawn_blocking(|| session.run());
         size_probe.cache_directory().await;
-        Ok(Self { volume, mount_point, unmounter, request_loop, _watchdog, _runtime_guard })
+        Ok(Self {
+            volume,
+            mount_point,
+            unmounter,
+            request_loop,
+            _watchdog,
+            _inode_pruner,
+            _runtime_guard,
+        })
     }
 
     /// Serves until `shutdown` completes or someone unmounts. Then it unmounts and commits all

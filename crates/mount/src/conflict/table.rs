@@ -19,6 +19,8 @@ use crate::kernel::ProcessId;
 
 /// The pairs of a reader and a name, past which the table is cut to half.
 const MAX_RECORD_COUNT: usize = 1 << 18;
+/// The new files between two sweeps of the index. A dead base keeps its memory until then.
+const SWEEP_INTERVAL: usize = 1 << 15;
 /// The most recently removed names whose bases are remembered.
 const MAX_REMOVAL_COUNT: NonZeroUsize = NonZeroUsize::new(1 << 14).unwrap();
 /// The most recently created or renamed directories that are remembered.
@@ -49,6 +51,8 @@ pub(crate) struct BaseTable {
     record_count: usize,
     is_evicting: bool,
     by_file: BTreeMap<FileId, Vec<Weak<Base>>>,
+    /// The length of `by_file` above which its files without a live base are removed.
+    sweep_threshold: usize,
     /// The parents of this mount's last consecutive commits to each file, and the result of the last.
     commit_chains: LruCache<FileId, (VecDeque<ContentId>, Contents)>,
     removals: LruCache<EntryKey, Removal>,
@@ -71,6 +75,7 @@ impl BaseTable {
             record_count: 0,
             is_evicting: false,
             by_file: BTreeMap::new(),
+            sweep_threshold: SWEEP_INTERVAL,
             commit_chains: LruCache::sparse(MAX_CHAIN_COUNT),
             removals: LruCache::sparse(MAX_REMOVAL_COUNT),
             failed_backups: LruCache::sparse(MAX_PENDING_SAVE_COUNT),
@@ -89,14 +94,14 @@ impl BaseTable {
     }
 
     fn index_base(&mut self, file_id: FileId, base: Weak<Base>) {
-        // Each live base has a record or a descriptor, so this removes about half of the keys.
-        if self.by_file.len() > 2 * MAX_RECORD_COUNT {
+        if self.by_file.len() > self.sweep_threshold {
             self.by_file.retain(|file_id, bases| {
                 bases
                     .iter()
                     .filter_map(Weak::upgrade)
                     .any(|base| base.get_contents().file_id == *file_id)
             });
+            self.sweep_threshold = self.by_file.len() + SWEEP_INTERVAL;
         }
         let bases = self.by_file.entry(file_id).or_default();
         bases.retain(|other| other.strong_count() > 0 && !other.ptr_eq(&base));

@@ -1,6 +1,7 @@
 //! Exchanges requests and notifications with Linux.
 
 pub(crate) mod dispatch;
+pub(crate) mod inode_pruner;
 pub(crate) mod linux;
 mod parallel_writers;
 pub(crate) mod request_runner;

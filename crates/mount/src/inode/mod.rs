@@ -3,6 +3,7 @@
 pub(crate) mod attributes;
 pub(crate) mod contents;
 pub(crate) mod directory_link;
+mod eviction;
 pub(crate) mod scan;
 
 use std::collections::{HashMap, VecDeque};
@@ -17,6 +18,7 @@ use truckee_directory::{Attributes, Directory, Entry, FileKind, RenameId, escape
 use crate::errno::Result;
 use crate::inode::contents::Contents;
 use crate::inode::directory_link::{build_target_name, is_directory_link};
+use crate::inode::eviction::EvictionOrder;
 use crate::inode::scan::Scan;
 
 /// The target of a deleted file's link is in this missing directory, so that no `open` creates it.
@@ -229,11 +231,16 @@ pub(crate) struct NodeTable {
     /// Each node with the kernel's lookup count.
     by_number: HashMap<INodeNo, (Arc<Node>, u64)>,
     by_key: HashMap<NodeKey, Arc<Node>>,
+    pub(crate) eviction_order: EvictionOrder,
 }
 
 impl NodeTable {
     pub(crate) fn get_node(&self, number: INodeNo) -> Result<Arc<Node>> {
         Ok(self.by_number.get(&number).ok_or(Errno::ESTALE)?.0.clone())
+    }
+
+    pub(crate) fn count_nodes(&self) -> usize {
+        self.by_number.len()
     }
 
     pub(crate) fn find_node(&self, key: &NodeKey) -> Option<Arc<Node>> {
@@ -279,6 +286,7 @@ impl NodeTable {
         is_alias: bool,
     ) -> Arc<Node> {
         let number = if is_alias { self.find_free_number(&key) } else { self.compute_number(&key) };
+        self.eviction_order.record_lookup(number);
         if let Some((node, lookup_count)) = self.by_number.get_mut(&number) {
             *lookup_count += 1;
             return node.clone();
@@ -332,6 +340,7 @@ impl NodeTable {
         if *lookup_count == 0 && number != INodeNo::ROOT {
             let node = node.clone();
             self.by_number.remove(&number);
+            self.eviction_order.remove_node(number);
             self.detach_node(&node);
         }
     }
