@@ -29,12 +29,19 @@ pub(crate) fn start_probe_transfer() -> Transfer {
     Transfer::new(Encoding::default().tolerated_liars())
 }
 
+/// Sums `free_sizes`, each cut to the most that `write_quorum` servers have.
+fn sum_usable_bytes(mut free_sizes: Vec<u64>, write_quorum: usize) -> u64 {
+    free_sizes.sort_unstable_by(|left, right| right.cmp(left));
+    let limit = free_sizes.get(write_quorum.saturating_sub(1)).copied().unwrap_or(0);
+    free_sizes.iter().fold(0, |sum, size| sum.saturating_add(limit.min(*size)))
+}
+
 impl Client {
     /// Returns the bytes that the grid's active servers can hold, and how many of them are free.
     ///
     /// They are raw bytes, before the expansion by the erasure code, of the servers that answer.
-    /// A server's reserve is not free. A server that refuses new data has no free bytes, and neither
-    /// has a grid in which fewer than a write quorum accept it.
+    /// A server's reserve is not free. A server that refuses new data has no free bytes. A write needs
+    /// room on a write quorum, so no server counts for more than that many servers each have.
     /// While fewer than that answer, it asks again until the client's timeout.
     pub async fn measure_capacity(&self) -> (u64, u64) {
         let (roster, deadline) =
@@ -67,16 +74,15 @@ impl Client {
             self.0.server_statuses.lock().retain(|_, (_, status)| status.is_some());
         }
         let statuses = self.0.server_statuses.lock();
-        let (mut capacity, mut free, mut accepting_count) = (0, 0, 0);
+        let (mut capacity, mut free_sizes) = (0, Vec::new());
         for status in servers.filter_map(|entry| statuses.get(&entry.id)?.1) {
             capacity = status.capacity_bytes.saturating_add(capacity);
             if status.accepts_new_shares {
                 let reserve_bytes = ServerStatus::compute_reserve(status.capacity_bytes);
-                free = status.free_bytes.saturating_sub(reserve_bytes).saturating_add(free);
-                accepting_count += 1;
+                free_sizes.push(status.free_bytes.saturating_sub(reserve_bytes));
             }
         }
-        (capacity, if accepting_count < needed_count { 0 } else { free })
+        (capacity, sum_usable_bytes(free_sizes, needed_count))
     }
 
     pub(crate) async fn probe_server(
@@ -154,5 +160,18 @@ impl Client {
     pub(crate) fn has_room(&self, server: &ServerId) -> bool {
         let status = self.0.server_statuses.lock().get(server).and_then(|(_, status)| *status);
         status.is_some_and(|status| status.accepts_new_shares)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::sum_usable_bytes;
+
+    #[test]
+    fn space_of_fewer_servers_than_a_write_quorum_is_not_free() {
+        assert_eq!(sum_usable_bytes(vec![100; 10], 7), 1000);
+        assert_eq!(sum_usable_bytes([&[1; 4][..], &[100; 6]].concat(), 7), 10);
+        assert_eq!(sum_usable_bytes(vec![100; 6], 7), 0);
+        assert_eq!(sum_usable_bytes([&[u64::MAX; 2][..], &[100; 8]].concat(), 7), 1000);
     }
 }

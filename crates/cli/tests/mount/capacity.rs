@@ -6,7 +6,6 @@ use std::io::Write;
 use rustix::fs::statvfs;
 use rustix::io::Errno;
 use truckee_client::Encoding;
-use truckee_protocol::ServerStatus;
 
 use crate::common::{Grid, generate_data, wait_until};
 use crate::exits::assert_newest_version_is_restorable;
@@ -107,16 +106,6 @@ fn check_truncation_on_a_full_grid(attribute_value: Option<&[u8]>, truncate_file
     });
     truncate_file(&mount);
     grid.assert_contents(&target, b"");
-    // `statfs` reports a sum, which passes the threshold while some servers are still full.
-    let encoding = Encoding::default();
-    let share_bytes =
-        3 * data.len() / encoding.segment_bytes() * encoding.stored_segment_bytes() / 10;
-    let min_free_bytes = ServerStatus::compute_reserve(90 << 20) + share_bytes as u64;
-    wait_until("each server has freed its share", || {
-        let listing: serde_json::Value = grid.run(&["admin", "list", "--json"]).expect_json();
-        let servers = listing["servers"].as_array().unwrap();
-        servers.iter().all(|server| server["free_bytes"].as_u64() > Some(min_free_bytes))
-    });
     wait_until("the space is free", || {
         let status = statvfs(mount.get_path("")).unwrap();
         status.f_bavail * status.f_frsize > 3 * data.len() as u64
