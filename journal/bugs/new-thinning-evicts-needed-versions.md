@@ -44,6 +44,7 @@ Every open version could be protected, but 18 readers would then exceed the list
 ## What no bounded list can keep
 
 - An interrupted copy that did not set its size makes exactly the calls of a complete, shorter save. After four, a policy with four slots must evict
-  some version, and either choice is wrong for one of the two histories. The largest version is kept.
+  some version, and either choice is wrong for one of the two histories. The largest version is kept. A version also goes last if all later ones are smaller by an eighth;
+  that threshold was a half, which lost the tester's file to copies that stopped at two thirds.
 - `{ echo header; cat V; } > f` is two saves, and the first commits before anything names V. A save that finds the list full evicts one version. `cat` then fails with
   `ENOENT`, and the contents from before the command are retained. Thinning at the descriptor's release instead would add a commit to every `> f`.

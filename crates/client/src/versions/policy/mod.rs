@@ -211,10 +211,10 @@ fn choose_eviction(candidates: &[Candidate], extra_count: usize) -> Option<usize
     let newest_own_index = candidates.iter().rposition(|it| it.author == Author::ThisClient);
     let get_rank = |index: &usize| {
         let Candidate { size, automatic, .. } = candidates[*index];
-        let precedes_halving = size / 2 >= find_max_later_size(candidates, *index);
+        let precedes_shrink = size * 7 / 8 >= find_max_later_size(candidates, *index);
         let is_recent =
             index + RECENT_COUNT >= candidates.len() || newest_own_index == Some(*index);
-        (!automatic.is_incomplete, precedes_halving, is_recent)
+        (!automatic.is_incomplete, precedes_shrink, is_recent)
     };
     let lowest_rank @ (.., is_recent) = indexes.iter().map(get_rank).min()?;
     indexes.retain(|index| get_rank(index) == lowest_rank);

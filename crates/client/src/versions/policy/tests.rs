@@ -247,10 +247,10 @@ proptest! {
 }
 
 #[test]
-fn halved_saves_keep_their_predecessor_beside_a_larger_version() {
+fn shorter_saves_keep_their_predecessor_beside_a_larger_version() {
     let mut history = History::from_steps(&[Step { size: 900, ..REWRITE }]);
     let complete_version = history.apply_step(REWRITE);
-    (0..40).for_each(|index| _ = history.apply_step(Step { size: 250 - index, ..REWRITE }));
+    (0..40).for_each(|index| _ = history.apply_step(Step { size: 437 - index, ..REWRITE }));
     assert!(history.has_version(1) && history.has_version(complete_version));
 }
 
