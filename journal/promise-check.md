@@ -195,7 +195,8 @@ mapping of an old descriptor would be stale instead, so it stays, and the mount'
 Below ten racks a file whose commit is in flight may be unreadable, so `KilledRacks` first cuts the clients off from the two racks. Its first form
 ended that block after the kill. In one run every file was read before the kill, and at least one read-only load then had no successful read for 57 s. The proxy delivers
 delayed bytes, so a writer can get its last acceptances from dead servers and start a commit that only seven receive. That cause is inferred from the
-logs' times and the code. The block now lasts until the round ends, and every read must still succeed.
+logs' times and the code.
 
-Open connections now see silent servers instead of resets. A reader that stalls after four resets would fit the same evidence, and this round no longer
-finds it. The proxy should close the victims' connections and discard their bytes, and a directed test should confirm the cause.
+The first replacement kept the block until the round ended. Open connections then saw silent servers instead of resets, so it could not find a reader that
+stalls after four resets, which would fit the same evidence. The proxy now closes the victims' connections and discards their bytes, and every read must still
+succeed. No directed test has confirmed the cause.

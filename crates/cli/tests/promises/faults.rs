@@ -177,7 +177,9 @@ impl Scenario {
                 }
                 self.grid.kill_servers(&victims);
                 if victims.len() > 2 {
-                    // The victims stay blocked: their delayed acceptances would start a new commit.
+                    // The victims' delayed acceptances would start a new commit.
+                    self.grid.proxy.reset_connections_to(&victims);
+                    self.grid.proxy.unblock_all_directions();
                     return Expectation::ReadsAvailable;
                 }
             }
