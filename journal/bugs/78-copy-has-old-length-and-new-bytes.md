@@ -16,7 +16,7 @@ The lookup that changes the size then waits for the page that is being read. So 
 
 **Two more causes.** A tester still got 13 wrong copies of 1,311 beside an idle writer. Any `open` then dropped stale pages, also under another copy; now only a writer's does.
 And a copier that had found all its pages cached did not count as their user. Each descriptor that was open at a page read now delays another's first `fstat` for up to 5 s, and its page reads fail once that has moved the pages.
-Refusing that `fstat` for good would close the rest, but would fail programs beside any idle reader. So such a copier can still be cut or mixed if it stalls for 5 s, or by a later `fstat`.
+Refusing that `fstat` for good would close the rest, but would fail programs beside any idle reader. So such a copier can still be cut or mixed by [a later `fstat`](new-local-calls-move-a-copys-pages.md).
 
 **Cost.** After a change of the size, the first page read starts two or more probes and waits at least 1 ms.
 

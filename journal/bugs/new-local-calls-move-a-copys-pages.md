@@ -8,10 +8,12 @@
 
 **Fix.** A second read-write `open` no longer joins an inode whose stale pages only read-only descriptors have read. A lookup gets a new inode if a pass needs the old size, also beside a writer.
 That first hid local appends from asynchronous reads of the new inode, so a change of the size now probes such inodes.
+The first `fstat` after an `open` fails if a possible copier outlasts its 5 s wait. It used to move the pages, so one `cp` could cut another that had stalled.
 
-**Cost.** In both states the two inodes share no pages, so a store into one's mapping reaches the other's only at its write-back. Two stores into one page make the second `msync` fail.
+**Cost.** A program whose `open` races with a save can get `ESTALE` beside an idle reader. With the first two fixes, two inodes share no pages, so a store into one's mapping reaches the other's only at its write-back. Two stores into one page make the second `msync` fail.
 
-**Tests.** `page_copies::copy_keeps_its_version_when_a_second_writer_opens_the_file` and `asynchronous_calls::copy_beside_an_idle_writer_keeps_its_size_at_other_calls_by_path` in `crates/cli/tests/mount`.
+**Tests.** `page_copies::copy_keeps_its_version_when_a_second_writer_opens_the_file` and `asynchronous_calls::copy_beside_an_idle_writer_keeps_its_size_at_other_calls_by_path` in `crates/cli/tests/mount`,
+and `mapped_pages::first_fstat_after_an_open_fails_beside_a_stalled_copy_of_cached_pages` in `crates/mount/tests/simulated`.
 
 ## The trials
 

@@ -158,10 +158,13 @@ impl Volume {
             caller,
             is_seek: handle.is_some(),
             follows_lookup,
+            has_waited: false,
         };
+        let mut has_waited = false;
         while let Some(session) = &session
             && session.wait_for_page_users(build_request(snapshot.size)).await
         {
+            has_waited = true;
             snapshot = Box::pin(self.fetch_attributes(&node.file)).await?;
         }
         // The kernel would adopt the size 0, and `sendfile` would report the end of the file.
@@ -198,7 +201,7 @@ impl Volume {
                     open_file.passes.record_sparse_status(view, epoch);
                 }
             }
-            let request = build_request(size);
+            let request = SizeRequest { has_waited, ..build_request(size) };
             Box::pin(session.prepare_size_reply(request)).await?;
             session.record_known_size(request, handle);
             // The kernel would adopt the reply, and end an asynchronous pass at its size.

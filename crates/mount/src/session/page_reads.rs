@@ -111,6 +111,9 @@ impl Session {
     pub(crate) async fn prepare_size_reply(self: &Arc<Self>, request: SizeRequest) -> Result<()> {
         let (SizeRequest { inode, size, is_seek, .. }, kernel) = (request, &self.write_back.kernel);
         let (has_conflict, stale_inodes) = self.update_pages(|state| {
+            if request.has_waited && state.meets_page_user(request) {
+                return (true, Vec::new());
+            }
             (state.has_size_conflict(request), state.take_caller_pages(request))
         });
         if has_conflict {
@@ -118,7 +121,9 @@ impl Session {
                 self.inspect_state(|state| state.path.clone()),
                 kernel.get_process_id(request.caller).pid,
             );
-            tracing::warn!("{path} is mapped at an older size; process {pid} must open it again");
+            tracing::warn!(
+                "{path} may be mapped at an older version; process {pid} must open it again"
+            );
             return Err(Errno::ESTALE.into());
         }
         for (stale_inode, old_size) in stale_inodes {

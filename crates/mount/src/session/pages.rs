@@ -87,6 +87,8 @@ pub(crate) struct SizeRequest {
     pub(crate) is_seek: bool,
     /// Whether it belongs to a call by path.
     pub(crate) follows_lookup: bool,
+    /// Whether it has waited for other users of the pages.
+    pub(crate) has_waited: bool,
 }
 
 impl State {
@@ -409,12 +411,16 @@ impl State {
         self.meets_other_size(request) && !self.needs_latest_pages(request)
     }
 
-    /// Returns whether `request`, the first after an `open`, waits for the end of such a conflict, or for
-    /// other descriptors that may be copying cached pages.
+    /// Returns whether `request` is the first after an `open`, and waits for other users of the pages.
     pub(super) fn should_delay_status(&self, request: SizeRequest) -> bool {
+        self.meets_page_user(request) && self.find_opened_handle(request).is_some()
+    }
+
+    /// Returns whether `request` is an `fstat` that has a size conflict, or would move pages that another
+    /// descriptor may be copying.
+    pub(super) fn meets_page_user(&self, request: SizeRequest) -> bool {
         !(request.is_seek || request.follows_lookup)
             && self.has_stale_pages(request.inode)
-            && self.find_opened_handle(request).is_some()
             && (self.has_size_conflict(request)
                 || (self.may_have_copier(request) && self.needs_latest_pages(request)))
     }

@@ -128,6 +128,26 @@ fn first_fstat_after_an_open_waits_for_a_copy_of_the_old_pages() {
 }
 
 #[test]
+fn first_fstat_after_an_open_fails_beside_a_stalled_copy_of_cached_pages() {
+    for contents in ["new", "longer"] {
+        run_with_page_cache(async |mounts| {
+            let [copier, other] = [1, 2].map(|pid| Process::new(&mounts.local, pid));
+            let copied = copier.open_file("file", O_RDONLY).await.unwrap();
+            // The first request stands for the permission check of the `open`.
+            copied.get_size().await.and(copied.get_size().await).unwrap();
+            let earlier = other.open_file("file", O_RDONLY).await.unwrap();
+            read_page(other, &earlier).await;
+            earlier.close_file().await.unwrap();
+            let later = other.open_file("file", O_RDONLY).await.unwrap();
+            later.get_size().await.unwrap();
+            mounts.write_remotely("file", 0, contents).await;
+            assert_eq!(later.get_size().await, Err(Errno::ESTALE));
+            assert_eq!(copied.read_pages(1, 4096).await.unwrap(), "ld");
+        });
+    }
+}
+
+#[test]
 fn pages_that_another_process_has_cached_are_the_base_of_a_save() {
     run_with_page_cache(async |mounts| {
         let [editor, viewer] = [1, 2].map(|pid| Process::new(&mounts.local, pid));
