@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use truckee_cache::HandleCache;
 use truckee_config::{ClientConfig, ConfigError};
 use truckee_format::{Capability, Entropy, FileId};
-use truckee_protocol::{ServerId, ServerStatus};
+use truckee_protocol::{ServerId, ServerStatus, Snapshot};
 use truckee_quorum::RemoteFile;
 use truckee_transport::Pool;
 
@@ -54,6 +54,8 @@ pub(crate) struct ClientState {
     pub(crate) entropy: Entropy,
     pub(crate) options: ClientOptions,
     pub(crate) host_name: Arc<str>,
+    /// The snapshot that the client reads, and the client that opened it.
+    pub(crate) snapshot: Option<(Arc<Snapshot>, Client)>,
     pub(crate) version_settings: Arc<VersionSettings>,
     uses_read_leases: AtomicBool,
     pub(crate) start_time: Instant,
@@ -82,6 +84,7 @@ pub(crate) struct SharedFile {
     pub(crate) history: Arc<HistoryCache>,
     pub(crate) version_settings: Arc<VersionSettings>,
     pub(crate) lease_slot: LeaseSlot,
+    pub(crate) snapshot: Option<Arc<Snapshot>>,
     pub(crate) uses_read_leases: bool,
     pub(crate) cache: Arc<ReadCache>,
     pub(crate) asks_spare_share: Arc<AtomicBool>,
@@ -136,6 +139,7 @@ impl Client {
             entropy,
             options,
             host_name: host_name.into(),
+            snapshot: None,
             version_settings: Arc::new(VersionSettings::new(writer_name)),
             uses_read_leases: AtomicBool::new(false),
             start_time: Instant::now(),
@@ -148,6 +152,18 @@ impl Client {
             reported_quarantines: Mutex::default(),
             server_statuses,
         }))
+    }
+
+    /// Like [`Client::open_snapshot`], for a `snapshot` of the pool's catalog.
+    pub fn to_snapshot_client(&self, snapshot: Snapshot) -> Self {
+        let ClientState { pool, entropy, options, host_name, cache, observer, .. } = &*self.0;
+        let mut client =
+            Self::with_host_name(pool.clone(), entropy.clone(), options.clone(), host_name);
+        let live_client = self.get_live_client().unwrap_or(self).clone();
+        let state = Arc::get_mut(&mut client.0).expect("the client has no clone yet");
+        (state.snapshot, state.cache, state.observer) =
+            (Some((Arc::new(snapshot), live_client)), cache.clone(), observer.clone());
+        client
     }
 
     /// Sets whether reads of bytes use cache leases, as on a handle from [`File::to_cached`]. Call it
@@ -201,9 +217,9 @@ impl Client {
                 let timer = self.0.observer.start_timer();
                 let located =
                     RemoteFile::locate(&self.0.pool, &self.0.entropy, file_id, deadline).await;
-                self.register_file(
-                    timer.record_result(Operation::Locate, located.map_err(Error::from))?,
-                )
+                let remote =
+                    timer.record_result(Operation::Locate, located.map_err(Error::from))?;
+                self.register_file(self.apply_snapshot(remote).await?)
             }
         };
         Ok(File::new(shared, capability.clone()))
@@ -244,6 +260,7 @@ impl Client {
                 self.0.host_name.clone(),
             )),
             lease_slot: LeaseSlot::default(),
+            snapshot: self.0.snapshot.as_ref().map(|(snapshot, _)| snapshot.clone()),
             uses_read_leases: self.0.uses_read_leases.load(Ordering::Relaxed),
             cache: self.0.cache.clone(),
             asks_spare_share: self.0.asks_spare_share.clone(),

@@ -159,6 +159,18 @@ pub enum Error {
          issued with --read-history"
     )]
     HistoryForbidden,
+    /// The grid has no such snapshot.
+    #[error("the snapshot {name:?} does not exist, or has been deleted")]
+    SnapshotNotFound {
+        /// The snapshot's name.
+        name: String,
+    },
+    /// The file was created after the snapshot.
+    #[error("the file is not in the snapshot {name:?}: it was created later")]
+    NotInSnapshot {
+        /// The snapshot's name.
+        name: String,
+    },
     /// The capability names the file, but its read key is not the file's.
     #[error("wrong key: the capability's read key does not decrypt this file")]
     WrongKey,

@@ -305,7 +305,8 @@ impl File {
     }
 
     pub(crate) fn get_write_key(&self) -> Result<&WriteKey> {
-        self.capability.get_write_key().ok_or(Error::PermissionDenied { required: "write" })
+        let key = self.capability.get_write_key().filter(|_| self.shared.snapshot.is_none());
+        key.ok_or(Error::PermissionDenied { required: "write" })
     }
 
     pub(crate) fn get_writer(&self) -> Result<&Arc<Writer>> {

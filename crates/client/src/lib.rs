@@ -52,6 +52,7 @@ mod resolve;
 mod salvage;
 mod server_status;
 mod server_time;
+mod snapshots;
 mod stream;
 mod tree_level;
 mod versions;
@@ -77,6 +78,8 @@ pub use tree_level::TreeLevel;
 pub use truckee_format::{
     Capability, Encoding, FileId, MAX_FILE_BYTES, MAX_METADATA_BYTES, ShareIndex, Version,
 };
-pub use truckee_protocol::{CACHE_LEASE_TERM, LEASE_LIFETIME, LeaseMode, LockedRanges};
+pub use truckee_protocol::{
+    CACHE_LEASE_TERM, Catalog, LEASE_LIFETIME, LeaseMode, LockedRanges, Snapshot,
+};
 pub use truckee_quorum::Unavailable;
 pub use versions::{DEFAULT_VERSION_RETENTION, MAX_WHOLE_REPLACEMENTS, RetainedVersion};

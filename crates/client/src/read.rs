@@ -198,7 +198,9 @@ impl File {
 
     /// Returns a reader of the newest version that this client has seen, with no round trip.
     pub fn get_newest_view(&self) -> Option<VersionView> {
-        self.build_view(require_version(self.shared.remote.get_highest_root()).ok()?).ok()
+        let remote = &self.shared.remote;
+        let root = remote.get_snapshot_root().cloned().or_else(|| remote.get_highest_root());
+        self.build_view(require_version(root).ok()?).ok()
     }
 
     /// Pins the latest version, so that it stays readable however the file changes.
@@ -207,6 +209,9 @@ impl File {
         loop {
             let root = self.fetch_root_until(deadline).await?;
             let view = self.build_view(root.clone())?;
+            if !view.needs_pin() {
+                return Ok(view.request_pin());
+            }
             match VersionPin::acquire(remote, &root, deadline).await {
                 Ok(pin) => {
                     return Ok(PinnedReader { view, pin: Some(Arc::new(pin)) });
@@ -223,7 +228,24 @@ impl File {
     }
 
     pub(crate) fn build_source(&self, root: &Arc<SignedRoot>, lane: Lane) -> TreeSource {
-        TreeSource::from_root(Some(root), lane, self.shared.timeout)
+        self.build_snapshot_source(root, lane)
+            .unwrap_or_else(|| TreeSource::from_root(Some(root), lane, self.shared.timeout))
+    }
+
+    /// Describes the version with `root`, which the list of `listing_root` retains.
+    pub(crate) fn build_retained_source(
+        &self,
+        root: &Arc<SignedRoot>,
+        listing_root: &Arc<SignedRoot>,
+        lane: Lane,
+    ) -> TreeSource {
+        TreeSource {
+            writer_key: self
+                .get_capability()
+                .get_write_key()
+                .map(|key| key.get_signing_key().clone()),
+            ..TreeSource::from_retained(root, listing_root, lane, self.shared.timeout)
+        }
     }
 
     pub(crate) fn get_range_reader(&self) -> Result<RangeReader<'_>> {
@@ -320,11 +342,12 @@ impl VersionView {
         let Some(listing_root) = &self.listing_root else {
             return self.file.build_source(&self.root, lane);
         };
-        let write_key = self.file.get_capability().get_write_key();
-        TreeSource {
-            writer_key: write_key.map(|key| key.get_signing_key().clone()),
-            ..TreeSource::from_retained(&self.root, listing_root, lane, self.file.shared.timeout)
-        }
+        self.file.build_retained_source(&self.root, listing_root, lane)
+    }
+
+    /// Returns whether servers free the version once another replaces it.
+    fn needs_pin(&self) -> bool {
+        self.listing_root.is_none() && self.file.shared.snapshot.is_none()
     }
 
     /// Fails if the servers refuse this retained version to a client without the write key.
@@ -363,7 +386,7 @@ impl VersionView {
     /// is the latest or just replaced; otherwise the reads of the result fail as unavailable.
     pub fn request_pin(&self) -> PinnedReader {
         let request_pin = || Arc::new(VersionPin::request(&self.file.shared.remote, &self.root));
-        PinnedReader { view: self.clone(), pin: self.listing_root.is_none().then(request_pin) }
+        PinnedReader { view: self.clone(), pin: self.needs_pin().then(request_pin) }
     }
 
     /// Returns whether `other`, a version of the same file, has the same data in `bytes`.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::{Instant, sleep};
-use truckee_client::{Edit, Error as ClientError, File, Result as ClientResult, Version};
+use truckee_client::{Client, Edit, Error as ClientError, File, Result as ClientResult, Version};
 use truckee_format::{ReadKey, encode_to_vec};
 
 use crate::entry::{Sealer, StoredEntry};
@@ -89,8 +89,16 @@ impl StoredDecision {
 
     /// Returns `None` if the grid authority has deleted the file, which aborts the transaction.
     pub(crate) async fn open_decision(&self, directory: &Directory) -> Result<Option<Decision>> {
+        self.open_decision_with(directory, directory.directories.get_client()).await
+    }
+
+    pub(crate) async fn open_decision_with(
+        &self,
+        directory: &Directory,
+        client: &Client,
+    ) -> Result<Option<Decision>> {
         let capability = self.link.get_capability(directory.get_sealer().ok())?;
-        match directory.directories.get_client().open_file(&capability).await {
+        match client.open_file(&capability).await {
             Err(ClientError::Deleted) => Ok(None),
             file => Ok(Some(Decision {
                 id: self.id,

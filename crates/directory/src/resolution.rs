@@ -115,6 +115,11 @@ impl Directory {
         mode: ReadMode,
     ) -> Result<(TransactionId, Option<Outcome>)> {
         match (blocking_intent, mode) {
+            (BlockingIntent::Intent { decision, .. }, _)
+                if let Some(live_client) = self.directories.get_client().get_live_client() =>
+            {
+                Ok((decision.id, Some(self.read_snapshot_outcome(&decision, live_client).await?)))
+            }
             (BlockingIntent::Intent { key, decision }, ReadMode::Committed) => {
                 let outcome = match decision.open_decision(self).await? {
                     Some(decision) => decision.read_outcome().await?,
@@ -138,7 +143,10 @@ impl Directory {
                 Ok((decision.id, Some(self.settle_intent(key, &decision, timeout).await?)))
             }
             (BlockingIntent::Marker { name, marker }, _) => {
-                if self.is_writable() && self.get_root().unseal_destination(&marker).is_some() {
+                if self.is_writable()
+                    && self.directories.get_client().get_snapshot().is_none()
+                    && self.get_root().unseal_destination(&marker).is_some()
+                {
                     self.settle_marker(&name, &marker, &self.get_root()).await?;
                 }
                 Ok((marker.move_id, Some(Outcome::Aborted)))

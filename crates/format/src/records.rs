@@ -348,6 +348,11 @@ impl Root {
             && check_limits(self.size, &self.metadata, self.extended_attribute_bytes).is_ok()
     }
 
+    /// Returns whether the snapshot with `serial` can show no later version.
+    pub fn is_final_in_snapshot(&self, serial: Stamp) -> bool {
+        self.deleted || self.stamp >= serial
+    }
+
     /// Returns whether the one-round rules decided the version.
     pub fn is_fast(&self) -> bool {
         self.kind == ProposalKind::Fast

@@ -42,6 +42,13 @@ pub struct StampRange {
     pub through: Stamp,
 }
 
+impl StampRange {
+    /// Returns whether the snapshot with `serial` shows the version.
+    pub fn contains(self, serial: Stamp) -> bool {
+        self.after < serial && serial <= self.through
+    }
+}
+
 /// One retained version. It has at least one of the reasons `automatic`, `name` and `stamps`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct RetainedEntry {
@@ -174,6 +181,11 @@ impl RetainedList {
     pub fn find_entry(&self, version: Version) -> Option<&RetainedEntry> {
         let index = self.entries.binary_search_by_key(&version, |entry| entry.version).ok()?;
         Some(&self.entries[index])
+    }
+
+    /// Returns the entry of the version that the snapshot with `serial` shows.
+    pub fn find_snapshot_entry(&self, serial: Stamp) -> Option<&RetainedEntry> {
+        self.entries.iter().find(|entry| entry.stamps.is_some_and(|range| range.contains(serial)))
     }
 
     /// Returns the digest that a root holds. That of the empty list is [`Hash::HOLE`].

@@ -55,7 +55,7 @@ impl Manager {
         }))
     }
 
-    /// Probes, scans, repairs and audits until the future is dropped. Call it once.
+    /// Probes, scans, repairs, audits and creates scheduled snapshots until the future is dropped. Call it once.
     pub async fn run(&self) -> Infallible {
         self.probe_grid(true).await;
         // The first exchange only restored the quarantines.
@@ -65,8 +65,9 @@ impl Manager {
             self.run_scans().boxed(),
             self.run_repairs().boxed(),
             self.run_audits().boxed(),
+            self.run_snapshot_schedule().boxed(),
         ];
-        FuturesUnordered::from_iter(loops).next().await.expect("there are four loops")
+        FuturesUnordered::from_iter(loops).next().await.expect("the list of loops is not empty")
     }
 
     /// Probes and scans the grid once, changes no file, and returns its status.

@@ -52,8 +52,11 @@ impl AcceptorReport {
 
     /// Returns whether the share has the blocks of `root`, or of a later version.
     pub fn stores_version(&self, root: &SignedRoot) -> bool {
-        let holds_body = self.accepted.iter().any(|held| held.body.write_id == root.write_id);
-        self.applied_version >= root.version || (holds_body && !self.lacks_blocks)
+        // A restamped body keeps its write id.
+        let is_body =
+            |held: &Arc<SignedProposal>| held.body.compute_digest() == root.proposal_digest;
+        self.applied_version >= root.version
+            || (!self.lacks_blocks && self.accepted.iter().any(is_body))
     }
 
     /// Returns the highest ballot under which the share holds its proposal.

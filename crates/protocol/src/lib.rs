@@ -33,6 +33,7 @@ mod request_cost;
 mod retention;
 mod roster;
 mod selection;
+mod snapshot;
 mod sync;
 mod takeover;
 mod tombstone;
@@ -70,7 +71,7 @@ pub use position::{
 };
 pub use priority::Priority;
 pub use probe_padding::{PROBE_PADDING_BYTES, ProbePadding};
-pub use quorums::{QuorumError, Quorums, ShareSet, count_rack_sizes};
+pub use quorums::{CatalogQuorums, QuorumError, Quorums, ShareSet, count_rack_sizes};
 pub use refusal::Refusal;
 pub use register::{
     ManagerBallot, PlacementProposal, PlacementRegister, SignedManagerBallot,
@@ -83,6 +84,7 @@ pub use roster::{
     SignedRoster, VerifiedRoster,
 };
 pub use selection::{rank_servers, select_servers};
+pub use snapshot::*;
 pub use sync::{SyncRound, SyncState, SyncStep};
 pub use takeover::{Takeover, TakeoverStep};
 pub use tombstone::{SignedTombstone, Tombstone};

@@ -89,6 +89,8 @@ pub enum Request {
     MarkEmptyServers(Vec<ServerId>),
     /// Asks for [`Reply::PaddedStatus`].
     GetPaddedStatus(crate::ProbePadding),
+    /// Votes on the snapshot catalog, and asks for [`Reply::Catalog`]. Only a manager may.
+    Catalog(crate::CatalogRequest),
 }
 
 impl Request {
@@ -414,6 +416,8 @@ pub enum Reply {
     PaddedStatus(ServerStatus, crate::ProbePadding),
     /// Answers a commit with the share's evidence that the root is final already.
     Final(crate::Finality),
+    /// The server's durable votes on the snapshot catalog.
+    Catalog(crate::CatalogReply),
 }
 
 /// The hashes that turn a parent's tree root into that of its child.

@@ -294,3 +294,31 @@ impl Quorums {
                 && self.is_recovery_quorum(encoding, voters.union(abstainers), live))
     }
 }
+
+/// The quorums of the snapshot catalog, among all servers that the roster does not mark lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CatalogQuorums {
+    /// The servers that decide and store a catalog.
+    pub write: usize,
+    /// The servers that include an honest one of each write quorum.
+    pub read: usize,
+}
+
+impl CatalogQuorums {
+    /// The lying servers that every grid tolerates. One of many racks tolerates about a third of its servers
+    /// in a decision.
+    pub const LIAR_COUNT: usize = 2;
+
+    /// Computes the quorums for servers in `racks`, which has one label for each server.
+    pub fn compute<'a>(racks: impl IntoIterator<Item = &'a str>) -> Self {
+        let rack_sizes = count_rack_sizes(racks);
+        let total: usize = rack_sizes.iter().sum();
+        let fault_count = rack_sizes.iter().take(2).sum::<usize>() + Self::LIAR_COUNT;
+        // Two write quorums have an honest server in common, and a read quorum outlasts two racks.
+        let min_write = (total + Self::LIAR_COUNT + 1).div_ceil(2).max(fault_count + 1);
+        // Two thirds overlap in a third of the grid, unless two racks and the liars would then block them.
+        let preferred_write = (2 * total).div_ceil(3).min(total.saturating_sub(fault_count));
+        let write = min_write.max(preferred_write).min(total).max(1);
+        Self { write, read: (total.saturating_sub(write) + Self::LIAR_COUNT + 1).min(write) }
+    }
+}

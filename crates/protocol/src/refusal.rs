@@ -102,6 +102,9 @@ pub enum Refusal {
         /// Whether the list still names it.
         is_expired: bool,
     },
+    /// The server knows a snapshot that would show the new body. Its catalog precedes this refusal.
+    #[error("has a snapshot that this client does not know; if that persists, start a manager")]
+    StaleStamp,
 }
 
 pub(crate) fn escape_text(text: &str) -> String {

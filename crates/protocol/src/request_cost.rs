@@ -46,6 +46,7 @@ impl Request {
             | Self::KeepPosition { .. }
             | Self::GetSyncStatus(_)
             | Self::TrustDisk
+            | Self::Catalog(_)
             | Self::ReleaseCacheLease(..)
             | Self::GetHealth => 0,
         }

@@ -3,6 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{Encoding, MAX_RETAINED_VERSIONS, RetainedList, Version};
 
+use crate::Catalog;
+
 /// The state of one share's copy of a listed version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum CopyState {
@@ -23,7 +25,7 @@ pub struct RetentionReport {
     pub stored_versions: Vec<Version>,
     /// The listed versions that it has yet to fetch or heal. One that it has freed as expired is not here.
     pub missing_versions: Vec<Version>,
-    /// The listed versions whose expiry has passed by its own clock.
+    /// The listed versions that have no reason left, by its own clock and its snapshot catalog.
     pub expired_versions: Vec<Version>,
     /// The missing versions with a range of which it has found fewer than k intact copies in the grid.
     /// It stores their other ranges.
@@ -31,9 +33,10 @@ pub struct RetentionReport {
 }
 
 impl RetentionReport {
-    /// Describes the versions in `list` at the time `unix_ms`.
+    /// Describes the versions in `list` at the time `unix_ms`, on a server that has `catalog`.
     pub fn new(
         list: &RetainedList,
+        catalog: &Catalog,
         unix_ms: u64,
         get_state: impl Fn(Version) -> CopyState,
     ) -> Self {
@@ -49,7 +52,8 @@ impl RetentionReport {
                 }
                 CopyState::Expired => {}
             }
-            if entry.get_expiry_unix_ms().is_some_and(|expiry| expiry <= unix_ms) {
+            let expiry = catalog.prune_entry(entry).map_or(Some(0), |it| it.get_expiry_unix_ms());
+            if expiry.is_some_and(|expiry| expiry <= unix_ms) {
                 report.expired_versions.push(version);
             }
         }

@@ -38,6 +38,9 @@ impl RemoteFile {
         query: Option<RangeQuery>,
         deadline: Instant,
     ) -> Result<LatestRead, Unavailable> {
+        if let Some(root) = self.get_snapshot_root() {
+            return Ok(LatestRead { root: Some(root.clone()), collector: None });
+        }
         let range = find_uncached_range(query.as_ref());
         self.run_in_window(range, deadline, |it| self.share_freshness_round(query, it)).await
     }
@@ -86,27 +89,29 @@ impl RemoteFile {
     /// Learns the placement and the roots of a read quorum. It writes nothing back and waits for no
     /// pending proposal, so [`RemoteFile::get_highest_root`] is then only a lower bound.
     pub async fn refresh_highest_root(&self, deadline: Instant) -> Result<(), Unavailable> {
+        let start_time = self.get_pool().get_boot_time();
         while QuorumRead::new(self, None, ReadGoal::Roots, deadline)
             .collect_answers(deadline)
             .await?
             .is_none()
         {}
-        self.record_head_check();
+        self.record_head_check(start_time);
         self.check_fork()
     }
 
-    async fn run_freshness_round(
+    pub(crate) async fn run_freshness_round(
         &self,
         query: Option<RangeQuery>,
         goal: ReadGoal,
         deadline: Instant,
     ) -> Result<LatestRead, Unavailable> {
         loop {
+            let start_time = self.get_pool().get_boot_time();
             if let Some(answers) = QuorumRead::new(self, query.as_ref(), goal, deadline)
                 .collect_answers(deadline)
                 .await?
             {
-                self.record_head_check();
+                self.record_head_check(start_time);
                 return self.conclude_read(answers, query, deadline).await;
             }
         }

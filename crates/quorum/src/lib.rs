@@ -5,6 +5,7 @@
 
 mod busy;
 mod cache_lease;
+mod catalog;
 mod collector;
 mod congestion;
 mod corroboration;
@@ -26,12 +27,14 @@ mod retained;
 mod round;
 mod segment_counts;
 mod shared_round;
+mod snapshot_read;
 mod storage;
 mod unavailable;
 mod walk;
 mod write_back;
 
 pub use busy::{MAX_BUSY_WAIT, PROPOSAL_STALL_TIMEOUT, STALL_TIMEOUT};
+pub use catalog::{GridRound, fetch_catalog};
 pub use collector::{RangeCollector, VerifiedRange, VerifiedRun};
 pub use corroboration::{audit_decision, corroborate_fork, corroborate_root};
 pub use fetch::{FetchError, TreeSource, apply_changes};

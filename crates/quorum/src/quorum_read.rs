@@ -38,6 +38,7 @@ pub(crate) struct QuorumRead<'a> {
     /// Shares omit a root that is not above this version.
     known_version: Version,
     compares_roots: bool,
+    reads_snapshot: bool,
     cache_lease: Option<CacheLeaseRequest>,
     own_proposal: Option<Arc<SignedProposal>>,
     is_active_writer: bool,
@@ -110,6 +111,7 @@ impl<'a> QuorumRead<'a> {
             spare_count,
             known_version,
             compares_roots,
+            reads_snapshot: matches!(goal, ReadGoal::Snapshot(_)),
             cache_lease: file.get_cache_lease_request(),
             own_proposal,
             is_active_writer,
@@ -161,6 +163,7 @@ impl<'a> QuorumRead<'a> {
                         ReaderEvent::Failure(index)
                     })
                 }
+                Event::Failed(index, Failure::Call(_)) => ReaderEvent::Unreachable(index),
                 Event::Failed(index, failure) => {
                     if matches!(failure, Failure::Refused(_) | Failure::Uncorroborated) {
                         self.useless_shares.insert(index);
@@ -191,6 +194,7 @@ impl<'a> QuorumRead<'a> {
                         omissions: if needs_data { omissions } else { Omissions::default() },
                         awaited_version,
                         cache_lease: self.cache_lease,
+                        needs_durable_catalog: self.reads_snapshot,
                         ..HeadRequest::default()
                     };
                     prover_count = prover_count.saturating_sub(needs_data.into());

@@ -9,8 +9,8 @@ use truckee_format::{
     Encoding, Entropy, FileId, SegmentCodec, SignedBallot, SignedProposal, SignedRoot, Version,
 };
 use truckee_protocol::{
-    AcceptorReport, BootTime, FileRequest, Fork, Placement, Request, ShareSet, SignedPlacement,
-    get_root_version, is_valid_proposal,
+    AcceptorReport, BootTime, FileRequest, Fork, Placement, Request, STAMP_WINDOW, ShareSet,
+    SignedPlacement, get_root_version, is_valid_proposal,
 };
 use truckee_transport::{Lane, Pool};
 
@@ -43,6 +43,7 @@ pub(crate) struct Shared {
     pub(crate) cache_lease: OnceLock<CacheLeaseSlot>,
     pub(crate) read_window: ReadWindow,
     pub(crate) fork: OnceLock<Fork>,
+    pub(crate) snapshot_root: OnceLock<Arc<SignedRoot>>,
 }
 
 pub(crate) struct State {
@@ -68,6 +69,8 @@ pub(crate) struct State {
     pub(crate) last_root_comparison: Option<Instant>,
     /// When a quorum last confirmed `highest_root`, or the handle was built.
     head_check_time: BootTime,
+    /// The latest start of such a round. Its replies have delivered any earlier snapshot catalog.
+    round_start_time: BootTime,
 }
 
 impl RemoteFile {
@@ -97,12 +100,14 @@ impl RemoteFile {
                 lookup: LookupState::default(),
                 last_root_comparison: None,
                 head_check_time,
+                round_start_time: head_check_time,
             }),
             confirmation: Notify::new(),
             rounds: SharedRounds::default(),
             cache_lease: OnceLock::new(),
             read_window: ReadWindow::default(),
             fork: OnceLock::new(),
+            snapshot_root: OnceLock::new(),
         }))
     }
 
@@ -112,8 +117,17 @@ impl RemoteFile {
     }
 
     /// Records that a quorum has just reported its roots, or accepted a successor of the highest one.
-    pub fn record_head_check(&self) {
-        self.0.state.lock().head_check_time = self.0.pool.get_boot_time();
+    /// No request of that round was sent before `start_time`.
+    pub fn record_head_check(&self, start_time: BootTime) {
+        let mut state = self.0.state.lock();
+        state.head_check_time = self.0.pool.get_boot_time();
+        state.round_start_time = state.round_start_time.max(start_time);
+    }
+
+    /// Returns whether a successful round has started within [`STAMP_WINDOW`], so that the process
+    /// knows every snapshot whose creation has returned.
+    pub fn has_recent_round(&self) -> bool {
+        self.0.pool.get_boot_time() <= self.0.state.lock().round_start_time + STAMP_WINDOW
     }
 
     /// Returns the time since [`Self::record_head_check`], including any suspend.
@@ -194,6 +208,7 @@ impl RemoteFile {
         if self.compare_root(root) && root.is_certified() {
             return false;
         }
+        self.0.pool.get_catalog_cell().observe_stamp(root.stamp);
         let mut state = self.0.state.lock();
         if root.outranks_root(state.highest_root.as_deref()) {
             state.highest_root = Some(root.clone());

@@ -26,6 +26,7 @@ mod rollback;
 mod scheduler;
 mod server;
 mod share_host;
+mod snapshots;
 mod space_refusals;
 
 pub use error::ServerError;

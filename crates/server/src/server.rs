@@ -33,6 +33,7 @@ use crate::rollback::{
 };
 use crate::scheduler::Scheduler;
 use crate::share_host::read_control;
+use crate::snapshots::Snapshots;
 use crate::{ServerError, ServerOptions};
 
 /// How long after it has lacked room a server can count as nearly full.
@@ -70,6 +71,7 @@ pub struct Server {
     pub(crate) repair_queue: mpsc::Sender<Arc<HostedShare>>,
     pub(crate) retained_repairs: RetainedRepairs,
     pub(crate) announcements: Announcements,
+    pub(crate) snapshots: Snapshots,
     /// When a request last lacked room.
     last_full_time: Mutex<Option<Instant>>,
     pub(crate) leases: Leases,
@@ -125,6 +127,7 @@ impl Server {
             watch_list: WatchList::default(),
             disk_watchdog: DiskWatchdog::new(disk.clone()),
             announcements: Announcements::open(disk.clone())?,
+            snapshots: Snapshots::open(disk.clone(), pool.get_catalog_cell())?,
             last_full_time: Mutex::default(),
             read_quorums: ReadQuorums::open(disk.clone(), &witness_table)?,
             witness_table,
@@ -170,7 +173,7 @@ impl Server {
     pub async fn run(&self) -> ServerError {
         let receiver = self.repair_receiver.lock().take().expect("run is called once");
         let background = async {
-            tokio::join!(biased; repair::run_repairs(self, receiver), self.retained_repairs.run_tasks(self), repair::run_sweeps(self), repair::run_scrubber(self), run_rollback_detection(self), run_recoveries(self), run_fork_checks(self), run_audits(self), self.disk_watchdog.watch_store(&self.store), self.announcements.run_saves(), self.run_quorum_reports(), self.run_lease_expiry());
+            tokio::join!(biased; repair::run_repairs(self, receiver), self.retained_repairs.run_tasks(self), repair::run_sweeps(self), repair::run_scrubber(self), run_rollback_detection(self), run_recoveries(self), run_fork_checks(self), run_audits(self), self.disk_watchdog.watch_store(&self.store), self.announcements.run_saves(), self.run_quorum_reports(), self.run_lease_expiry(), self.run_snapshot_tasks());
             std::future::pending().await
         };
         let requests = self.request_queues.run_tasks().then(|()| std::future::pending());

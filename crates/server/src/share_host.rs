@@ -7,7 +7,8 @@ use truckee_format::{
 };
 use truckee_protocol::machine::share::{Control, ReadGrant, ShareHost};
 use truckee_protocol::{
-    Acceptor, BootTime, CacheGrants, LeaseRecord, Refusal, RetentionReport, ServerId, SyncState,
+    Acceptor, BootTime, CacheGrants, Catalog, LeaseRecord, Refusal, RetentionReport, ServerId,
+    SyncState,
 };
 use truckee_store::{Share, StoreError};
 
@@ -109,12 +110,17 @@ impl ShareHost for LockedShare<'_> {
     fn build_retention_report(&self) -> RetentionReport {
         RetentionReport::new(
             self.get_retained_list(),
+            &self.get_catalog(),
             self.server.options.get_unix_ms(),
             |version| {
                 let stored = self.store.get_retained_state(version).expect("the version is listed");
                 self.state.retention.get_copy_state(version, stored)
             },
         )
+    }
+
+    fn get_catalog(&self) -> Arc<Catalog> {
+        self.server.pool.get_catalog_cell().get_catalog()
     }
 
     fn get_read_grant(&self) -> Option<ReadGrant> {
@@ -170,6 +176,9 @@ impl ShareHost for LockedShare<'_> {
                 .retained_repairs
                 .get_replaced_lists()
                 .insert_list(digest, self.store.get_retained_list().clone());
+        }
+        if applied_digest != Some(root.retained_digest) {
+            self.server.snapshots.retaining_shares.record_root(root);
         }
         let skips_versions = (self.store.get_applied_root())
             .is_some_and(|applied| !applied.deleted && root.version > applied.version.get_next());

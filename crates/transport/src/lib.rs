@@ -4,6 +4,7 @@
 //! simulator runs the same code as TLS does. `docs/transport.md` specifies the frames and limits.
 
 mod buffers;
+mod catalog_cell;
 mod link;
 #[cfg(feature = "memory-network")]
 mod memory;
@@ -13,6 +14,7 @@ mod serve;
 mod tls;
 mod wire;
 
+pub use catalog_cell::{CatalogCell, CatalogRejection};
 pub use link::{Link, Network, Stream};
 #[cfg(feature = "memory-network")]
 pub use memory::MemoryNetwork;

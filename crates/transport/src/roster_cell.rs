@@ -11,6 +11,7 @@ use tokio::sync::futures::OwnedNotified;
 use tokio::sync::{Notify, watch};
 use truckee_protocol::{RosterError, SignedRoster, VerifiedRoster};
 
+use crate::CatalogCell;
 use crate::wire::{Frame, encode_frame};
 
 /// A shared roster whose serial only increases.
@@ -26,6 +27,7 @@ struct Shared {
     changed: Arc<Notify>,
     /// A serial and its encoded frame, which all connections share.
     frame: Mutex<Option<(u64, Bytes)>>,
+    catalog: CatalogCell,
 }
 
 impl RosterCell {
@@ -37,12 +39,18 @@ impl RosterCell {
             roster: watch::Sender::new(Arc::new(roster)),
             changed: Arc::default(),
             frame: Mutex::default(),
+            catalog: CatalogCell::default(),
         }))
     }
 
     /// Returns the current roster.
     pub fn get(&self) -> Arc<VerifiedRoster> {
         self.0.roster.borrow().clone()
+    }
+
+    /// Returns the snapshot catalog, which travels on the same connections.
+    pub fn get_catalog_cell(&self) -> &CatalogCell {
+        &self.0.catalog
     }
 
     /// Returns the current roster's serial.

@@ -87,6 +87,12 @@ pub enum Milestone {
     RetainedVersionExpired,
     /// A former member freed a share that had a retained version.
     RetainedVersionReleased,
+    /// A writer proposed its write again with a higher stamp.
+    Restamp,
+    /// A snapshot read of the latest version was final.
+    FinalSnapshotRead,
+    /// A share freed a version of a deleted snapshot.
+    SnapshotVersionFreed,
 }
 
 impl Milestone {
@@ -97,6 +103,9 @@ impl Milestone {
             Self::RetainedVersionFetched
                 | Self::RetainedVersionExpired
                 | Self::RetainedVersionReleased
+                | Self::Restamp
+                | Self::FinalSnapshotRead
+                | Self::SnapshotVersionFreed
         )
     }
 

@@ -1,6 +1,6 @@
 //! Transfers of blocks. One succeeds if k shares hold them, and may fail at any time.
 
-use truckee_format::{ProposalBody, SignedRoot, WriteId};
+use truckee_format::{ProposalBody, SignedRoot, Stamp, WriteId};
 use truckee_protocol::machine::share::{MemoryShare, ShareHost};
 use truckee_protocol::{ShareSet, get_root_version};
 
@@ -12,14 +12,17 @@ use crate::records::{PlacementId, get_placement_id};
 use crate::state::State;
 use crate::transition::{Transition, require};
 
-pub(crate) fn holds_proposal(share: &MemoryShare, write_id: WriteId) -> bool {
-    share.accepted.as_ref().is_some_and(|held| held.body.write_id == write_id)
+pub(crate) fn holds_proposal(share: &MemoryShare, write_id: WriteId, stamp: Stamp) -> bool {
+    share
+        .accepted
+        .as_ref()
+        .is_some_and(|held| (held.body.write_id, held.body.stamp) == (write_id, stamp))
 }
 
 /// Returns whether `share` has the blocks of `root`, or of a later version.
 pub(crate) fn holds_version(share: &MemoryShare, root: &SignedRoot) -> bool {
     get_root_version(share.applied_root.as_ref()) >= root.version
-        || holds_proposal(share, root.write_id)
+        || holds_proposal(share, root.write_id, root.stamp)
 }
 
 impl Model {
@@ -58,7 +61,9 @@ impl Model {
         body: &ProposalBody,
     ) -> bool {
         body.discards_contents()
-            || self.has_suppliers(state, id, shares, |share| holds_proposal(share, body.write_id))
+            || self.has_suppliers(state, id, shares, |share| {
+                holds_proposal(share, body.write_id, body.stamp)
+            })
     }
 }
 

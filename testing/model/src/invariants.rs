@@ -38,6 +38,13 @@ pub enum Property {
     RejectionIsFinal,
     /// No version follows a deletion.
     DeletionIsFinal,
+    /// A snapshot shows each version that was visible when its creation began, and no write that began
+    /// after its creation returned.
+    SnapshotBounds,
+    /// A snapshot gains no version after a read in which silent members, holders and liars number at most f.
+    SnapshotIsFinal,
+    /// The list of each root that a snapshot does not show names the version that it shows.
+    SnapshotIsListed,
     /// An epoch has one placement.
     SinglePlacement,
     /// No audit of a retained vote raises the fork alarm.
@@ -58,7 +65,7 @@ type HolderPredicate = fn(&MemoryShare, &SignedRoot) -> bool;
 fn holds_exact_version(share: &MemoryShare, root: &SignedRoot) -> bool {
     get_root_version(share.applied_root.as_ref()) == root.version
         || share.pinned_parent == Some(root.version)
-        || holds_proposal(share, root.write_id)
+        || holds_proposal(share, root.write_id, root.stamp)
 }
 
 impl History {
@@ -86,10 +93,10 @@ impl History {
     fn check_roots(&self) -> Option<Property> {
         self.roots.iter().find_map(|root| {
             let mut others = self.roots.iter();
-            if others
-                .clone()
-                .any(|other| other.version == root.version && other.write_id != root.write_id)
-            {
+            if others.clone().any(|other| {
+                other.version == root.version
+                    && (other.write_id, other.stamp) != (root.write_id, root.stamp)
+            }) {
                 Some(Property::SingleWinner)
             } else if self.rejected_writes.contains(&root.write_id) {
                 Some(Property::RejectionIsFinal)
@@ -117,7 +124,7 @@ impl Model {
         if self.has_false_alarm(state) {
             return Some(Property::NoFalseAlarm);
         }
-        history.check_roots().or_else(|| {
+        history.check_roots().or_else(|| self.check_snapshots(state)).or_else(|| {
             let root = history.find_root(state.visibility.version)?;
             if history.placements.iter().any(|id| self.can_read_miss_root(state, *id, root)) {
                 return Some(state.visibility.property);

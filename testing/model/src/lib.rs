@@ -15,6 +15,7 @@
 
 mod audits;
 mod catalog;
+mod catalog_register;
 mod certificates;
 mod counterexample;
 mod coverage;
@@ -35,6 +36,7 @@ mod retention;
 mod run;
 mod scenario;
 mod servers;
+mod snapshots;
 mod state;
 mod step;
 mod symmetry;
@@ -44,6 +46,7 @@ mod transition;
 pub use catalog::exhaustive::{list_exhaustive_scenarios, list_large_exhaustive_scenarios};
 pub use catalog::mutated::build_mutated_scenario;
 pub use catalog::random::{RANDOM_FAMILIES, ScenarioBuilder, build_default_scenario};
+pub use catalog_register::{RegisterMutation, RegisterScenario};
 pub use counterexample::Counterexample;
 pub use coverage::{Coverage, Milestone};
 pub use exhaustive::explore_all_states;

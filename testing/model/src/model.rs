@@ -1,10 +1,11 @@
 //! The constants of one exploration: its servers, its placements and its caches.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, HashMap};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use truckee_format::{Encoding, ShareIndex, Version};
+use truckee_format::{Encoding, Hash, RetainedList, ShareIndex, Version};
 use truckee_protocol::{Epoch, Incarnation, Member, Placement, Quorums, ShareSet, SignedPlacement};
 
 use crate::drivers::Reaction;
@@ -37,6 +38,7 @@ pub(crate) struct Model {
     pub(crate) placements: Vec<CandidatePlacement>,
     pub(crate) answers: Cache<Answer>,
     pub(crate) reactions: Cache<Rc<Reaction>>,
+    pub(crate) retained_lists: RefCell<HashMap<Hash, Arc<RetainedList>>>,
 }
 
 impl Model {
@@ -51,6 +53,7 @@ impl Model {
             placements: Vec::new(),
             answers: Cache::new(is_exhaustive),
             reactions: Cache::new(is_exhaustive),
+            retained_lists: RefCell::default(),
         };
         let members =
             (0..).zip(racks).map(|(index, rack)| model.add_server(index, *rack)).collect();

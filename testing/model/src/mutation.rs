@@ -175,4 +175,26 @@ pub enum Mutation {
     ExpiryByOwnClock,
     /// A share frees a retained version by the clocks of over f peers, against its own.
     ExpiryByPeerClocks,
+    /// A share accepts a new body that its newest snapshot would show.
+    ShareAcceptsStaleBody,
+    /// A share refuses such a body even if a takeover must repeat it.
+    ShareRefusesRepeatedStaleBody,
+    /// A share accepts such a body in a recovery although at most f members hold it.
+    StaleRecoveryNeedsNoHolder,
+    /// A writer that finds its version free proposes its earlier body as a repeated one.
+    RetryKeepsStamp,
+    /// A writer raises the stamp without retaining the parent.
+    StampRetainsNothing,
+    /// The creation of a snapshot returns before any server has the catalog.
+    CreationSkipsServers,
+    /// It returns without waiting for the writers' next rounds.
+    CreationSkipsWait,
+    /// A sync or a handover does not learn the peers' catalog.
+    RepairSkipsCatalog,
+    /// A share answers a snapshot read without storing the catalog.
+    SnapshotReadSkipsCatalog,
+    /// A catalog below the upper stamp of an entry frees it.
+    OldCatalogFrees,
+    /// One deleted snapshot in the range of an entry frees it.
+    AnyDeletionFrees,
 }

@@ -17,6 +17,7 @@ use crate::drivers::{Channel, Process};
 use crate::model::Model;
 use crate::progress::check_progress;
 use crate::run::Run;
+use crate::snapshots::CatalogStep;
 use crate::state::{State, Task};
 use crate::step::{ServerStep, Step, TaskStep};
 use crate::{Counterexample, Coverage, Property, Scenario};
@@ -26,7 +27,7 @@ const BURSTS_PER_RUN: usize = 120;
 const MAX_IDLE_COUNT: usize = 6;
 const STALL_FACTOR: f64 = 1.0 / 128.0;
 const SEEDS_PER_BATCH: u64 = 64;
-const STEP_KIND_COUNT: usize = 24;
+const STEP_KIND_COUNT: usize = 28;
 /// Without a weight for pausing, a rare step would be certain whenever it is the only one.
 const PAUSE_WEIGHT: f64 = 1.0 / 4096.0;
 
@@ -60,6 +61,10 @@ fn classify_server_step(state: &State, step: ServerStep) -> StepKind {
     match step {
         ServerStep::CatchUp => (11, -6.0..3.0),
         ServerStep::FetchRetainedVersion => (23, -8.0..3.0),
+        ServerStep::Catalog(CatalogStep::SignCatalog) => (24, -5.0..3.0),
+        ServerStep::Catalog(CatalogStep::ReceiveCatalog) => (25, -6.0..4.0),
+        ServerStep::Catalog(CatalogStep::FinishCreation) => (26, -2.0..3.0),
+        ServerStep::Catalog(CatalogStep::FreeVersions) => (27, -4.0..1.0),
         ServerStep::ReceiveForgery(_) => (22, -4.0..1.0),
         ServerStep::Wipe => (12, -6.0..1.0),
         ServerStep::Die => (13, -5.0..2.0),

@@ -1,12 +1,12 @@
 //! Retained versions: the lists that writers propose, their transfers, and their durability.
 //!
-//! A root's metadata holds its list. That stands for the fetch of a list, which a digest verifies.
+//! The model keeps every proposed list by its digest. That stands for the fetch of a list, which a digest verifies.
 
 use std::sync::Arc;
 
 use truckee_format::{
-    AutomaticRetention, EncryptedMetadata, ProposalBody, RetainedEntry, RetainedList,
-    RetainedUpdate, SignedRoot, Version, encode_to_vec,
+    AutomaticRetention, ProposalBody, RetainedEntry, RetainedList, RetainedUpdate, SignedRoot,
+    Version,
 };
 use truckee_protocol::machine::share::{MemoryShare, ShareHost};
 use truckee_protocol::{CopyState, MembershipState, RetentionReport, ShareSet, get_root_version};
@@ -14,6 +14,7 @@ use truckee_protocol::{CopyState, MembershipState, RetentionReport, ShareSet, ge
 use crate::drivers::share::store_share;
 use crate::fetches::holds_proposal;
 use crate::model::Model;
+use crate::snapshots::get_catalog;
 use crate::state::{History, State};
 use crate::transition::{Transition, require};
 use crate::{Milestone, Mutation};
@@ -23,32 +24,10 @@ pub(crate) const EXPIRY_UNIX_MS: u64 = 1;
 /// Writers drop the oldest entry beyond this many.
 const MAX_ENTRY_COUNT: usize = 2;
 
-pub(crate) fn decode_list(root: &SignedRoot) -> Arc<RetainedList> {
-    if root.retained_digest.is_hole() {
-        return Arc::default();
-    }
-    borsh::from_slice(&root.metadata.0).expect("the metadata holds the list")
-}
-
-/// Returns `body` with `parent` added to its list.
-pub(crate) fn retain_parent(body: &ProposalBody, parent: &SignedRoot) -> ProposalBody {
-    let automatic = AutomaticRetention { expiry_unix_ms: EXPIRY_UNIX_MS, ..Default::default() };
-    let mut entries = decode_list(parent).get_entries().to_vec();
-    entries
-        .push(RetainedEntry { automatic: Some(automatic), ..RetainedEntry::from_root(parent, 0) });
-    entries.drain(..entries.len().saturating_sub(MAX_ENTRY_COUNT));
-    let list = RetainedList::new(entries).expect("the parent is the newest entry");
-    ProposalBody {
-        metadata: EncryptedMetadata(encode_to_vec(&list)),
-        retained: RetainedUpdate::Replaced(Arc::new(list)),
-        ..body.clone()
-    }
-}
-
 fn holds_retained_version(share: &MemoryShare, root: &SignedRoot) -> bool {
     get_root_version(share.applied_root.as_ref()) == root.version
         || share.retained_copies.get(&root.version) == Some(&CopyState::Stored)
-        || holds_proposal(share, root.write_id)
+        || holds_proposal(share, root.write_id, root.stamp)
 }
 
 impl History {
@@ -67,6 +46,32 @@ impl History {
 }
 
 impl Model {
+    pub(crate) fn get_retained_list(&self, root: &SignedRoot) -> Arc<RetainedList> {
+        match root.retained_digest.is_hole() {
+            true => Arc::default(),
+            false => self.retained_lists.borrow()[&root.retained_digest].clone(),
+        }
+    }
+
+    pub(crate) fn record_retained_list(&self, body: &ProposalBody) {
+        let entry = body.get_new_retained_list().map(|list| (list.compute_digest(), list.clone()));
+        self.retained_lists.borrow_mut().extend(entry);
+    }
+
+    /// Returns `body` with `parent` added to its list.
+    pub(crate) fn retain_parent(&self, body: &ProposalBody, parent: &SignedRoot) -> ProposalBody {
+        let automatic = AutomaticRetention { expiry_unix_ms: EXPIRY_UNIX_MS, ..Default::default() };
+        let mut entries = self.get_retained_list(parent).get_entries().to_vec();
+        entries.push(RetainedEntry {
+            automatic: Some(automatic),
+            ..RetainedEntry::from_root(parent, 0)
+        });
+        entries.iter_mut().rev().skip(MAX_ENTRY_COUNT).for_each(|entry| entry.automatic = None);
+        entries.retain(RetainedEntry::has_reason);
+        let list = RetainedList::new(entries).expect("the parent is the newest entry");
+        ProposalBody { retained: RetainedUpdate::Replaced(Arc::new(list)), ..body.clone() }
+    }
+
     pub(crate) fn get_unix_ms(&self, server: usize) -> u64 {
         if self.scenario.expired_clock_servers.contains(&server) { EXPIRY_UNIX_MS } else { 0 }
     }
@@ -81,10 +86,21 @@ impl Model {
         let required_count = self.compute_required_share_count(state, u8::MAX);
         let is_durable = |entry: &RetainedEntry| {
             let root = history.find_root(entry.version).expect("a parent has a root");
-            later_roots.clone().any(|later| decode_list(later).find_entry(entry.version).is_none())
+            later_roots
+                .clone()
+                .any(|later| self.get_retained_list(later).find_entry(entry.version).is_none())
                 || self.count_durable_shares(state, root, holds_retained_version) >= required_count
         };
-        honest_clocks.len() > 1 || decode_list(visible_root).get_entries().iter().all(is_durable)
+        let catalog = get_catalog(state.snapshots.latest_serial);
+        let has_ended = |entry: &RetainedEntry| {
+            catalog
+                .prune_entry(entry)
+                .is_none_or(|it| it.stamps.is_none() && honest_clocks.len() > 1)
+        };
+        self.get_retained_list(visible_root)
+            .get_entries()
+            .iter()
+            .all(|it| has_ended(it) || is_durable(it))
     }
 
     /// Replaces the data of `share` with that of `root`, as a catch-up does.
@@ -94,7 +110,7 @@ impl Model {
         share: &mut MemoryShare,
         root: &Arc<SignedRoot>,
     ) {
-        let list = decode_list(root);
+        let list = self.get_retained_list(root);
         let held_version = share.accepted.as_ref().map(|held| held.body.version);
         let held_version =
             held_version.filter(|_| !self.has_mutation(Mutation::CatchUpDropsAcceptedVersion));

@@ -89,6 +89,11 @@ pub struct Scenario {
     pub retains_versions: bool,
     /// The servers whose clocks are past the expiry of every retained version. Two honest ones end it.
     pub expired_clock_servers: Vec<usize>,
+    /// The number of snapshot catalogs: they create snapshot 1, create snapshot 2 and delete snapshot 1.
+    /// The last one that is created is *the scenario's snapshot*.
+    pub catalog_count: u8,
+    /// The number of reads of that snapshot.
+    pub snapshot_read_count: u8,
     /// The number of reads by one reader, which remembers nothing between them.
     pub read_count: u8,
     /// The number of reads by the first writer's client, which knows its own proposal and roots. If

@@ -1,5 +1,6 @@
 //! An honest server's log, the steps that it takes by itself, and its faults.
 
+use truckee_format::ProposalBody;
 use truckee_protocol::machine::share::{MemoryShare, ShareHost};
 use truckee_protocol::{FileRequest, Refusal, SyncState, get_root_version};
 
@@ -7,7 +8,7 @@ use crate::drivers::share::{Answer, StorageState, store_share};
 use crate::drivers::{Channel, Process};
 use crate::hashed::{Hashed, Message};
 use crate::model::Model;
-use crate::records::get_placement_id;
+use crate::records::{PlacementId, get_placement_id};
 use crate::state::{Node, State, Task};
 use crate::step::ServerStep;
 use crate::transition::{Transition, require};
@@ -21,6 +22,19 @@ impl Node {
 }
 
 impl Model {
+    /// Returns whether over f members of the placement `id` claim to hold `body`.
+    fn has_honest_holder(&self, state: &State, id: PlacementId, body: &ProposalBody) -> bool {
+        let do_liars_claim = !state.have_faults_stopped || self.scenario.has_false_holders;
+        let holders = self.select_members(id, |server| {
+            (self.servers[server].is_liar && do_liars_claim)
+                || state
+                    .get_share(server)
+                    .is_some_and(|it| it.build_acceptor_report().holds_body(body))
+        });
+        holders.count_shares() > self.encoding.tolerated_liars()
+            || self.has_mutation(Mutation::StaleRecoveryNeedsNoHolder)
+    }
+
     /// Returns the answer of the honest `server` to `request`, without changing `state`.
     pub(crate) fn answer_request(
         &self,
@@ -52,7 +66,11 @@ impl Model {
             }
             _ => false,
         };
-        let storage = StorageState { is_root_durable: node.is_root_durable(), has_blocks };
+        let has_honest_holder = matches!(request.get_content(), FileRequest::Recover(request)
+            if share.catalog.is_stale_body(&request.ballot.origin.body)
+                && self.has_honest_holder(state, id, &request.ballot.origin.body));
+        let storage =
+            StorageState { is_root_durable: node.is_root_durable(), has_blocks, has_honest_holder };
         self.compute_answer(server, share, request, storage)
     }
 }
@@ -107,6 +125,7 @@ impl Transition<'_> {
             ServerStep::CatchUp => self.catch_up(server)?,
             ServerStep::Reconnect => unreachable!("a server with a share is not silent"),
             ServerStep::FetchRetainedVersion => self.fetch_retained_version(server)?,
+            ServerStep::Catalog(step) => self.run_catalog_step(server, step)?,
             ServerStep::SyncLog => {
                 require(node.synced_share.is_some())?;
                 self.sync_log(server);

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use truckee_format::{SignedProposal, SignedRoot, Version, WriteId};
+use truckee_format::{SignedProposal, SignedRoot, Stamp, Version, WriteId};
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::share::MemoryShare;
 use truckee_protocol::{FileRequest, Incarnation, Response};
@@ -13,6 +13,7 @@ use crate::drivers::{Channel, Fetch, Process, Stimulus, share::store_share};
 use crate::hashed::{Hashed, Message};
 use crate::model::Model;
 use crate::records::PlacementId;
+use crate::snapshots::SnapshotHistory;
 
 /// One server. A liar has no share.
 #[derive(Clone, Default, Hash)]
@@ -71,6 +72,8 @@ pub(crate) struct Task {
     pub(crate) rounds: [Round; 2],
     pub(crate) timers: Vec<Timer>,
     pub(crate) fetch: Option<Hashed<Fetch>>,
+    /// The serial of a writer's snapshot catalog.
+    pub(crate) catalog_serial: Stamp,
     /// An earlier `process` that names no server, and the stimuli since. `symmetry` replays them.
     pub(crate) trace: (Hashed<Process>, Vec<Stimulus>),
 }
@@ -86,6 +89,7 @@ impl Task {
             rounds,
             timers,
             fetch,
+            catalog_serial: Stamp(0),
         })
     }
 
@@ -143,6 +147,7 @@ pub(crate) struct State {
     pub(crate) visibility: Visibility,
     /// The highest acknowledged version. Only a scenario with full disks tracks it.
     pub(crate) acknowledged_version: Version,
+    pub(crate) snapshots: SnapshotHistory,
     pub(crate) power_loss_count: u8,
     pub(crate) rollback_count: u8,
     /// Whether progress is being checked. Liars supply no blocks then.
@@ -167,6 +172,7 @@ impl State {
             history: Rc::new(History { placements: vec![0], ..History::default() }),
             visibility: Visibility { version: Version(0), property: Property::Freshness },
             acknowledged_version: Version(0),
+            snapshots: SnapshotHistory::default(),
             power_loss_count: 0,
             rollback_count: 0,
             have_faults_stopped: false,

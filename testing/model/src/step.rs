@@ -8,6 +8,7 @@ use crate::drivers::{Channel, Fetch, Process};
 use crate::liars::{EMPTY_LIE, Lie};
 use crate::model::Model;
 use crate::records::{PlacementId, build_server_id};
+use crate::snapshots::CatalogStep;
 use crate::state::{Node, State};
 
 /// One step of the task or the server with the given index.
@@ -53,6 +54,7 @@ pub(crate) enum ServerStep {
     ReceiveForgery(usize),
     CatchUp,
     FetchRetainedVersion,
+    Catalog(CatalogStep),
     SyncLog,
     /// Loses the share: an empty disk, an expired creation, or one that never arrived.
     Wipe,
@@ -127,6 +129,7 @@ impl Model {
             .into_iter()
             .filter_map(|(is_enabled, step)| is_enabled.then_some(step))
             .chain(forgeries)
+            .chain(self.list_catalog_steps(state).map(ServerStep::Catalog))
     }
 
     /// Lists a superset of the enabled steps of a task. The explorer replaces their empty lies.
@@ -177,6 +180,9 @@ impl Model {
         let has_proposal = || history.list_proposals().next().is_some();
         match process {
             Process::Writer(writer) if writer.can_start() => steps.push(TaskStep::Start),
+            Process::Reader(reader)
+                if reader.reads_snapshot
+                    && state.snapshots.latest_serial < self.get_snapshot_serial() => {}
             Process::Reader(reader) if reader.can_start() => {
                 // A read that begins before any proposal may return anything.
                 let is_useful =

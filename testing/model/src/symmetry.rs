@@ -32,13 +32,14 @@ impl Task {
 }
 
 fn permute_stimulus(stimulus: &Stimulus, permutation: &Permutation) -> Stimulus {
-    let Stimulus { input, sender, host, lost_servers } = stimulus.clone();
+    let Stimulus { input, sender, host, lost_servers, catalog_serial } = stimulus.clone();
     let lost_bits = (0..).zip(permutation).map(|(old, new)| (lost_servers >> old & 1) << new);
     Stimulus {
         input,
         sender: sender.map(|index| ShareIndex(permutation[index.as_usize()])),
         host: host.map(|(server, share)| (permutation[server].into(), share)),
         lost_servers: lost_bits.sum(),
+        catalog_serial,
     }
 }
 
@@ -103,7 +104,13 @@ impl<'a> Symmetry<'a> {
         order[..state.nodes.len()].iter().for_each(|server| state.nodes[*server].hash(&mut hasher));
         for task in &state.tasks {
             let server = task.server.map(|server| permutation[server]);
-            (self.compute_process_hash(task, &permutation), server, &task.timers, &task.fetch)
+            (
+                self.compute_process_hash(task, &permutation),
+                server,
+                &task.timers,
+                &task.fetch,
+                task.catalog_serial,
+            )
                 .hash(&mut hasher);
             for round in &task.rounds {
                 (round.placement, round.links.len()).hash(&mut hasher);
@@ -118,6 +125,7 @@ impl<'a> Symmetry<'a> {
         (
             state.visibility.version,
             state.acknowledged_version,
+            &state.snapshots,
             state.power_loss_count,
             state.rollback_count,
         )

@@ -111,7 +111,7 @@ impl Transition<'_> {
                 self.prepare_targets(current, manager.planned)?;
                 Input::StartMove(current)
             }
-            _ => Input::StartWrite,
+            _ => self.refresh_writer_catalog(task).map(|()| Input::StartWrite)?,
         })
     }
 
@@ -147,6 +147,9 @@ impl Transition<'_> {
         lie: Lie,
         delivers_refusal: bool,
     ) -> Option<()> {
+        if self.deliver_preceding_catalog(task_index, server).is_some() {
+            return Some(());
+        }
         let (task, index) = (&self.state.tasks[task_index], self.model.servers[server].index);
         let Answer { response, share } =
             self.model.answer_round(self.state, task.get_round(channel), server, lie)?;
@@ -160,7 +163,7 @@ impl Transition<'_> {
         let is_informative = matches!(
             (response.get_content(), &*task.process),
             (Ok(_), _)
-                | (Err(Refusal::Superseded(_)), Process::Writer(_))
+                | (Err(Refusal::Superseded(_) | Refusal::StaleStamp), Process::Writer(_))
                 | (Err(Refusal::DiskFull), Process::Writer(_) | Process::Recovery(_))
                 | (Err(Refusal::NoSuchShare), Process::Repair(_))
         );
@@ -179,6 +182,9 @@ impl Transition<'_> {
             && response.get_content().is_ok()
         {
             self.sync_before_reply(server, request.get_content());
+        }
+        if let Some(share) = self.state.get_share(server) {
+            self.raise_writer_serial(task_index, share.catalog.serial);
         }
         self.deliver_input(task_index, Input::Response(channel, response), Some(index));
         Some(())

@@ -84,6 +84,7 @@ impl Transition<'_> {
         let stimulus = Stimulus {
             input: Hashed::new(input),
             sender,
+            catalog_serial: task.catalog_serial,
             host: server.and_then(|server| Some((server, nodes[server].share.clone()?))),
             lost_servers: nodes.iter().rfold(0, |bits, node| bits << 1 | u32::from(node.is_lost)),
         };
@@ -167,6 +168,11 @@ impl Transition<'_> {
             Output::CheckRead { root, required, scope } => {
                 let violation = self.state.history.check_read(root.as_ref(), *required, *scope);
                 self.effects.violation = self.effects.violation.or(violation);
+            }
+            Output::CheckSnapshotRead(root) => self.record_snapshot_read(task_index, root.as_ref()),
+            Output::BeginWrite(write_id) => {
+                let snapshots = &mut self.state.snapshots;
+                snapshots.late_writes.extend(snapshots.is_created.then_some(*write_id));
             }
             Output::MarkVisible(visibility) => {
                 if visibility.version > self.state.visibility.version {

@@ -230,6 +230,15 @@ fn audits_raise_no_false_alarm() {
 }
 
 #[test]
+fn snapshots_show_one_listed_version() {
+    check_randomly(
+        "snapshots",
+        6000,
+        &[Restamp, FinalSnapshotRead, SnapshotVersionFreed, CertifiedRoot, Handover, FinalWrite],
+    );
+}
+
+#[test]
 fn legacy_proposals_keep_one_winner() {
     check_randomly(
         "legacy-proposals",

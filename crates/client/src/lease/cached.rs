@@ -57,7 +57,7 @@ impl File {
         scope: CacheScope,
         read: impl FnOnce() -> F,
     ) -> Result<LatestRead, Unavailable> {
-        if self.cache_scope < scope {
+        if self.cache_scope < scope || self.shared.snapshot.is_some() {
             return read().await;
         }
         self.shared.remote.read_cached(self.shared.identity.get_client_id(), read).await

@@ -54,6 +54,11 @@ impl HistoryCache {
         }
     }
 
+    /// Returns the newest known list.
+    pub(crate) fn get_newest_list(&self) -> Arc<RetainedList> {
+        self.list.lock().2.clone()
+    }
+
     /// Returns the list of `root`.
     pub(crate) async fn fetch_list(&self, root: &Arc<SignedRoot>) -> Result<Arc<RetainedList>> {
         let (_, digest, list) = self.list.lock().clone();

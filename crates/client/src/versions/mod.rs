@@ -50,7 +50,8 @@ fn convert_time(unix_ms: u64) -> SystemTime {
 }
 
 impl File {
-    /// Returns the retained versions, newest first. The latest version is not among them.
+    /// Returns the retained versions, newest first. The latest version is not among them, nor is one that
+    /// only a snapshot keeps.
     pub async fn list_versions(&self) -> Result<Vec<RetainedVersion>> {
         let open_name = |name: &Option<SealedName>| {
             let key_and_name = self.get_capability().get_read_key().zip(name.as_ref());
@@ -66,7 +67,12 @@ impl File {
                 name: open_name(&entry.name)?,
             })
         };
-        self.fetch_listing().await?.entries.iter().rev().map(describe_entry).collect()
+        let mut entries = self.fetch_listing().await?.entries;
+        entries.retain_mut(|entry| {
+            entry.stamps = None;
+            entry.has_reason()
+        });
+        entries.iter().rev().map(describe_entry).collect()
     }
 
     /// Returns a reader of `version`, which is retained or the latest.
@@ -223,6 +229,9 @@ impl File {
         let forbidden_count = count_refusals(|it| matches!(it, Refusal::Forbidden));
         if forbidden_count > self.get_encoding().tolerated_liars() {
             return Error::HistoryForbidden;
+        }
+        if self.shared.snapshot.is_some() {
+            return self.check_snapshot_exists().err().unwrap_or(error);
         }
         let is_absent =
             |it: &Refusal| matches!(it, Refusal::NotRetained { .. } | Refusal::NoSuchShare);

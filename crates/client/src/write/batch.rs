@@ -275,8 +275,9 @@ impl<'a> Batch<'a> {
         if self.has_steps() {
             self.driver.host.authorship.record_commit(head, body, &root);
         }
-        body.get_new_retained_list()
-            .inspect(|list| self.context.history.remember_list(&root, list));
+        if head.is_some_and(|head| head.retained_digest != root.retained_digest) {
+            self.context.history.remember_list(&root, &self.driver.host.last_list);
+        }
         let retained_version = head.filter(|_| body.retains_parent()).map(|head| head.version);
         let callers = self.edits.drain(..).map(|queued| queued.sender).zip(sizes).collect();
         let has_full_servers = self.driver.has_full_servers();
@@ -293,8 +294,8 @@ impl<'a> Batch<'a> {
     /// it may have reported space since.
     async fn handle_own_empty_version(&mut self, write: &Write) -> Result<()> {
         self.check_admission(write)?;
-        let (digest, placement) =
-            (write.body.compute_digest(), self.context.remote.get_placement());
+        let body = self.driver.host.own_proposal.as_ref().map_or(&write.body, |own| &own.body);
+        let (digest, placement) = (body.compute_digest(), self.context.remote.get_placement());
         if self.driver.host.empty_bodies.iter().any(|body| body.is_withdrawal_of(&digest)) {
             let full_count = placement.members.len() - usize::from(placement.quorums.write) + 1;
             return Err(Error::DiskFull { full_count });

@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use truckee_format::{
-    BallotRecord, Change, EncryptedMetadata, Hash, ProposalBody, ProposalKind, Root, SealedName,
-    Signable, Signed, SignedRoot, WriteId, WriteKey, list_siblings,
+    BallotRecord, Change, EncryptedMetadata, Hash, ProposalBody, ProposalKind, RetainedList, Root,
+    SealedName, Signable, Signed, SignedProposal, SignedRoot, WriteId, WriteKey, list_siblings,
 };
-use truckee_protocol::machine::writer::WriterHost;
-use truckee_protocol::{ClientId, Placement, Priority, ShareSet, SignedPlacement, TreeProof};
+use truckee_protocol::machine::writer::{RecordSource, WriterHost};
+use truckee_protocol::{
+    ClientId, Placement, Priority, ShareSet, SignedPlacement, Stamper, TreeProof,
+};
 use truckee_quorum::{RemoteFile, Unavailable};
 
 use super::VersionPrecondition;
@@ -64,7 +66,7 @@ impl WriteContext {
     }
 
     pub(super) fn has_old_head(&self) -> bool {
-        self.remote.get_head_age() > MAX_HEAD_AGE
+        self.remote.get_head_age() > MAX_HEAD_AGE || !self.remote.has_recent_round()
     }
 
     /// Learns the highest root if the session's head is not recent. Only the root of a proposal's
@@ -112,6 +114,10 @@ pub(super) struct Host {
     pub(super) uses_reserve: bool,
     /// The empty bodies that this writer has generated for the latest such version.
     pub(super) empty_bodies: Vec<ProposalBody>,
+    /// The last proposal of one of its writes, whose body the machine may have stamped.
+    pub(super) own_proposal: Option<Arc<SignedProposal>>,
+    /// The retained list that the machine last fetched or proposed.
+    pub(super) last_list: Arc<RetainedList>,
     /// The tree root that was last proved, with its changes and their siblings.
     proved_tree: Option<(Hash, Vec<Change>, Vec<Hash>)>,
 }
@@ -126,7 +132,23 @@ impl Host {
             has_nearly_full_servers: false,
             uses_reserve: false,
             empty_bodies: Vec::new(),
+            own_proposal: None,
+            last_list: Arc::default(),
             proved_tree: None,
+        }
+    }
+
+    /// Records a `proposal` that is about to leave with `records`.
+    pub(super) fn record_proposal(
+        &mut self,
+        proposal: &Arc<SignedProposal>,
+        records: RecordSource,
+    ) {
+        if records == RecordSource::Own {
+            self.own_proposal = Some(proposal.clone());
+        }
+        if let Some(list) = proposal.body.get_new_retained_list() {
+            self.last_list = list.clone();
         }
     }
 
@@ -159,6 +181,16 @@ impl WriterHost for Host {
         self.context.remote.get_highest_root()
     }
 
+    fn get_stamper(&self) -> Stamper {
+        self.context.remote.get_pool().get_catalog_cell().get_stamper()
+    }
+
+    fn find_retained_list(&self, root: &SignedRoot) -> Option<Arc<RetainedList>> {
+        let lists =
+            [Arc::default(), self.context.history.get_newest_list(), self.last_list.clone()];
+        lists.into_iter().find(|list| list.compute_digest() == root.retained_digest)
+    }
+
     fn generate_ballot(&mut self, counter: u64, is_lease_exempt: bool) -> BallotRecord {
         let WriteContext { remote, identity, .. } = &*self.context;
         let client_id =
@@ -170,7 +202,7 @@ impl WriterHost for Host {
         BallotRecord { ballot, priority: priority.to_ballot_priority() }
     }
 
-    fn is_fenced(&self, proposal: &truckee_format::SignedProposal) -> bool {
+    fn is_fenced(&self, proposal: &SignedProposal) -> bool {
         let identity = &self.context.identity;
         proposal.body.version > identity.get_fence_version()
             && ClientId::from_ballot(&proposal.ballot) != identity.get_client_id()

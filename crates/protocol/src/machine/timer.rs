@@ -41,6 +41,8 @@ pub enum Timer {
     PendingProposal,
     /// A reader's pause before it asks a share for that root again.
     RootPoll,
+    /// A snapshot read's wait for further members, while over f have not answered.
+    SnapshotStraggler,
 
     /// The longest that a share delays a read that awaits a root.
     RootWait,
@@ -87,6 +89,7 @@ impl Timer {
 
             Self::PendingProposal => 2 * hedge_delay,
             Self::RootPoll => Duration::from_millis(5),
+            Self::SnapshotStraggler => Duration::from_millis(500),
 
             Self::RootWait => Duration::from_millis(500),
 

@@ -27,7 +27,7 @@ use schedule::LargePasses;
 pub(crate) use schedule::RepairLimits;
 pub(crate) use scrub::run_scrubber;
 pub(crate) use space::SpaceShortage;
-pub(crate) use sweep::run_sweeps;
+pub(crate) use sweep::{list_file_ids, run_sweeps};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 use truckee_format::{ShareIndex, SignedRoot, Version};

@@ -27,7 +27,7 @@ const FIRST_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_TRACKED_SHARES: usize = 16384;
 
 /// Yields the identifier of each stored share, a page at a time.
-pub(super) fn list_file_ids(server: &Server, after: Option<FileId>) -> impl Stream<Item = FileId> {
+pub(crate) fn list_file_ids(server: &Server, after: Option<FileId>) -> impl Stream<Item = FileId> {
     let pages = stream::unfold(after, move |after| async move {
         tokio::task::yield_now().await;
         let page = server

@@ -7,7 +7,7 @@ use tokio::time::timeout;
 use truckee_format::RangeData;
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::share::{ReadAccess, ShareHost};
-use truckee_protocol::{HeadReply, HeadRequest, Reply, Response, get_root_version};
+use truckee_protocol::{HeadReply, HeadRequest, Refusal, Reply, Response, get_root_version};
 use truckee_transport::Caller;
 
 use super::{Answer, Answered, DelayedRequest};
@@ -41,6 +41,9 @@ impl LockedShare<'_> {
     /// Needs no sync: a root or a proposal that a crash takes back is still authentic evidence.
     fn read_head(&mut self, request: &HeadRequest, grants_cache_lease: bool) -> Answered {
         let access = self.get_machine().check_read(request.epoch)?;
+        if request.needs_durable_catalog && !self.server.is_catalog_durable() {
+            return Err(Refusal::Syncing);
+        }
         if self.is_behind() {
             self.start_repair();
         }

@@ -65,9 +65,8 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
         | FileRequest::PromisePlacement(_)
         | FileRequest::ListUploads
         | FileRequest::ProposePlacement(_) => caller.role == Role::Manager,
-        FileRequest::ReadRange { view, .. } | FileRequest::GetNodes { view, .. } => {
-            retained::may_read_view(caller, *view)
-        }
+        // `resolve_view` checks these, since the permission depends on the share's version.
+        FileRequest::ReadRange { .. } | FileRequest::GetNodes { .. } => true,
         FileRequest::Locate
         | FileRequest::Inspect
         | FileRequest::Commit { .. }
@@ -126,7 +125,14 @@ impl Handler for RequestHandler {
                 let response = async move { witness.keep_read_quorum(id, quorum).await };
                 return Outcome::Pending(response.boxed());
             }
+            Request::Catalog(request) if caller.role == Role::Manager => {
+                let voter = server.clone();
+                return Outcome::Pending(
+                    async move { voter.answer_catalog_request(request).await }.boxed(),
+                );
+            }
             Request::ListShares { .. }
+            | Request::Catalog(_)
             | Request::GetHealth
             | Request::GetReadQuorums(_)
             | Request::MarkEmptyServers(_)
@@ -313,10 +319,12 @@ impl Server {
             FileRequest::Stage { staging_id, step } => share.update_staging(staging_id, step),
             FileRequest::ReadRange { view, root, range, omissions } => {
                 share.receive_root(caller, root.as_ref())?;
+                let view = share.resolve_view(caller, view)?;
                 share.answer_range_request(view, range, omissions)
             }
             FileRequest::GetNodes { view, root, nodes } => {
                 share.receive_root(caller, root.as_ref())?;
+                let view = share.resolve_view(caller, view)?;
                 share.answer_nodes_request(view, nodes)
             }
             FileRequest::GetRoots { newest, count } => share.list_roots(newest, count),

@@ -102,10 +102,12 @@ impl Server {
         let origin = &request.ballot.origin;
         // An exclusive holder's ballot remains after its lease has expired on this share.
         let is_preempted = request.ballot.promised.content > origin.ballot.content;
-        if request.build_vote().phase == VotePhase::Accept
+        let may_pass_lease = request.build_vote().phase == VotePhase::Accept
             && (is_preempted || self.leases.excludes_ballot(hosted.get_file_id(), &origin.ballot))
-            && !hosted.lock(self).build_acceptor_report().holds_body(&origin.body)
-        {
+            && !hosted.lock(self).build_acceptor_report().holds_body(&origin.body);
+        let checks_holders =
+            may_pass_lease || hosted.lock(self).get_machine().adds_stale_holder(&request);
+        if checks_holders {
             Box::pin(self.check_honest_holder(hosted, &origin.body)).await?;
         }
         let get_free_bytes = || self.get_status().free_bytes;
@@ -128,6 +130,10 @@ impl Server {
         };
         let cast_vote = |payload: Option<&Payload>| {
             let mut share = hosted.lock(self);
+            // A snapshot may have arrived during the fetch.
+            if !checks_holders && share.get_machine().adds_stale_holder(&request) {
+                return Err(Refusal::Behind);
+            }
             let vote = share.get_machine().vote_in_recovery(&request, payload)?;
             Ok((vote, share.store.get_log_position()))
         };

@@ -12,12 +12,23 @@ use super::Answered;
 use crate::error::convert_store_error;
 use crate::hosted_share::LockedShare;
 
-/// Returns whether `caller` may read `view`. A read capability must not reveal what a later version cut.
-pub(super) fn may_read_view(caller: &Caller, view: View) -> bool {
-    !matches!(view, View::Retained(_)) || caller.is_writer || caller.role != Role::Client
-}
-
 impl LockedShare<'_> {
+    /// Returns the tree that serves `view` to `caller`. A read capability must not reveal what a later
+    /// version cut.
+    ///
+    /// A snapshot's version is the applied one until a write retains it, so its readers need no pin.
+    pub(super) fn resolve_view(&self, caller: &Caller, view: View) -> Result<View, Refusal> {
+        match view {
+            View::Retained(version) if version >= self.store.get_applied_version() => {
+                Ok(View::Version(version))
+            }
+            View::Retained(_) if !caller.is_writer && caller.role == Role::Client => {
+                Err(Refusal::Forbidden)
+            }
+            view => Ok(view),
+        }
+    }
+
     /// Returns why the share cannot serve the retained `version`.
     fn explain_missing_version(&self, version: Version) -> Refusal {
         match self.store.get_retained_state(version) {

@@ -168,6 +168,8 @@ impl Connection {
                 }
                 Frame::Roster(signed) => self.channel.receive_roster(signed)?,
                 Frame::RosterSerial(serial) => self.channel.receive_serial(serial),
+                Frame::Catalog(signed) => self.channel.receive_catalog(signed)?,
+                Frame::CatalogSerial(serial) => self.channel.receive_catalog_serial(serial),
                 Frame::Notice(file_id, notice) => self.guard.peer.deliver_notice(file_id, notice),
                 Frame::Heartbeat => {}
                 Frame::Receiving(id) => self.record_advance(Direction::Upload, id),
@@ -269,6 +271,7 @@ impl Connection {
         // The serial is read after the dequeue, so a request never overtakes a roster that its caller
         // had seen.
         self.channel.share_roster();
+        self.channel.share_catalog();
         let id = self.next_request_id;
         self.next_request_id += 1;
         let writer_proof = writer_key.map(|key| self.proofs.sign_proof(&key));

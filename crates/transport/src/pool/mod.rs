@@ -201,6 +201,11 @@ impl Pool {
         self.0.shared.roster.get()
     }
 
+    /// Returns the snapshot catalog that the pool reads and updates.
+    pub fn get_catalog_cell(&self) -> &crate::CatalogCell {
+        self.0.shared.roster.get_catalog_cell()
+    }
+
     /// Returns the credential that the pool presents to servers.
     pub fn get_credential(&self) -> Option<&SignedCredential> {
         self.0.shared.credential.as_ref()

@@ -28,6 +28,7 @@ pub(super) async fn admit_caller(
         Ok(admitted) => {
             let roster_serial = channel.roster.get_serial();
             channel.writer.push_frame(Frame::Welcome { roster_serial });
+            channel.announce_catalog_serial();
             Ok(admitted)
         }
         Err(rejection) => Err(reject_caller(channel, rejection).await),

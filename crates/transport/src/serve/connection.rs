@@ -159,6 +159,7 @@ impl Connection {
         let is_output_full = self.is_output_full();
         if !is_output_full {
             for (file_id, notice) in self.notices.take_notices(context) {
+                self.channel.share_catalog();
                 self.channel.writer.push_frame(Frame::Notice(file_id, notice));
             }
         }
@@ -217,6 +218,8 @@ impl Connection {
                 }
                 Frame::Roster(signed) => self.channel.receive_roster(signed)?,
                 Frame::RosterSerial(serial) => self.channel.receive_serial(serial),
+                Frame::Catalog(signed) => self.channel.receive_catalog(signed)?,
+                Frame::CatalogSerial(serial) => self.channel.receive_catalog_serial(serial),
                 _ => Err(create_format_error("expected a request or roster frame"))?,
             }
         }
@@ -301,6 +304,7 @@ impl Connection {
     ) -> Result<(), CloseReason> {
         self.check_roster()?;
         self.channel.share_roster();
+        self.channel.share_catalog();
         let response_bytes = measure_bytes(&response);
         if response_bytes > MAX_MESSAGE_BYTES {
             let text = format!("reply of {response_bytes} bytes, limit {MAX_MESSAGE_BYTES}");

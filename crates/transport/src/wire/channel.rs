@@ -6,6 +6,7 @@ use std::task::{Context, Poll, ready};
 
 use truckee_protocol::SignedRoster;
 
+use super::catalog::CatalogSerials;
 use super::reader::FrameReader;
 use super::writer::FrameWriter;
 use super::{Frame, create_format_error};
@@ -22,6 +23,7 @@ pub(crate) struct Channel {
     received_serial: Option<u64>,
     /// The serial in the last `RosterSerial` frame, or else the one when the channel opened.
     announced_serial: u64,
+    pub(super) catalog_serials: CatalogSerials,
 }
 
 impl Channel {
@@ -36,6 +38,7 @@ impl Channel {
             peer_serial: 0,
             received_serial: None,
             announced_serial,
+            catalog_serials: CatalogSerials::default(),
         }
     }
 

@@ -1,9 +1,11 @@
 //! A frame is a little-endian `u32` body length, then the Borsh encoding of a [`Frame`] and its attachment.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use truckee_format::{FileId, Signature};
+use truckee_format::{FileId, Signature, Stamp};
 use truckee_protocol::{
-    MAX_MESSAGE_BYTES, Notice, Request, Response, SignedCredential, SignedRoster,
+    MAX_MESSAGE_BYTES, Notice, Request, Response, SignedCatalog, SignedCredential, SignedRoster,
 };
 
 use super::delta::RequestDelta;
@@ -81,6 +83,10 @@ pub(crate) enum Frame {
     RequestDelta(Box<RequestDelta>),
     /// A heartbeat which adds that bytes have arrived for the request with this identifier.
     Receiving(u64),
+    /// A snapshot catalog that is newer than the receiver's last known one.
+    Catalog(Arc<SignedCatalog>),
+    /// The sender has the snapshot catalog with this serial, and needs no copy of it.
+    CatalogSerial(Stamp),
 }
 
 /// Returns the identifier of the response that starts with `bytes`, if they reach that far.

@@ -1,6 +1,7 @@
 //! Framing and connection state that the calling and the serving side share.
 
 mod attachment;
+mod catalog;
 mod channel;
 mod delta;
 mod frame;

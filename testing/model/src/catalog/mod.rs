@@ -38,6 +38,11 @@ fn add_retention(grid: Scenario) -> Scenario {
     Scenario { retains_versions: true, ..grid }
 }
 
+/// Managers sign `catalog_count` snapshot catalogs, and a client reads the newest snapshot.
+fn add_catalogs(catalog_count: u8, grid: Scenario) -> Scenario {
+    Scenario { catalog_count, snapshot_read_count: 2, ..grid }
+}
+
 /// The creator writes `write_count` versions.
 fn add_creator(write_count: u8, grid: Scenario) -> Scenario {
     Scenario { writers: vec![(write_count, 0)], has_creator: true, ..grid }

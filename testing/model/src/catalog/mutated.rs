@@ -169,6 +169,26 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
         ExpiryByOwnClock | ExpiryByPeerClocks => {
             Scenario { expired_clock_servers: vec![0], ..add_retention(add_creator(2, fast)) }
         }
+
+        ShareAcceptsStaleBody
+        | StampRetainsNothing
+        | CreationSkipsServers
+        | CreationSkipsWait
+        | SnapshotReadSkipsCatalog
+        | RetryKeepsStamp
+        | OldCatalogFrees => {
+            add_catalogs(1, Scenario { writers: vec![(4, 4)], ..add_fast_bodies(majority) })
+        }
+        AnyDeletionFrees => add_catalogs(3, Scenario { writers: vec![(4, 4)], ..majority }),
+        ShareRefusesRepeatedStaleBody => add_catalogs(1, add_creator(2, add_fast_bodies(majority))),
+        StaleRecoveryNeedsNoHolder => Scenario {
+            forged_recovery_count: 4,
+            staged_servers: vec![0, 1, 2],
+            ..add_catalogs(1, add_creator(2, fast))
+        },
+        RepairSkipsCatalog => {
+            add_catalogs(1, add_move(&[0, 1], add_creator(6, add_fast_bodies(majority))))
+        }
     };
     Scenario { mutation: Some(mutation), ..scenario }
 }

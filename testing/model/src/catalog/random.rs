@@ -4,7 +4,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
-use super::{add_forged_certificates, build_grid, build_move};
+use super::{add_catalogs, add_forged_certificates, build_grid, build_move};
 use crate::model::Model;
 use crate::{Availability, Bodies, Move, Rollbacks, Scenario};
 
@@ -12,7 +12,7 @@ use crate::{Availability, Bodies, Move, Rollbacks, Scenario};
 pub type ScenarioBuilder = fn(u64) -> Scenario;
 
 /// The named families of random scenarios.
-pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 21] = [
+pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 22] = [
     ("small-grids", build_small_scenario),
     ("4-racks", |seed| build_default_scenario(4, seed)),
     ("5-racks", |seed| build_default_scenario(5, seed)),
@@ -31,6 +31,7 @@ pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 21] = [
     ("drains", build_drain_scenario),
     ("replacements", |seed| Scenario { replaces_retired_shares: true, ..draw_any_scenario(seed) }),
     ("retained-versions", build_retention_scenario),
+    ("snapshots", build_snapshot_scenario),
     ("full-disks", build_full_disk_scenario),
     ("truncations", |seed| Scenario {
         has_deletion: true,
@@ -319,4 +320,22 @@ fn build_retention_scenario(seed: u64) -> Scenario {
         replaces_retired_shares: generator.random_bool(0.5),
         ..scenario
     }
+}
+
+/// Snapshots are created, read and deleted amid any faults.
+fn build_snapshot_scenario(seed: u64) -> Scenario {
+    let mut generator = Xoshiro256PlusPlus::seed_from_u64(seed.rotate_left(8));
+    let builders = [
+        draw_any_scenario,
+        build_staging_scenario,
+        build_retention_scenario,
+        build_dead_writer_scenario,
+        build_false_holder_scenario,
+    ];
+    let mut scenario = builders[generator.random_range(0..builders.len())](seed);
+    // Full disks may refuse a deletion that retains its parent for a snapshot.
+    if scenario.expected_availability == Some(Availability::Deletable) {
+        scenario.expected_availability = Some(Availability::Readable);
+    }
+    add_catalogs(generator.random_range(1..=3), scenario)
 }

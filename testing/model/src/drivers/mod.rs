@@ -14,7 +14,7 @@ mod writer_mutations;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use truckee_format::{ShareIndex, SignedProposal, SignedRoot, Version, WriteId};
+use truckee_format::{ShareIndex, SignedProposal, SignedRoot, Stamp, Version, WriteId};
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::share::MemoryShare;
 use truckee_protocol::{
@@ -91,6 +91,7 @@ pub(crate) struct Stimulus {
     pub(crate) host: Option<(usize, Hashed<MemoryShare>)>,
     /// A bit for each server that the roster marks lost.
     pub(crate) lost_servers: u32,
+    pub(crate) catalog_serial: Stamp,
 }
 
 pub(crate) enum Output {
@@ -117,6 +118,9 @@ pub(crate) enum Output {
         required: Visibility,
         scope: ReadScope,
     },
+    /// A snapshot read has found this root.
+    CheckSnapshotRead(Option<Arc<SignedRoot>>),
+    BeginWrite(WriteId),
     MarkVisible(Visibility),
     Acknowledge(Version),
     RejectWrite(WriteId),
@@ -128,12 +132,13 @@ pub(crate) struct Context<'a> {
     pub(crate) model: &'a Model,
     pub(crate) sender: Option<ShareIndex>,
     lost_servers: u32,
+    catalog_serial: Stamp,
     pub(crate) outputs: Vec<Output>,
 }
 
 impl<'a> Context<'a> {
     pub(crate) fn new(model: &'a Model) -> Self {
-        Self { model, sender: None, lost_servers: 0, outputs: Vec::new() }
+        Self { model, sender: None, lost_servers: 0, catalog_serial: Stamp(0), outputs: Vec::new() }
     }
 
     fn get_sender(&self) -> ShareIndex {
@@ -222,6 +227,11 @@ impl Process {
         for (count, writer) in [(scenario.read_count, None), (scenario.own_read_count, Some(0))] {
             processes.extend((count > 0).then(|| Self::Reader(ReaderDriver::new(count, writer))));
         }
+        if scenario.snapshot_read_count > 0 {
+            let mut reader = ReaderDriver::new(scenario.snapshot_read_count, None);
+            reader.reads_snapshot = true;
+            processes.push(Self::Reader(reader));
+        }
         for (count, is_lying) in
             [(scenario.recovery_count, false), (scenario.forged_recovery_count, true)]
         {
@@ -259,8 +269,9 @@ impl Model {
         stimulus: &Stimulus,
     ) -> Rc<Reaction> {
         self.reactions.get_or_compute((process, stimulus), || {
-            let Stimulus { sender, lost_servers, ref input, ref host } = *stimulus;
-            let mut context = Context { sender, lost_servers, ..Context::new(self) };
+            let Stimulus { sender, lost_servers, catalog_serial, ref input, ref host } = *stimulus;
+            let mut context =
+                Context { sender, lost_servers, catalog_serial, ..Context::new(self) };
             let (mut process, mut changed_share) = (Process::clone(process), None);
             match &mut process {
                 Process::Writer(writer) => writer.handle_input(input, &mut context),

@@ -36,6 +36,7 @@ enum Phase {
 pub(crate) struct ReaderDriver {
     /// The task of the same client's writer.
     pub(crate) writer: Option<usize>,
+    pub(crate) reads_snapshot: bool,
     /// It includes the running read.
     remaining_read_count: u8,
     placement: PlacementId,
@@ -56,6 +57,7 @@ impl ReaderDriver {
     pub(crate) fn new(read_count: u8, writer: Option<usize>) -> Box<Self> {
         Box::new(Self {
             writer,
+            reads_snapshot: false,
             remaining_read_count: read_count,
             placement: 0,
             phase: Phase::Idle,
@@ -129,6 +131,9 @@ impl ReaderDriver {
         context.start_round(Channel::Main, &placement);
         let hedge_count = placement.members.len().div_ceil(placement.quorums.read.into());
         let (goal, mut range) = match get_scope(self.remaining_read_count) {
+            _ if self.reads_snapshot => {
+                (ReadGoal::Snapshot(context.model.get_snapshot_serial()), None)
+            }
             ReadScope::Version => (ReadGoal::Version, None),
             ReadScope::Bytes(range) => (ReadGoal::Bytes, range),
         };
@@ -162,7 +167,13 @@ impl ReaderDriver {
         events.into_iter().for_each(|event| machine.handle_event(event, &mut actions));
         context.mark_milestone(Milestone::BlockedRead, machine.get_pending_version().is_some());
         while !actions.is_empty() {
-            match mutate_action(actions.remove(0), context.model.scenario.mutation) {
+            let action = mutate_action(actions.remove(0), context.model.scenario.mutation);
+            if self.reads_snapshot
+                && matches!(action, ReaderAction::Return(_) | ReaderAction::WriteBack { .. })
+            {
+                context.outputs.push(Output::CheckSnapshotRead(machine.get_head().cloned()));
+            }
+            match action {
                 ReaderAction::AuditHolders(proposal, holders) => {
                     let shares = context.audit_holders(self.placement, holders);
                     if !shares.is_empty() {

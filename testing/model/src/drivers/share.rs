@@ -13,7 +13,6 @@ use crate::Mutation;
 use crate::hashed::{Hashed, Message};
 use crate::model::Model;
 use crate::records::{SIGNATURE, build_server_id};
-use crate::retention::decode_list;
 
 #[derive(Clone)]
 pub(crate) struct Answer {
@@ -28,6 +27,8 @@ pub(crate) struct StorageState {
     pub(crate) is_root_durable: bool,
     /// Whether the request carries the blocks of its proposal, or k peers can supply them.
     pub(crate) has_blocks: bool,
+    /// Whether over f members hold the stale body of a recovery.
+    pub(crate) has_honest_holder: bool,
 }
 
 /// Removes the identity of `share` and the fields that no longer apply, so that equivalent shares of
@@ -165,6 +166,10 @@ impl Model {
             }
             FileRequest::Recover(request) => {
                 request.parent.iter().try_for_each(|root| share.get_machine().record_root(root))?;
+                if share.get_machine().adds_stale_holder(request) && !storage.has_honest_holder {
+                    share.get_machine().check_recovery(request)?;
+                    return Err(Refusal::Behind);
+                }
                 self.vote_in_recovery(share, request, storage.has_blocks)
             }
             FileRequest::PromisePlacement(ballot) => {
@@ -191,8 +196,15 @@ impl Model {
             && held.as_ref().is_none_or(|held| held.body != proposal.body);
         let full_version = share.full_version;
         share.full_version = if lacks_blocks { Some(Version(0)) } else { full_version };
-        let result = share.get_machine().accept_proposal(epoch, proposal, &());
-        share.full_version = full_version;
+        let catalog = share.catalog.clone();
+        if self.has_mutation(Mutation::ShareAcceptsStaleBody) {
+            share.catalog = Arc::default();
+        }
+        let result = match self.has_mutation(Mutation::ShareRefusesRepeatedStaleBody) {
+            true if catalog.is_stale_body(&proposal.body) => Err(Refusal::StaleStamp),
+            _ => share.get_machine().accept_proposal(epoch, proposal, &()),
+        };
+        (share.full_version, share.catalog) = (full_version, catalog);
         match (self.scenario.mutation, &result) {
             (Some(Mutation::AcceptWithoutPromise), Ok(())) => share.control.promised = promised,
             (Some(Mutation::AcceptWithoutParent), Err(Refusal::Behind)) => return Ok(()),
@@ -201,7 +213,7 @@ impl Model {
             {
                 let (mut current, root) =
                     (share.clone(), share.latest_root.as_ref().ok_or(Refusal::Behind)?);
-                current.apply_root(root, decode_list(root));
+                current.apply_root(root, self.get_retained_list(root));
                 current.get_machine().accept_hashes(epoch, proposal)?;
                 share.control = current.control;
             }

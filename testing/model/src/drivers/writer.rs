@@ -18,7 +18,6 @@ use crate::hashed::Hashed;
 use crate::hashed::Message;
 use crate::model::Model;
 use crate::records::{PlacementId, get_writer_id, replace_quorums, sign_finality};
-use crate::retention::retain_parent;
 use crate::{Milestone, Mutation, Property};
 
 /// The id of the writer that deletes the file once faults stop.
@@ -144,7 +143,7 @@ impl WriterDriver {
         }
     }
 
-    fn start_operation(&mut self, context: &Context) -> Event {
+    fn start_operation(&mut self, context: &mut Context) -> Event {
         self.has_operation = true;
         let Some(session) = self.machine.get_session() else {
             let is_deletion = self.client.has_deletion
@@ -162,6 +161,7 @@ impl WriterDriver {
         }
         let body = self.client.generate_body(session.head.as_ref(), context);
         self.write_id = Some(body.write_id);
+        context.outputs.push(Output::BeginWrite(body.write_id));
         let needs_space = context.model.scenario.withdraws_writes && !body.discards_contents();
         let write = Write { body, needs_space, ignores_leases: false };
         let retains_parent = context.model.scenario.retains_versions
@@ -170,7 +170,7 @@ impl WriterDriver {
         let parent = session.head.as_ref().filter(|parent| retains_parent && parent.size > 0);
         let placement = context.model.get_placement(self.client.placement);
         let retaining_write = parent
-            .map(|parent| Write { body: retain_parent(&write.body, parent), ..write })
+            .map(|parent| Write { body: context.model.retain_parent(&write.body, parent), ..write })
             .filter(|write| session.check_admission(placement, write).is_ok());
         Event::Propose(Arc::new(retaining_write.unwrap_or(write)))
     }
@@ -238,7 +238,16 @@ impl WriterDriver {
             Action::StartRound(placement) => context.start_round(Channel::Main, &placement),
             Action::Send(..) if self.client.remaining_ballot_count.is_none() => {}
             Action::Send(shares, request) => context.send_request(Channel::Main, shares, request),
-            Action::SendProposal { parent, proposal, records, is_new_body, .. } => {
+            Action::SendProposal { parent, mut proposal, records, is_new_body, .. } => {
+                context.model.record_retained_list(&proposal.body);
+                if records == RecordSource::Own {
+                    let stamp = proposal.body.stamp;
+                    let first_stamp = *self.client.first_stamp.get_or_insert(stamp);
+                    context.mark_milestone(Milestone::Restamp, first_stamp < stamp);
+                    if !is_new_body && context.model.has_mutation(Mutation::RetryKeepsStamp) {
+                        Arc::make_mut(&mut proposal).content.is_repeated = true;
+                    }
+                }
                 if let Some(knowledge) = &mut self.knowledge {
                     let is_ignored = is_new_body
                         || context.model.has_mutation(Mutation::OwnReadsIgnoreRepeatedBody);
@@ -290,7 +299,7 @@ impl WriterDriver {
         context.send_request(Channel::Main, placement.get_all_shares(), request);
     }
 
-    fn start_job(&self, job: Job, context: &mut Context) -> Option<Event> {
+    fn start_job(&mut self, job: Job, context: &mut Context) -> Option<Event> {
         if !matches!(job, Job::FetchRecords { .. }) {
             context.outputs.push(Output::EndRound(Channel::Main));
         }
@@ -298,6 +307,10 @@ impl WriterDriver {
             Job::BackOff => return Some(Event::BackoffEnded),
             Job::FetchRecords { proposal, holders, .. } => {
                 Fetch::Blocks { source: self.client.placement, proposal, holders }
+            }
+            Job::FetchRetainedList(root) => {
+                self.client.list_version = root.version;
+                return Some(Event::RetainedListFetched);
             }
             Job::FetchRoot(version) => Fetch::Root(version),
             Job::AwaitStorage(root)
@@ -373,7 +386,8 @@ impl WriterDriver {
             }
             Outcome::Decided(_) | Outcome::Indeterminate => {}
         }
-        (self.has_operation, self.write_id, self.mutator) = Default::default();
+        (self.has_operation, self.write_id, self.mutator, self.client.first_stamp) =
+            Default::default();
         context.outputs.push(Output::EndRound(Channel::Main));
     }
 

@@ -3,14 +3,16 @@
 use std::sync::Arc;
 
 use truckee_format::{
-    BallotRecord, Hash, ProposalBody, ProposalKind, Root, Signable, Signed, SignedRoot,
+    BallotRecord, Hash, ProposalBody, ProposalKind, RetainedList, Root, Signable, Signed,
+    SignedRoot, Stamp, Version,
 };
 use truckee_protocol::machine::writer::WriterHost;
-use truckee_protocol::{ClientId, Placement, ShareSet, SignedPlacement};
+use truckee_protocol::{ClientId, Placement, ShareSet, SignedPlacement, Stamper};
 
 use super::Context;
 use crate::ranges::list_changes;
 use crate::records::{FILE_ID, PlacementId, build_write_id, replace_quorums, sign_record};
+use crate::snapshots::get_catalog;
 use crate::{Bodies, Milestone, Mutation};
 
 #[derive(Clone, Default, Hash)]
@@ -23,6 +25,10 @@ pub(super) struct Client {
     pub(super) has_deletion: bool,
     /// `None` once the writer has exceeded the scenario's bound, and so has died.
     pub(super) remaining_ballot_count: Option<u8>,
+    /// The stamp of the running write's first proposal.
+    pub(super) first_stamp: Option<Stamp>,
+    /// The version whose retained list it has fetched.
+    pub(super) list_version: Version,
 }
 
 impl Client {
@@ -94,6 +100,22 @@ impl WriterHost for Host<'_, '_> {
 
     fn get_highest_root(&self) -> Option<Arc<SignedRoot>> {
         self.client.highest_root.clone()
+    }
+
+    fn get_stamper(&self) -> Stamper {
+        let (model, mut stamper) = (self.context.model, Stamper::default());
+        let kept_stamp =
+            self.client.first_stamp.filter(|_| model.has_mutation(Mutation::RetryKeepsStamp));
+        stamper.catalog = get_catalog(kept_stamp.unwrap_or(self.context.catalog_serial));
+        if model.has_mutation(Mutation::StampRetainsNothing) {
+            Arc::make_mut(&mut stamper.catalog).snapshots.clear();
+        }
+        stamper
+    }
+
+    fn find_retained_list(&self, root: &SignedRoot) -> Option<Arc<RetainedList>> {
+        (self.client.list_version == root.version)
+            .then(|| self.context.model.get_retained_list(root))
     }
 
     fn generate_ballot(&mut self, counter: u64, _: bool) -> BallotRecord {

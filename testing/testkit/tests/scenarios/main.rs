@@ -59,6 +59,7 @@ mod round_trips;
 mod server_permissions;
 mod shared_rounds;
 mod slow_links;
+mod snapshots;
 mod sparse_replacement;
 mod staged_edits;
 mod stopped_processes;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::time::{Instant, sleep_until};
-use truckee_format::SignedRoot;
+use truckee_format::{RetainedList, SignedRoot};
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::writer::{Action, Event, Job, RecordSource};
 use truckee_protocol::{LEASE_LIFETIME, LEASE_VALIDITY, Refusal, TreeProof};
@@ -28,6 +28,7 @@ pub(super) enum JobOutput {
     Records(Records, Duration),
     Proof(TreeProof),
     Root(Arc<SignedRoot>),
+    RetainedList(Arc<RetainedList>),
     VersionStored,
     PlacementRefreshed,
 }
@@ -206,12 +207,14 @@ impl Driver {
                 let (deadline, stall_timeout) = (operation.deadline, operation.stall_timeout);
                 *exchange =
                     Some(Box::new(Exchange::new(context, placement, deadline, stall_timeout)));
+                operation.round_start_time = context.remote.get_pool().get_boot_time();
                 operation.timers.clear();
                 operation.proposal = None;
             }
             Action::Send(shares, request) => get_exchange(exchange).send_request(shares, request),
             Action::SendProposal { parent, proposal, records, is_new_body, uses_reserve } => {
                 context.remote.remember_own_proposal(&proposal, is_new_body);
+                self.host.record_proposal(&proposal, records);
                 let records = match records {
                     RecordSource::Own => Some(&operation.own_records),
                     RecordSource::Fetched => Some(&operation.fetched_records),
@@ -311,6 +314,12 @@ impl Driver {
                 let records = fetch_records(&context, &parent, &proposal.body, holders).await?;
                 Ok(JobOutput::Records(records, start_time.elapsed()))
             }),
+            Job::FetchRetainedList(root) => Box::pin(async move {
+                let timeout = deadline - Instant::now();
+                Ok(JobOutput::RetainedList(
+                    context.remote.fetch_retained_list(&root, timeout).await?,
+                ))
+            }),
             Job::FetchTreeRoot => {
                 let unproved = get_exchange(&mut self.operation.exchange).unproved.clone();
                 let SentProposal { parent, proposal } = unproved.expect("no proof has arrived");
@@ -368,6 +377,10 @@ impl Driver {
                 let exchange = get_exchange(&mut operation.exchange);
                 let tree_root = exchange.verify_proof(proof, &mut self.host);
                 Event::TreeRootFetched(tree_root.expect("the fetch has verified the proof"))
+            }
+            Ok(JobOutput::RetainedList(list)) => {
+                self.host.last_list = list;
+                Event::RetainedListFetched
             }
             Ok(JobOutput::Root(root)) => Event::RootFetched(root),
             Ok(JobOutput::VersionStored) => Event::VersionStored,

@@ -9,12 +9,12 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use tokio::time::Instant;
 use truckee_format::{SignedProposal, SignedRoot};
-use truckee_protocol::Epoch;
 use truckee_protocol::LeaseClaim;
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::writer::{
     Action, Event, LeasePolicy, Outcome, Write, WriterMachine,
 };
+use truckee_protocol::{BootTime, Epoch};
 use truckee_quorum::{MAX_BUSY_WAIT, PROPOSAL_STALL_TIMEOUT, STALL_TIMEOUT, Unavailable};
 
 use self::event_loop::JobOutput;
@@ -57,6 +57,8 @@ struct OperationState {
     /// The last epoch in which it was extended for an unproven lease.
     unproven_lease_epoch: Option<Epoch>,
     exchange: Option<Box<Exchange>>,
+    /// When the last round started.
+    round_start_time: BootTime,
     /// The proposal of the last round, if it had one.
     proposal: Option<Arc<SignedProposal>>,
     /// The round's timers. They and its replies wait while a job runs.
@@ -82,6 +84,7 @@ impl OperationState {
             has_awaited_lease: false,
             unproven_lease_epoch: None,
             exchange: None,
+            round_start_time: BootTime::default(),
             proposal: None,
             timers: Vec::new(),
             job: None,
@@ -137,7 +140,7 @@ impl Driver {
         loop {
             if let Some(outcome) = self.operation.outcome.take() {
                 if self.machine.get_session().is_some() {
-                    self.host.context.remote.record_head_check();
+                    self.host.context.remote.record_head_check(self.operation.round_start_time);
                 }
                 let idle_state = OperationState::new(deadline, Records::default());
                 return (outcome, std::mem::replace(&mut self.operation, idle_state));

@@ -3,13 +3,17 @@
 //! The first R answers fix the version. If they cannot exclude a proposal for the next one, the
 //! round waits for that version's root or its exclusion, and for nothing later.
 
+mod snapshot;
 mod write_back;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use truckee_format::{ProposalBody, SegmentRange, ShareIndex, SignedProposal, SignedRoot, Version};
+use truckee_format::{
+    ProposalBody, SegmentRange, ShareIndex, SignedProposal, SignedRoot, Stamp, Version,
+};
 
+use self::snapshot::MemberWait;
 pub use self::write_back::WriteBack;
 use super::Timer;
 use crate::{
@@ -27,6 +31,8 @@ pub enum ReadGoal {
     Blocks,
     /// Only the roots of R shares. The result may be stale, so no read may return it.
     Roots,
+    /// The latest version, after which the snapshot with this serial gains none. It asks all members.
+    Snapshot(Stamp),
 }
 
 /// The inputs of one round. The caller takes them after its read has begun.
@@ -73,6 +79,8 @@ pub enum ReaderEvent {
     Answer(ShareIndex, Box<HeadAnswer>),
     /// A request has failed. The driver may repeat it.
     Failure(ShareIndex),
+    /// Like [`Self::Failure`], for a share that is unlikely to answer soon.
+    Unreachable(ShareIndex),
     /// This client may now return the root, for a reason outside the round.
     ReadableRoot(Arc<SignedRoot>),
     /// These shares have served invalid blocks for the proposal.
@@ -139,6 +147,7 @@ pub struct Reader {
     /// Whether a share has answered a poll since then, without ending the wait.
     is_root_overdue: bool,
     false_holders: FalseHolders,
+    member_wait: MemberWait,
     is_finished: bool,
 }
 
@@ -159,6 +168,7 @@ impl Reader {
             is_polling_all: false,
             is_root_overdue: false,
             false_holders: FalseHolders::default(),
+            member_wait: MemberWait::default(),
             is_finished: false,
         }
     }
@@ -198,6 +208,10 @@ impl Reader {
             ReaderEvent::Start => {}
             ReaderEvent::Answer(index, answer) => self.add_answer(index, *answer),
             ReaderEvent::Failure(index) => self.awaited.remove(index),
+            ReaderEvent::Unreachable(index) => {
+                self.awaited.remove(index);
+                self.member_wait.failed_shares.insert(index);
+            }
             ReaderEvent::ReadableRoot(root) => {
                 if root.version >= get_root_version(self.head.as_ref()) {
                     self.raise_head(&root);
@@ -207,7 +221,8 @@ impl Reader {
             ReaderEvent::FalseHolders(proposal, shares) => {
                 self.false_holders.add_shares(&proposal.body, shares)
             }
-            ReaderEvent::Timer(_) => {
+            ReaderEvent::Timer(timer) => {
+                self.member_wait.has_expired |= timer == Timer::SnapshotStraggler;
                 self.awaited = ShareSet::default();
                 self.is_polling_all = self.pending_version.is_some();
             }
@@ -290,6 +305,7 @@ impl Reader {
         match self.plan.goal {
             ReadGoal::Blocks => 0,
             ReadGoal::Roots => placement.quorums.read.into(),
+            ReadGoal::Snapshot(_) => placement.members.len(),
             _ if expects_fast_root || self.plan.is_active_writer => placement.quorums.read.into(),
             _ => placement.quorums.read.max(placement.quorums.write).into(),
         }
@@ -342,6 +358,7 @@ impl Reader {
         for _ in 0..if needs_data { self.count_needed_data() } else { 1 } {
             self.ask_share(holders, needs_data, actions);
         }
+        self.interrupt_member_wait();
         actions.push(ReaderAction::SetTimer(Timer::PendingProposal));
     }
 
@@ -365,8 +382,13 @@ impl Reader {
             if !quorums.is_read_quorum(answered) {
                 return;
             }
-            if let Some(proposal) = self.find_blocking_proposal() {
+            if let Some(proposal) =
+                self.find_blocking_proposal().or_else(|| self.find_stale_proposal())
+            {
                 return self.await_proposal(&proposal, actions);
+            }
+            if self.wait_for_members(actions) {
+                return;
             }
             // The head is fresh, and so is every later one.
             self.plan.goal = ReadGoal::Blocks;

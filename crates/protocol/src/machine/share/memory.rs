@@ -9,8 +9,8 @@ use truckee_format::{
 
 use super::{Control, ReadGrant, ShareHost};
 use crate::{
-    Acceptor, BootTime, CacheGrants, CopyState, Epoch, LeaseRecord, Refusal, RetentionReport,
-    ServerId, SignedPlacement, SyncState, get_root_version,
+    Acceptor, BootTime, CacheGrants, Catalog, CopyState, Epoch, LeaseRecord, Refusal,
+    RetentionReport, ServerId, SignedPlacement, SyncState, get_root_version,
 };
 
 /// A share's whole state as a value. To model a crash or a rollback, restore an earlier clone and
@@ -47,6 +47,8 @@ pub struct MemoryShare {
     pub retained_copies: BTreeMap<Version, CopyState>,
     /// The server's wall clock.
     pub unix_ms: u64,
+    /// The server's snapshot catalog.
+    pub catalog: Arc<Catalog>,
 }
 
 impl MemoryShare {
@@ -72,6 +74,7 @@ impl MemoryShare {
             retained_list: Arc::default(),
             retained_copies: BTreeMap::new(),
             unix_ms: 0,
+            catalog: Arc::default(),
         }
     }
 
@@ -167,9 +170,13 @@ impl ShareHost for MemoryShare {
     }
 
     fn build_retention_report(&self) -> RetentionReport {
-        RetentionReport::new(&self.retained_list, self.unix_ms, |version| {
+        RetentionReport::new(&self.retained_list, &self.catalog, self.unix_ms, |version| {
             self.retained_copies.get(&version).copied().unwrap_or(CopyState::Missing)
         })
+    }
+
+    fn get_catalog(&self) -> Arc<Catalog> {
+        self.catalog.clone()
     }
 
     fn get_read_grant(&self) -> Option<ReadGrant> {

@@ -13,6 +13,7 @@ mod memory;
 mod reads;
 mod recovery_votes;
 mod retained_votes;
+mod snapshots;
 mod writer_votes;
 
 use std::sync::Arc;
@@ -23,9 +24,9 @@ pub use reads::{ReadAccess, ReadGrant};
 use truckee_format::{Ballot, RetainedList, ShareIndex, SignedProposal, SignedRoot, Version};
 
 use crate::{
-    Acceptor, AcceptorReport, BootTime, CacheGrants, CacheLeaseId, CastVote, Epoch, FastVotes,
-    LeaseRecord, MembershipState, Refusal, RetentionReport, ServerId, ShareReport, SyncState,
-    VersionVotes, VoteSubject, get_root_version,
+    Acceptor, AcceptorReport, BootTime, CacheGrants, CacheLeaseId, CastVote, Catalog, Epoch,
+    FastVotes, LeaseRecord, MembershipState, Refusal, RetentionReport, ServerId, ShareReport,
+    SyncState, VersionVotes, VoteSubject, get_root_version,
 };
 
 /// The storage and the environment of one share.
@@ -64,6 +65,8 @@ pub trait ShareHost: Sized {
     fn get_retained_list(&self) -> &RetainedList;
     /// Returns the state of the versions in that list.
     fn build_retention_report(&self) -> RetentionReport;
+    /// Returns the server's newest snapshot catalog.
+    fn get_catalog(&self) -> Arc<Catalog>;
     /// Returns the last grant of a handover.
     fn get_read_grant(&self) -> Option<ReadGrant>;
 

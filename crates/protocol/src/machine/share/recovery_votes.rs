@@ -6,7 +6,7 @@ use super::{ShareHost, ShareMachine};
 use crate::acceptor::check_parent_root;
 use crate::{
     Confirmation, Epoch, Rank, RecoveryBallot, RecoveryRequest, RecoveryStep, Refusal, ServerVote,
-    VoteCertificate, VoteSubject, get_root_version,
+    VoteCertificate, VotePhase, VoteSubject, get_root_version,
 };
 
 impl<H: ShareHost> ShareMachine<'_, H> {
@@ -48,6 +48,15 @@ impl<H: ShareHost> ShareMachine<'_, H> {
             return Err(Refusal::Invalid("the certificate is for another recovery ballot".into()));
         }
         self.check_rank(subject.rank)
+    }
+
+    /// Returns whether `request` would make the share a holder of a stale body. The driver must then first
+    /// find over f members that hold it, or liars could add a write to a snapshot that has been read.
+    pub fn adds_stale_holder(&self, request: &RecoveryRequest) -> bool {
+        let body = &request.ballot.origin.body;
+        request.build_vote().phase == VotePhase::Accept
+            && self.host.get_catalog().is_stale_body(body)
+            && self.host.get_acceptor().accepted.is_none_or(|held| held.body != *body)
     }
 
     /// Forgets the recovery ballot of `subject`, once this share's own inspection has shown that its

@@ -43,7 +43,10 @@ impl<H: ShareHost> ShareMachine<'_, H> {
     /// Retains the vote on the pending proposal if `root` ends that proposal without committing it.
     pub(super) fn retain_vote_before_root(&mut self, root: &SignedRoot) -> Result<(), H::Error> {
         match self.host.get_pending_proposal().map(|held| &held.body) {
-            Some(body) if body.version <= root.version && body.write_id != root.write_id => {
+            Some(body)
+                if body.version <= root.version
+                    && (body.write_id, body.stamp) != (root.write_id, root.stamp) =>
+            {
                 self.retain_current_vote()
             }
             _ => Ok(()),

@@ -81,6 +81,9 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         }
         self.host.admit_writer(&proposal.ballot)?;
         self.check_lease_fences(proposal)?;
+        if !proposal.is_repeated && self.host.get_catalog().is_stale_body(&proposal.body) {
+            return Err(Refusal::StaleStamp);
+        }
         self.check_cache_leases()?;
         self.retain_vote_before_proposal(proposal)
             .map_err(|error| self.host.convert_error(error))?;

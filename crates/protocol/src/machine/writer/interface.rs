@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use truckee_format::{
-    BallotRecord, Hash, ProposalBody, Root, ShareIndex, Signable, Signed, SignedProposal,
-    SignedRoot, Version,
+    BallotRecord, Hash, ProposalBody, RetainedList, Root, ShareIndex, Signable, Signed,
+    SignedProposal, SignedRoot, Version,
 };
 
 use super::Write;
 use crate::machine::Timer;
 use crate::{
     AcceptorReport, FileRequest, LeaseClaim, Placement, Refusal, ShareSet, SignedPlacement,
-    get_root_version,
+    Stamper, get_root_version,
 };
 
 /// The file's key, a source of randomness, and what the writer's process knows of the file.
@@ -35,6 +35,10 @@ pub trait WriterHost {
     fn sign_record<T: Signable>(&mut self, content: T) -> Signed<T>;
     /// Signs `root` with the file's key, and remembers it for [`Self::get_highest_root`].
     fn sign_root(&mut self, root: Root) -> Arc<SignedRoot>;
+    /// Returns what the process knows of snapshots. That includes the catalog before the current event.
+    fn get_stamper(&self) -> Stamper;
+    /// Returns the retained list of `root`, if the process has it.
+    fn find_retained_list(&self, root: &SignedRoot) -> Option<Arc<RetainedList>>;
 
     /// Returns the least step to the next ballot's counter. It tells rivals how often this writer has lost.
     fn get_counter_step(&self) -> u64 {
@@ -121,6 +125,8 @@ pub enum Event {
     BackoffEnded,
     /// [`Job::FetchRecords`] has succeeded.
     RecordsFetched,
+    /// [`Job::FetchRetainedList`] has succeeded.
+    RetainedListFetched,
     /// [`Job::FetchTreeRoot`] has succeeded.
     TreeRootFetched(Hash),
     /// [`Job::FetchRoot`] has succeeded.
@@ -209,6 +215,8 @@ pub enum Job {
         /// The shares that claim to hold it.
         holders: ShareSet,
     },
+    /// Fetches the retained list of this root, for [`WriterHost::find_retained_list`].
+    FetchRetainedList(Arc<SignedRoot>),
     /// Computes the tree root after the last sent proposal from verified hashes of its parent.
     FetchTreeRoot,
     /// Looks up the root of a decided version in the shares' histories.

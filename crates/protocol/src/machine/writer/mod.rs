@@ -11,6 +11,7 @@ mod promise;
 mod proposal;
 mod round;
 mod session;
+mod stamping;
 
 use std::sync::Arc;
 
@@ -19,6 +20,7 @@ pub use interface::{Action, Event, Job, LeasePolicy, Outcome, RecordSource, Writ
 use promise::{PromiseRound, RecordFetch};
 use proposal::{ProposalRound, Purpose};
 pub use session::{AdmissionError, Session, Write};
+use stamping::NewProposal;
 use truckee_format::{Ballot, Hash, SignedRoot, Version};
 
 use super::Timer;
@@ -45,6 +47,8 @@ enum Phase {
     Idle(Option<Session>),
     Promising(Box<PromiseRound>),
     FetchingRecords(RecordFetch),
+    /// The stamp of the body changes the retained list of its parent, which the host lacks.
+    FetchingList(Box<NewProposal>),
     Proposing(Box<ProposalRound>),
     /// The round's proposal is decided, and no acceptance has proved its tree root.
     FetchingTreeRoot(Box<ProposalRound>),
@@ -198,6 +202,11 @@ impl<H: WriterHost> Transition<'_, H> {
             }
             (Phase::Promising(round), event) => self.handle_promise_event(round, event),
             (Phase::FetchingRecords(fetch), event) => self.handle_fetch_event(fetch, event),
+            (Phase::FetchingList(proposal), Event::RetainedListFetched) => {
+                let NewProposal { session, body, records, purpose } = *proposal;
+                self.propose_new_body(session, body, records, purpose)
+            }
+            (Phase::FetchingList(_), Event::FetchFailed { .. }) => self.retry_ballot(),
             (Phase::Proposing(round), event) => self.handle_proposal_event(round, event),
             (Phase::FetchingTreeRoot(round), Event::TreeRootFetched(tree_root)) => {
                 self.sign_decided_root(*round, tree_root)
@@ -205,7 +214,10 @@ impl<H: WriterHost> Transition<'_, H> {
             (Phase::FetchingTreeRoot(round), Event::FetchFailed { .. }) => {
                 self.retry_proposal(&round)
             }
-            (Phase::FetchingTreeRoot(_) | Phase::BackingOff, Event::Abort) => self.fail_operation(),
+            (
+                Phase::FetchingList(_) | Phase::FetchingTreeRoot(_) | Phase::BackingOff,
+                Event::Abort,
+            ) => self.fail_operation(),
             (Phase::BackingOff, Event::BackoffEnded) => self.resume_operation(),
             (Phase::FetchingRoot(session), Event::RootFetched(root)) => {
                 self.finish_with_foreign_root(session, root)
@@ -237,7 +249,7 @@ impl<H: WriterHost> Transition<'_, H> {
         );
         let body = write.body.clone();
         self.machine.operation = Operation { write: Some(write), ..Operation::default() };
-        self.propose_body(session, body, RecordSource::Own, Purpose::FirstAttempt)
+        self.propose_new_body(session, body, RecordSource::Own, Purpose::FirstAttempt)
     }
 
     /// Continues the operation under a session whose open version is free.
@@ -261,14 +273,14 @@ impl<H: WriterHost> Transition<'_, H> {
             self.abandon_round("preparing the write", 1, Default::default());
             self.fail_operation()
         } else if session.check_admission(&self.host.get_placement(), &write).is_ok() {
-            self.propose_body(session, write.body.clone(), RecordSource::Own, Purpose::Retry)
+            self.propose_new_body(session, write.body.clone(), RecordSource::Own, Purpose::Retry)
         } else if session.is_deletion_only {
             self.abandon_round("preparing the write", 1, Default::default());
             self.fail_operation()
         } else {
             // After a new lease or a full disk, an empty version makes the failure definite.
             let body = self.host.generate_empty_body(session.head.as_ref(), None);
-            self.propose_body(session, body, RecordSource::Omitted, Purpose::Retry)
+            self.propose_new_body(session, body, RecordSource::Omitted, Purpose::Retry)
         }
     }
 

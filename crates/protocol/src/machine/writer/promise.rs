@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use truckee_format::{Hash, ProposalKind, ShareIndex, SignedProposal, SignedRoot};
+use truckee_format::{Hash, Proposal, ProposalKind, ShareIndex, SignedProposal, SignedRoot};
 
 use super::round::Wait;
 use super::{
@@ -270,7 +270,8 @@ impl<H: WriterHost> Transition<'_, H> {
             Some(head) if head.deleted => self.commit_root(&head),
             Some(_)
                 if !quorums.is_writable_without(&round.placement.encoding, full_count)
-                    && !self.machine.operation.prepares_deletion
+                    && (!self.machine.operation.prepares_deletion
+                        || self.must_retain_head(&round.session))
                     && !self.machine.has_undecided_write()
                     && round.takeover.decide_step() == TakeoverStep::Proceed =>
             {
@@ -318,7 +319,12 @@ impl<H: WriterHost> Transition<'_, H> {
                     Some(digest) => {
                         let body =
                             self.host.generate_empty_body(session.head.as_ref(), Some(digest));
-                        self.propose_body(session, body, RecordSource::Omitted, Purpose::Recovery)
+                        self.propose_new_body(
+                            session,
+                            body,
+                            RecordSource::Omitted,
+                            Purpose::Recovery,
+                        )
                     }
                     None => self.continue_with_session(session),
                 }
@@ -337,7 +343,12 @@ impl<H: WriterHost> Transition<'_, H> {
             TakeoverStep::Recover { candidate, .. }
                 if changes_contents(&candidate.body, parent)
                     && self.host.is_fenced(&candidate)
-                    && self.machine.operation.write.iter().all(|it| it.body != candidate.body) =>
+                    && self
+                        .machine
+                        .operation
+                        .write
+                        .iter()
+                        .all(|it| it.body.write_id != candidate.body.write_id) =>
             {
                 TakeoverStep::Wait
             }
@@ -365,7 +376,7 @@ impl<H: WriterHost> Transition<'_, H> {
             session.record_space(index, false);
         }
         let body = self.host.generate_empty_body(session.head.as_ref(), Some(digest));
-        self.propose_body(session, body, RecordSource::Omitted, Purpose::Retry)
+        self.propose_new_body(session, body, RecordSource::Omitted, Purpose::Retry)
     }
 
     /// Returns whether the first proposal under the round's ballot will discard the contents.
@@ -373,6 +384,7 @@ impl<H: WriterHost> Transition<'_, H> {
         let operation = &self.machine.operation;
         match round.takeover.decide_step() {
             TakeoverStep::Recover { candidate, .. } => candidate.body.discards_contents(),
+            _ if self.must_retain_head(&round.session) => false,
             TakeoverStep::Proceed | TakeoverStep::Wait => {
                 // A ballot that is exempt from a lease proposes an empty version instead.
                 let is_admitted =
@@ -515,7 +527,13 @@ impl<H: WriterHost> Transition<'_, H> {
 
     fn propose_candidate(&mut self, fetch: RecordFetch, records: RecordSource) -> Phase {
         let session = self.open_session(*fetch.round);
-        self.propose_body(session, fetch.candidate.body.clone(), records, Purpose::Recovery)
+        let (ballot, body) = (session.ballot.clone(), fetch.candidate.body.clone());
+        self.start_proposal(
+            session,
+            Proposal { ballot, body, is_repeated: true },
+            records,
+            Purpose::Recovery,
+        )
     }
 
     pub(super) fn handle_fetch_event(&mut self, mut fetch: RecordFetch, event: Event) -> Phase {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use truckee_format::{Hash, Proposal, ProposalBody, ShareIndex, SignedProposal, SignedRoot};
+use truckee_format::{Hash, Proposal, ShareIndex, SignedProposal, SignedRoot};
 
 use super::round::Wait;
 use super::{Action, Event, Job, Operation, Phase, RecordSource, Session, Transition, WriterHost};
@@ -109,14 +109,14 @@ impl ProposalRound {
 }
 
 impl<H: WriterHost> Transition<'_, H> {
-    pub(super) fn propose_body(
+    pub(super) fn start_proposal(
         &mut self,
         session: Session,
-        body: ProposalBody,
+        proposal: Proposal,
         records: RecordSource,
         purpose: Purpose,
     ) -> Phase {
-        let head = session.head.as_ref();
+        let (head, body) = (session.head.as_ref(), &proposal.body);
         assert_eq!(body.version, session.get_open_version(), "the body does not follow the head");
         assert!(
             head.is_none_or(|head| !head.deleted && !head.is_certified()),
@@ -124,8 +124,6 @@ impl<H: WriterHost> Transition<'_, H> {
         );
         let parent_tree_root = head.map_or(Hash::HOLE, |head| head.tree_root);
         let tree_root = body.changes.is_empty().then_some(parent_tree_root);
-        let is_repeated = purpose == Purpose::Recovery;
-        let proposal = Proposal { ballot: session.ballot.clone(), body, is_repeated };
         let proposal = Arc::new(self.host.sign_record(proposal));
         self.machine.committer.mark_published();
         let (placement, tally) = (self.host.get_placement(), Tally::default());
@@ -249,6 +247,8 @@ impl<H: WriterHost> Transition<'_, H> {
             Refusal::Preempted(rival) => {
                 is_preempted = self.record_rival(&round.session.ballot, rival)
             }
+            // The catalog that proves the refusal has preceded it.
+            Refusal::StaleStamp => is_preempted = self.needs_new_stamp(&round.proposal),
             Refusal::Leased(_)
             | Refusal::LeaseUnproven(_)
             | Refusal::LeaseRevoked
@@ -266,6 +266,11 @@ impl<H: WriterHost> Transition<'_, H> {
         } else if !tally.objectors.is_empty() {
             self.start_wait(&mut tally.objection_wait, Timer::UnprovenRefusal);
         }
+    }
+
+    /// Returns whether every share that has this process's catalog refuses `proposal` as stale.
+    fn needs_new_stamp(&self, proposal: &Proposal) -> bool {
+        !proposal.is_repeated && self.host.get_stamper().catalog.is_stale_body(&proposal.body)
     }
 
     /// Takes the step that the votes so far allow.
@@ -387,7 +392,9 @@ impl<H: WriterHost> Transition<'_, H> {
                 withdrawn_ballot: lacks_space.then_some(round.proposal.ballot.content),
                 ..Operation::default()
             };
-            return self.back_off();
+            // A snapshot is no rival, so it needs no backoff.
+            let is_stale = self.needs_new_stamp(&round.proposal);
+            return if is_stale { self.resume_operation() } else { self.back_off() };
         }
         let is_preempted = round.tally.preemption_wait != Wait::Unstarted
             || self.host.get_highest_version() >= round.proposal.body.version;

@@ -42,8 +42,10 @@ impl Repair<'_> {
         list: &RetainedList,
         version: Version,
     ) -> bool {
-        let own =
-            RetentionReport::new(list, self.server.options.get_unix_ms(), |_| CopyState::Missing);
+        let catalog = self.server.pool.get_catalog_cell().get_catalog();
+        let own = RetentionReport::new(list, &catalog, self.server.options.get_unix_ms(), |_| {
+            CopyState::Missing
+        });
         if !own.expired_versions.contains(&version) {
             return false;
         }

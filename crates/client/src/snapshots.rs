@@ -1,0 +1,131 @@
+//! Lists the grid's snapshots, and opens files as one of them shows them.
+
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use truckee_format::SignedRoot;
+use truckee_protocol::{Catalog, Snapshot};
+use truckee_quorum::{RemoteFile, TreeSource, fetch_catalog};
+use truckee_transport::{Lane, Pool};
+
+use crate::{Client, Error, File, Result};
+
+/// The servers that are asked for a snapshot before all are.
+const SAMPLED_SERVER_COUNT: usize = 4;
+
+/// Fails if the catalog of `pool` no longer lists `snapshot`.
+fn check_snapshot_exists(pool: &Pool, snapshot: &Snapshot) -> Result<()> {
+    match pool.get_catalog_cell().get_catalog().snapshots.contains(snapshot) {
+        true => Ok(()),
+        false => Err(Error::SnapshotNotFound { name: snapshot.name.clone() }),
+    }
+}
+
+impl Client {
+    /// Returns the grid's snapshots and their schedule. It asks all servers.
+    pub async fn fetch_catalog(&self) -> Result<Arc<Catalog>> {
+        Ok(fetch_catalog(&self.0.pool, Instant::now() + self.0.options.timeout).await?)
+    }
+
+    /// Returns a read-only client that opens every file as the snapshot `name` shows it. It shares this
+    /// client's connections and cache.
+    ///
+    /// A file that has changed since then needs a write capability, or a credential that may read history.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::SnapshotNotFound`], also from later reads.
+    pub async fn open_snapshot(&self, name: &str) -> Result<Self> {
+        let find_snapshot = |catalog: Arc<Catalog>| catalog.find_snapshot(name).cloned();
+        let snapshot = match self.sample_catalog().await.and_then(find_snapshot) {
+            None => find_snapshot(self.fetch_catalog().await?),
+            snapshot => snapshot,
+        };
+        let snapshot = snapshot.ok_or_else(|| Error::SnapshotNotFound { name: name.into() })?;
+        Ok(self.to_snapshot_client(snapshot))
+    }
+
+    /// Returns the catalog of any server, so that a render farm does not connect to all of them. If it
+    /// is old, the first file's round delivers the current one.
+    async fn sample_catalog(&self) -> Option<Arc<Catalog>> {
+        let (pool, roster) = (&self.0.pool, self.0.pool.get_roster());
+        let first_index =
+            self.0.entropy.generate_below(roster.servers.len().max(1) as u64) as usize;
+        let servers = roster.servers.iter().cycle().skip(first_index).take(SAMPLED_SERVER_COUNT);
+        let probes: Vec<_> = servers.map(|entry| pool.probe(entry.id)).collect();
+        let first_reply = futures::future::select_ok(Some(probes).filter(|it| !it.is_empty())?);
+        tokio::time::timeout(self.0.options.timeout / 16, first_reply).await.ok()?.ok()?.0.ok()?;
+        Some(pool.get_catalog_cell().get_catalog())
+    }
+
+    /// Returns the snapshot that this client reads, if it is from [`Client::open_snapshot`].
+    pub fn get_snapshot(&self) -> Option<&Snapshot> {
+        self.0.snapshot.as_ref().map(|(snapshot, _)| &**snapshot)
+    }
+
+    /// Returns the client of the latest versions, if this one reads a snapshot.
+    pub fn get_live_client(&self) -> Option<&Self> {
+        self.0.snapshot.as_ref().map(|(_, live_client)| live_client)
+    }
+
+    /// Makes `remote` read the version that this client's snapshot shows, if it has one.
+    pub(crate) async fn apply_snapshot(&self, remote: RemoteFile) -> Result<RemoteFile> {
+        if let Some(snapshot) = self.get_snapshot() {
+            let result = Box::pin(self.fetch_snapshot_root(&remote, snapshot)).await;
+            // A writer drops a version only after the servers that answered have the deleting catalog.
+            check_snapshot_exists(&self.0.pool, snapshot)?;
+            let build_error = || Error::NotInSnapshot { name: snapshot.name.clone() };
+            remote.set_snapshot_root(result?.ok_or_else(build_error)?);
+        }
+        Ok(remote)
+    }
+
+    async fn fetch_snapshot_root(
+        &self,
+        remote: &RemoteFile,
+        snapshot: &Snapshot,
+    ) -> Result<Option<Arc<SignedRoot>>> {
+        let (serial, timeout) = (snapshot.serial, self.0.options.timeout);
+        let deadline = Instant::now() + timeout;
+        loop {
+            let head = match remote.read_snapshot_head(serial, deadline).await? {
+                Some(head) if head.stamp >= serial => head,
+                head => return Ok(head),
+            };
+            let fetch_listed_root = async {
+                let list = remote.fetch_retained_list(&head, timeout).await?;
+                let Some(entry) = list.find_snapshot_entry(serial) else { return Ok(None) };
+                remote.fetch_retained_root(entry, timeout).await.map(Some)
+            };
+            match fetch_listed_root.await {
+                Err(_)
+                    if remote.get_highest_version() > head.version
+                        && !self.0.pool.is_past_deadline(deadline) => {}
+                result => return Ok(result?),
+            }
+        }
+    }
+}
+
+impl File {
+    /// Returns the source of the blocks of `root`, if the handle reads a snapshot. Servers keep that
+    /// version however the file changes.
+    pub(crate) fn build_snapshot_source(
+        &self,
+        root: &Arc<SignedRoot>,
+        lane: Lane,
+    ) -> Option<TreeSource> {
+        self.shared.snapshot.as_ref()?;
+        let latest_root = self.shared.remote.get_highest_root()?;
+        Some(self.build_retained_source(root, &latest_root, lane))
+    }
+
+    /// Fails if the handle reads a snapshot that has been deleted.
+    pub(crate) fn check_snapshot_exists(&self) -> Result<()> {
+        let pool = self.shared.remote.get_pool();
+        self.shared
+            .snapshot
+            .as_ref()
+            .map_or(Ok(()), |snapshot| check_snapshot_exists(pool, snapshot))
+    }
+}

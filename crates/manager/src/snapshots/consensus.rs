@@ -1,0 +1,214 @@
+//! Has the grid's servers decide the next catalog, and delivers it to all of them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use truckee_format::Ballot;
+use truckee_protocol::{
+    Catalog, CatalogBallot, CatalogCertificate, CatalogProposal, CatalogQuorums, CatalogRegister,
+    CatalogReply, CatalogRequest, Refusal, Reply, Request, SignedCatalogBallot,
+};
+use truckee_quorum::{Failure, GridRound, Unavailable};
+
+use super::{SnapshotError, UnconfirmedServers};
+use crate::Manager;
+
+/// The time for all ballots of one change.
+const DECISION_TIMEOUT: Duration = Duration::from_secs(7);
+/// A promise round's wait for the servers beyond its quorum. They tolerate more lost disks.
+const PROMISE_STRAGGLER_TIMEOUT: Duration = Duration::from_millis(200);
+/// The delivery's wait for the servers beyond its quorum.
+const STORE_STRAGGLER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The upper limit of the random pause after a preempted ballot.
+const MAX_BACKOFF_MS: u64 = 600;
+
+/// What a promise round has shown.
+pub(super) struct GridState {
+    /// The last decided catalog.
+    pub(super) catalog: Arc<Catalog>,
+    /// The median of the servers' clocks.
+    pub(super) unix_ms: u64,
+    pub(super) full_count: usize,
+    reply_count: usize,
+}
+
+impl GridState {
+    fn from_replies(known_catalog: Arc<Catalog>, replies: &[CatalogReply]) -> Self {
+        // The key of a revoked manager can sign anything, so an honest server must vouch for its catalog.
+        let revoked_catalogs =
+            replies.iter().filter_map(|it| Some(&it.revoked_catalog.as_ref()?.catalog));
+        let vouched_catalogs = revoked_catalogs.clone().filter(|catalog| {
+            revoked_catalogs
+                .clone()
+                .filter(|other| other == catalog)
+                .nth(CatalogQuorums::LIAR_COUNT)
+                .is_some()
+        });
+        let catalog = vouched_catalogs
+            .fold(&known_catalog, |a, b| std::cmp::max_by_key(a, b, |it| it.serial));
+        let mut times_ms: Vec<_> = replies.iter().map(|reply| reply.unix_ms).collect();
+        Self {
+            catalog: catalog.clone(),
+            unix_ms: *times_ms.select_nth_unstable(replies.len() / 2).1,
+            full_count: replies.iter().filter(|reply| reply.is_full).count(),
+            reply_count: replies.len(),
+        }
+    }
+
+    /// Returns whether over a quarter of the servers are full, and more than may lie.
+    pub(super) fn is_full(&self) -> bool {
+        self.full_count > CatalogQuorums::LIAR_COUNT.max(self.reply_count / 4)
+    }
+}
+
+/// The ballots of one change.
+struct CatalogProposer<'a> {
+    manager: &'a Manager,
+    deadline: Instant,
+    highest_counter: u64,
+    /// Whether a proposal of the caller's change has left.
+    has_proposed_change: bool,
+}
+
+impl CatalogProposer<'_> {
+    /// Sends `request` to all servers, and returns the replies of a quorum or more that have granted it.
+    async fn collect_votes(
+        &mut self,
+        request: CatalogRequest,
+        straggler_timeout: Duration,
+    ) -> Result<(Vec<CatalogReply>, GridRound), Unavailable> {
+        let pool = &self.manager.pool;
+        'roster: loop {
+            let mut round = GridRound::start(pool, Request::Catalog(request.clone()));
+            let (needed_count, mut deadline, mut replies) =
+                (round.quorums.write, self.deadline, Vec::new());
+            while let Some((server, reply)) = round.receive_reply(needed_count, deadline).await {
+                if round.has_old_roster() {
+                    continue 'roster;
+                }
+                let Reply::Catalog(mut reply) = reply else {
+                    round.record_failure(server, Failure::InvalidReply);
+                    continue;
+                };
+                if replies.last().is_none_or(|last: &CatalogReply| last.register != reply.register)
+                {
+                    pool.get_roster().remove_invalid_catalog_votes(&mut reply.register);
+                }
+                if reply.register.has_granted(&request) {
+                    replies.push(reply);
+                } else if let Some(rival) = reply.register.find_higher_ballot(&request) {
+                    self.highest_counter = self.highest_counter.max(rival.counter);
+                    let refusal =
+                        Refusal::Overloaded("one change of the snapshot catalog at a time".into());
+                    round.record_failure(server, Failure::Refused(refusal));
+                    break;
+                } else {
+                    round.record_failure(server, Failure::InvalidReply);
+                }
+                if replies.len() == needed_count {
+                    deadline = deadline.min(Instant::now() + straggler_timeout);
+                }
+            }
+            round.check_quorum("changing the snapshot catalog", needed_count)?;
+            return Ok((replies, round));
+        }
+    }
+
+    /// Proposes `catalog`, and signs it once it is decided.
+    async fn decide_catalog(
+        &mut self,
+        ballot: &Arc<SignedCatalogBallot>,
+        catalog: Arc<Catalog>,
+    ) -> Result<(), SnapshotError> {
+        let Manager { key, credential, pool, .. } = self.manager;
+        let proposal =
+            key.sign_record(CatalogProposal { ballot: ballot.clone(), catalog: catalog.clone() });
+        let votes = self.collect_votes(CatalogRequest::Propose(Arc::new(proposal)), Duration::ZERO);
+        votes.await.map_err(SnapshotError::Unavailable)?;
+        let signed = key.sign_record(CatalogCertificate { catalog, manager: credential.clone() });
+        pool.get_catalog_cell().adopt_catalog(Arc::new(signed));
+        Ok(())
+    }
+
+    /// Finishes any earlier manager's proposal, and then decides the result of `change`.
+    async fn run_ballot(
+        &mut self,
+        change: &mut impl FnMut(&GridState) -> Result<Option<Catalog>, SnapshotError>,
+    ) -> Result<(), SnapshotError> {
+        let Manager { key, credential, pool, entropy, .. } = self.manager;
+        self.highest_counter = self.highest_counter.saturating_add(1);
+        let ballot = Ballot { counter: self.highest_counter, writer_id: entropy.generate_u128() };
+        let ballot =
+            Arc::new(key.sign_record(CatalogBallot { ballot, manager: credential.clone() }));
+        let promises =
+            self.collect_votes(CatalogRequest::Promise(ballot.clone()), PROMISE_STRAGGLER_TIMEOUT);
+        let (replies, _) = promises.await.map_err(SnapshotError::Unavailable)?;
+        let mut grid = GridState::from_replies(pool.get_catalog_cell().get_catalog(), &replies);
+        let registers = replies.iter().map(|reply| &reply.register);
+        if let Some(required) =
+            CatalogRegister::find_required_catalog(registers, grid.catalog.serial)
+        {
+            self.decide_catalog(&ballot, required.clone()).await?;
+            grid.catalog = required.clone();
+        }
+        let has_revoked_signer = grid.catalog.serial > pool.get_catalog_cell().get_serial()
+            || self.manager.has_revoked_catalog();
+        if has_revoked_signer {
+            grid.catalog = Arc::new(grid.catalog.build_successor());
+            self.decide_catalog(&ballot, grid.catalog.clone()).await?;
+        }
+        let Some(next) = change(&grid)? else { return Ok(()) };
+        self.has_proposed_change = true;
+        self.decide_catalog(&ballot, Arc::new(next)).await
+    }
+}
+
+impl Manager {
+    /// Returns whether the roster has revoked the signer of this process's catalog.
+    pub(super) fn has_revoked_catalog(&self) -> bool {
+        let signed = self.pool.get_catalog_cell().get_signed_catalog();
+        signed.is_some_and(|signed| self.pool.get_roster().is_revoked(&signed.manager.key))
+    }
+
+    /// Makes the result of `change` the next catalog. A rival may decide that result, so `change` may run
+    /// again on it, and must then return `None`.
+    pub(super) async fn change_catalog(
+        &self,
+        mut change: impl FnMut(&GridState) -> Result<Option<Catalog>, SnapshotError>,
+    ) -> Result<UnconfirmedServers, SnapshotError> {
+        let deadline = Instant::now() + DECISION_TIMEOUT;
+        let mut proposer = CatalogProposer {
+            manager: self,
+            deadline,
+            highest_counter: 0,
+            has_proposed_change: false,
+        };
+        // The first ballot only learns the counter.
+        let mut backoff = Duration::ZERO;
+        let cause = loop {
+            match proposer.run_ballot(&mut change).await {
+                Ok(()) => {
+                    proposer.deadline = deadline.max(Instant::now() + STORE_STRAGGLER_TIMEOUT);
+                    match proposer
+                        .collect_votes(CatalogRequest::Store, STORE_STRAGGLER_TIMEOUT)
+                        .await
+                    {
+                        Ok((_, round)) => return Ok(round.list_failures()),
+                        Err(cause) => break cause,
+                    }
+                }
+                Err(SnapshotError::Unavailable(cause)) if Instant::now() + backoff >= deadline => {
+                    break cause;
+                }
+                Err(SnapshotError::Unavailable(_)) => sleep(backoff).await,
+                Err(error) => return Err(error),
+            }
+            backoff = Duration::from_millis(self.entropy.generate_below(MAX_BACKOFF_MS));
+        };
+        Err(match proposer.has_proposed_change {
+            true => SnapshotError::Indeterminate(cause),
+            false => SnapshotError::Unavailable(cause),
+        })
+    }
+}

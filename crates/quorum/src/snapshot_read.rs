@@ -1,0 +1,41 @@
+//! Finds the root that decides what a snapshot shows of a file.
+
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use truckee_format::{SignedRoot, Stamp};
+use truckee_protocol::machine::reader::ReadGoal;
+
+use crate::{RemoteFile, Unavailable};
+
+impl RemoteFile {
+    /// Returns the latest root, once the members that answer accept no new write that the snapshot with
+    /// `serial` would show. This process must have the catalog of that serial, or a later one.
+    pub async fn read_snapshot_head(
+        &self,
+        serial: Stamp,
+        deadline: Instant,
+    ) -> Result<Option<Arc<SignedRoot>>, Unavailable> {
+        let first_deadline = deadline - (deadline - Instant::now()) / 2;
+        let read = |deadline| self.run_freshness_round(None, ReadGoal::Snapshot(serial), deadline);
+        let latest = match self.run_in_window(None, first_deadline, read).await {
+            // Too few servers may remain to recover a write that was never acknowledged.
+            Err(_) => self.read_latest(None, deadline).await,
+            result => result,
+        };
+        match latest {
+            Ok(latest) => Ok(latest.root),
+            Err(cause) => self.find_deletion_root().await.ok_or(cause).map(Some),
+        }
+    }
+
+    /// Makes every later [`Self::read_latest`] on this handle return `root`, with no request.
+    pub fn set_snapshot_root(&self, root: Arc<SignedRoot>) {
+        self.0.snapshot_root.get_or_init(|| root);
+    }
+
+    /// Returns the root of [`Self::set_snapshot_root`].
+    pub fn get_snapshot_root(&self) -> Option<&Arc<SignedRoot>> {
+        self.0.snapshot_root.get()
+    }
+}

@@ -1,0 +1,113 @@
+//! A server's part in grid snapshots: its durable catalog, its votes on the next one, and the freeing of
+//! versions whose snapshots are deleted.
+
+mod catalog_file;
+mod freeing;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use tokio::sync::Mutex;
+use truckee_format::Stamp;
+use truckee_protocol::{CatalogRegister, CatalogReply, CatalogRequest, Refusal, Reply, Response};
+use truckee_store::{Disk, StoreError};
+use truckee_transport::CatalogCell;
+
+use self::catalog_file::{CatalogFile, CatalogState};
+use self::freeing::RetainingShares;
+use crate::Server;
+use crate::error::convert_store_error;
+
+const SAVE_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) struct Snapshots {
+    file: Mutex<CatalogFile>,
+    saved_serial: AtomicU64,
+    pub(crate) retaining_shares: RetainingShares,
+}
+
+impl Snapshots {
+    /// Reads the stored catalog into `cell`.
+    pub(crate) fn open(disk: Arc<dyn Disk>, cell: &CatalogCell) -> Result<Self, StoreError> {
+        let file = CatalogFile::open(disk)?;
+        let stored = file.get_state().catalog.clone();
+        let saved_serial = stored.as_ref().map_or(0, |signed| signed.catalog.serial.0).into();
+        stored.into_iter().for_each(|signed| cell.adopt_catalog(signed));
+        Ok(Self {
+            file: Mutex::new(file),
+            saved_serial,
+            retaining_shares: RetainingShares::default(),
+        })
+    }
+
+    fn get_saved_serial(&self) -> Stamp {
+        Stamp(self.saved_serial.load(Ordering::Acquire))
+    }
+}
+
+impl Server {
+    pub(crate) fn is_catalog_durable(&self) -> bool {
+        self.snapshots.get_saved_serial() >= self.pool.get_catalog_cell().get_serial()
+    }
+
+    /// Answers a manager once the vote of `request` and the current catalog are durable.
+    pub(crate) async fn answer_catalog_request(&self, request: CatalogRequest) -> Response {
+        let roster = self.pool.get_roster();
+        let is_authentic = match &request {
+            CatalogRequest::Promise(ballot) => roster.is_valid_catalog_ballot(ballot),
+            CatalogRequest::Propose(proposal) => roster.is_valid_catalog_proposal(proposal),
+            CatalogRequest::Store => true,
+        };
+        if !is_authentic {
+            return Err(Refusal::Invalid("the catalog's ballot or proposal is not valid".into()));
+        }
+        let register = self.save_catalog_vote(&request).await.map_err(convert_store_error)?;
+        let catalog = self.pool.get_catalog_cell().get_signed_catalog();
+        Ok(Reply::Catalog(CatalogReply {
+            register,
+            revoked_catalog: catalog
+                .filter(|it| self.pool.get_roster().is_revoked(&it.manager.key)),
+            is_full: !self.has_space() || self.is_nearly_full(),
+            unix_ms: self.options.get_unix_ms(),
+        }))
+    }
+
+    async fn save_catalog_vote(
+        &self,
+        request: &CatalogRequest,
+    ) -> Result<CatalogRegister, StoreError> {
+        let mut file = self.snapshots.file.lock().await;
+        let mut register = file.get_state().register.clone();
+        self.pool.get_roster().remove_invalid_catalog_votes(&mut register);
+        register.apply_request(request);
+        let catalog = self.pool.get_catalog_cell().get_signed_catalog();
+        let serial = catalog.as_ref().map_or(0, |signed| signed.catalog.serial.0);
+        file.save_state(CatalogState { catalog, register: register.clone() }).await?;
+        self.snapshots.saved_serial.store(serial, Ordering::Release);
+        Ok(register)
+    }
+
+    /// Saves each catalog that any connection delivers.
+    async fn run_catalog_saves(&self) {
+        let mut has_failed = false;
+        loop {
+            self.pool
+                .get_catalog_cell()
+                .wait_for_successor(self.snapshots.get_saved_serial())
+                .await;
+            let result = self.save_catalog_vote(&CatalogRequest::Store).await;
+            let had_failed = std::mem::replace(&mut has_failed, result.is_err());
+            if let Err(error) = result {
+                if !had_failed {
+                    tracing::warn!(%error, "cannot save the snapshot catalog; retrying");
+                }
+                tokio::time::sleep(SAVE_RETRY_DELAY).await;
+            }
+        }
+    }
+
+    pub(crate) async fn run_snapshot_tasks(&self) {
+        tokio::join!(biased; self.run_catalog_saves(), self.run_snapshot_freeing());
+    }
+}

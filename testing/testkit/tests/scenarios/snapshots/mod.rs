@@ -1,0 +1,7 @@
+//! Snapshots of the whole grid.
+
+mod catalog;
+mod contents;
+mod space;
+mod stale_writes;
+mod support;

@@ -1,0 +1,68 @@
+//! Deleting a snapshot frees what only it holds, with no write to the files, also on a full grid.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use truckee_manager::SnapshotError;
+use truckee_testkit::{SimulatedGrid, run_simulation};
+
+use super::support::*;
+use crate::support::*;
+
+/// Returns the record bytes of the fullest server, in units of one version's share.
+async fn count_stored_versions(grid: &SimulatedGrid) -> u64 {
+    sleep(Duration::from_secs(20)).await;
+    let usages = grid.list_servers().into_iter().map(|it| grid.get_store_usage(it).record_bytes);
+    usages.max().unwrap() / (2 * MIB / 3)
+}
+
+#[test]
+fn snapshots_free_their_versions_in_any_order() {
+    for order in [[0, 1, 2, 3], [3, 2, 1, 0], [1, 3, 0, 2], [2, 0, 3, 1]] {
+        run_simulation(async {
+            let grid = start_grid(10, 0);
+            let (file, mut contents) = create_filled_file(&grid, 2 * MIB).await;
+            let mut snapshots = Vec::new();
+            for index in 0..4 {
+                create_snapshot(&grid, &index.to_string()).await;
+                snapshots.push((index, contents.clone()));
+                if index != 1 {
+                    write_random_bytes(&grid, &file, &mut contents, 0, 2 * MIB).await;
+                }
+            }
+            file.delete().await.unwrap();
+            for deleted_index in order {
+                // This server misses the deletion.
+                grid.kill_server(deleted_index);
+                delete_snapshot(&grid, &deleted_index.to_string()).await;
+                grid.start_server(deleted_index);
+                snapshots.retain(|(index, _)| *index != deleted_index);
+                let version_count = snapshots.chunk_by(|first, second| first.1 == second.1).count();
+                assert_eq!(count_stored_versions(&grid).await, version_count as u64, "{order:?}");
+                for (index, expected) in &snapshots {
+                    assert_snapshot_contents(&grid, &file, &index.to_string(), expected).await;
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn full_grid_refuses_a_new_snapshot_and_deletes_an_old_one() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, mut contents) = create_filled_file(&grid, 2 * MIB).await;
+        create_snapshot(&grid, "before").await;
+        write_random_bytes(&grid, &file, &mut contents, 0, 2 * MIB).await;
+        assert_eq!(count_stored_versions(&grid).await, 2);
+        for disk in grid.list_servers().into_iter().map(|server| grid.get_disk(server)) {
+            disk.set_capacity(disk.get_allocated_bytes());
+        }
+        sleep(Duration::from_secs(20)).await;
+        let result = create_manager(&grid).0.create_snapshot("refused").await;
+        assert!(matches!(result, Err(SnapshotError::GridFull(10))), "{result:?}");
+        delete_snapshot(&grid, "before").await;
+        assert_eq!(count_stored_versions(&grid).await, 1);
+        assert_contents(&file, &contents).await;
+    });
+}

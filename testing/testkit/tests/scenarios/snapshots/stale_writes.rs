@@ -1,0 +1,113 @@
+//! Writes that are in flight when a snapshot is created.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use truckee_client::Version;
+use truckee_format::{ProposalKind, Stamp};
+use truckee_protocol::Refusal;
+use truckee_testkit::{SimulatedGrid, run_simulation};
+
+use super::support::*;
+use crate::raw_writer::RawWriter;
+use crate::support::*;
+
+/// Starts to create a snapshot, and returns once all servers have it.
+async fn start_creation(grid: &SimulatedGrid, name: &'static str) {
+    let (manager, _) = create_manager(grid);
+    tokio::spawn(async move { manager.create_snapshot(name).await.unwrap() });
+    sleep(Duration::from_millis(200)).await;
+}
+
+#[test]
+fn busy_writer_is_cut_between_the_start_and_the_end_of_the_creation() {
+    for (seed, rack_count) in (0..12).zip(RACK_COUNTS.into_iter().cycle()) {
+        run_simulation(async {
+            let grid = start_grid(rack_count, seed);
+            let client = grid.create_client();
+            let create_file = async || client.create_file(Default::default(), 0).await.unwrap();
+            let files = Arc::new([create_file().await, create_file().await]);
+            let written_files = files.clone();
+            let writer = tokio::spawn(async move {
+                for (file, version) in written_files.iter().cycle().zip(4..) {
+                    assert_eq!(file.append("x").await.unwrap().version, Version(version / 2));
+                }
+            });
+            sleep(Duration::from_millis(300)).await;
+            let min_size = files[1].get_status().await.unwrap().size;
+            create_snapshot(&grid, "cut").await;
+            let max_size = files[0].get_status().await.unwrap().size;
+            sleep(Duration::from_millis(100)).await;
+            let get_size = async |file| {
+                open_in_snapshot(&grid, file, "cut").await.unwrap().get_status().await.unwrap().size
+            };
+            let (first_size, second_size) = (get_size(&files[0]).await, get_size(&files[1]).await);
+            assert!([min_size, second_size, first_size, max_size].is_sorted());
+            assert!(
+                first_size <= second_size + 1,
+                "the snapshot has a write without its predecessor"
+            );
+            writer.abort();
+        });
+    }
+}
+
+#[test]
+fn refused_write_is_restamped_without_a_backoff() {
+    for length in [4 * KIB, 12 * MIB] {
+        run_simulation(async {
+            let grid = start_grid(10, 0);
+            let (file, old_contents) = create_filled_file(&grid, length).await;
+            start_creation(&grid, "before").await;
+            let (mut contents, start_time) = (old_contents.clone(), Instant::now());
+            write_random_bytes(&grid, &file, &mut contents, 0, length).await;
+            let restamped_duration = start_time.elapsed();
+            write_random_bytes(&grid, &file, &mut contents, 0, length).await;
+            assert!(restamped_duration < 4 * (start_time.elapsed() - restamped_duration));
+            assert_eq!(file.get_status().await.unwrap().version, Version(3));
+            assert_snapshot_contents(&grid, &file, "before", &old_contents).await;
+            assert_shares_sound(&file).await;
+        });
+    }
+}
+
+#[test]
+fn share_refuses_a_stale_body_and_accepts_its_staging_with_a_new_stamp() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let mut edit = writer.build_edit(1);
+        writer.stage_edit(0..10, &mut edit).await;
+        writer.send_proposal(0, &edit, 1).await.unwrap();
+        start_creation(&writer.grid, "before").await;
+        assert_eq!(writer.send_proposal(1, &edit, 1).await, Err(Refusal::StaleStamp));
+        edit.body.stamp = Stamp(1);
+        for index in 0..2 {
+            writer.send_proposal(index, &edit, 2).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn unfinished_write_does_not_change_a_snapshot_that_has_been_read() {
+    for kind in [ProposalKind::Fast, ProposalKind::Classic] {
+        for holder_count in 1..=10 {
+            run_simulation(async {
+                let writer = RawWriter::start().await;
+                let RawWriter { grid, file, holders, .. } = &writer;
+                let mut edit = writer.build_edit(1);
+                edit.body.kind = kind;
+                for index in 0..holder_count {
+                    writer.send_proposal(index, &edit, 1).await.unwrap();
+                }
+                create_snapshot(grid, "cut").await;
+                let expected = if holder_count > 2 { &edit.contents } else { &writer.old_contents };
+                assert_snapshot_contents(grid, file, "cut", expected).await;
+                // The takeover now meets every holder, and the fewest other members.
+                holders[7..].iter().for_each(|server| grid.kill_server(*server));
+                reopen_file(grid, file).await.write(0, "after").await.unwrap();
+                assert_snapshot_contents(grid, file, "cut", expected).await;
+            });
+        }
+    }
+}
