@@ -27,18 +27,27 @@ pub struct ServerSpec {
     pub rack: String,
     /// Its capacity relative to the other servers.
     pub weight: u32,
+    /// Its disk, if its host runs one server for each.
+    pub disk: Option<HostDisk>,
+}
+
+/// One of a host's data disks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HostDisk {
+    /// The host's name.
+    pub host: String,
+    /// The disk's index, from 0. It is added to the host's ports.
+    pub index: u16,
 }
 
 impl ServerSpec {
     /// Generates the server's key, and returns it with the server's roster entry.
     pub fn generate_entry(&self, entropy: &Entropy) -> (Arc<SigningKey>, ServerEntry) {
-        let Self { name, address, rack, weight } = self.clone();
+        let Self { name, address, rack, weight, disk } = self.clone();
+        let host = disk.map(|disk| disk.host);
         let key = Arc::new(SigningKey::generate(entropy));
         let id = ServerId(key.get_public_key());
-        (
-            key,
-            ServerEntry { id, name, address, rack, state: ServerState::Active, weight, host: None },
-        )
+        (key, ServerEntry { id, name, address, rack, state: ServerState::Active, weight, host })
     }
 }
 
@@ -54,6 +63,22 @@ pub struct ServerTemplate {
 }
 
 impl ServerTemplate {
+    /// Returns the settings of `server`. Each disk of a host has its own subdirectory and metrics port.
+    pub fn adapt_to_server(&self, server: &ServerSpec) -> Result<Self, String> {
+        let (mut template, Some(disk)) = (self.clone(), &server.disk) else {
+            return Ok(self.clone());
+        };
+        template.data_directory.iter_mut().for_each(|path| path.push(&server.name));
+        if let Some(address) = template.metrics_address.as_mut().filter(|it| it.port() > 0) {
+            let port = address.port().checked_add(disk.index);
+            let name = &server.name;
+            address.set_port(
+                port.ok_or(format!("the metrics port of server {name:?} exceeds 65535"))?,
+            );
+        }
+        Ok(template)
+    }
+
     /// Fails if a server would refuse to start with these settings.
     pub fn check_values(&self) -> Result<(), String> {
         self.data_directory.iter().try_for_each(|path| check_path("data_directory", path))?;
@@ -184,6 +209,9 @@ impl GridDirectory {
             })
             .map_err(|error| ConfigError::from_invalid(&self.0, error))?;
         servers.iter().try_for_each(|server| self.check_server_name(&server.name))?;
+        let templates: Result<Vec<_>, _> =
+            servers.iter().map(|it| template.adapt_to_server(it)).collect();
+        let templates = templates.map_err(|cause| ConfigError::from_invalid(&self.0, cause))?;
         [
             self.get_authority_path(),
             self.get_roster_path(),
@@ -197,7 +225,7 @@ impl GridDirectory {
 
         authority.save(&self.get_authority_path())?;
         save_roster(&self.get_roster_path(), &roster)?;
-        for (entry, key) in roster.servers.iter().zip(keys) {
+        for ((entry, key), template) in roster.servers.iter().zip(keys).zip(&templates) {
             self.save_server(&authority, &roster, entry, key, template)?;
         }
         let [manager, client] =

@@ -18,7 +18,7 @@ pub use authority::Authority;
 pub use client::{ClientConfig, get_user_directory};
 pub use credentials::{load_credentials, save_credentials};
 pub use error::ConfigError;
-pub use grid::{GridDirectory, ServerSpec, ServerTemplate, create_grid};
+pub use grid::{GridDirectory, HostDisk, ServerSpec, ServerTemplate, create_grid};
 pub use roster::{load_roster, open_roster, save_roster, save_roster_if_newer};
 pub use server::{DEFAULT_LOG_BYTES, MaintenanceConfig, ServerConfig};
 pub use values::{check_duration_text, check_size_text};

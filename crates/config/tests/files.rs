@@ -11,7 +11,13 @@ use truckee_format::Entropy;
 use truckee_protocol::{Role, ServerState, SignedRoster, VerifiedRoster};
 
 fn create_spec(name: &str, address: &str) -> ServerSpec {
-    ServerSpec { name: name.into(), address: address.into(), rack: "rack \"é\"".into(), weight: 2 }
+    ServerSpec {
+        name: name.into(),
+        address: address.into(),
+        rack: "rack \"é\"".into(),
+        weight: 2,
+        disk: None,
+    }
 }
 
 fn create_test_grid() -> (TempDir, GridDirectory) {

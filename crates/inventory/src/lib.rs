@@ -9,11 +9,15 @@ use std::collections::BTreeMap;
 use std::net::{Ipv6Addr, SocketAddr};
 
 use anyhow::{Context, Result, bail, ensure};
-use truckee_config::ServerSpec;
+use truckee_config::{HostDisk, ServerSpec};
+use truckee_protocol::MAX_ROSTER_SERVERS;
 
 use labels::{RackLabels, compute_address_key, fold_text, is_invisible};
 pub use labels::{check_new_labels, list_spelling_conflicts};
 use table::{COLUMN_NAMES, REQUIRED_COLUMN_COUNT, Row, Table, is_error_value};
+
+/// The most data disks in one row.
+const MAX_DISK_COUNT: u32 = 128;
 
 /// The servers of one file.
 #[derive(Debug)]
@@ -54,26 +58,35 @@ pub fn parse_inventory(bytes: &[u8]) -> Result<Inventory> {
     let table = Table::parse_text(&text)?;
     let (mut servers, mut racks) = (Vec::new(), RackLabels::default());
     let (mut name_lines, mut address_lines) = (BTreeMap::new(), BTreeMap::new());
+    let mut line_numbers = Vec::new();
     for row in &table.rows {
         let mut parse_row = || {
             table.check_field_count(row)?;
             let server = parse_server(table.get_fields(row))?;
-            for (column, value, key, lines) in [
-                ("name", &server.name, fold_text(&server.name), &mut name_lines),
-                (
-                    "address",
-                    &server.address,
-                    compute_address_key(&server.address),
-                    &mut address_lines,
-                ),
-            ] {
-                if let Some(first_line) = lines.insert(key, row.line) {
-                    bail!("{column} {value:?} is also on line {first_line}");
+            let disk_count = table.get_fields(row)[4];
+            let row_servers = list_disk_servers(&server, disk_count)
+                .with_context(|| format!("data_disks {disk_count:?}"))?;
+            for ServerSpec { name, address, .. } in [&server].into_iter().chain(&row_servers) {
+                for (column, value, key, lines) in [
+                    ("name", name, fold_text(name), &mut name_lines),
+                    ("address", address, compute_address_key(address), &mut address_lines),
+                ] {
+                    let first_line = *lines.entry(key).or_insert(row.line);
+                    ensure!(
+                        first_line == row.line,
+                        "{column} {value:?} is also on line {first_line}"
+                    );
                 }
             }
-            racks.add_label(&server.rack).map(|()| server)
+            racks.add_label(&server.rack).map(|()| row_servers)
         };
-        servers.push(parse_row().with_context(|| format!("line {}", row.line))?);
+        servers.extend(parse_row().with_context(|| format!("line {}", row.line))?);
+        line_numbers.resize(servers.len(), row.line);
+        ensure!(
+            servers.len() <= MAX_ROSTER_SERVERS,
+            "line {}: over {MAX_ROSTER_SERVERS} servers",
+            row.line
+        );
     }
     let lacks_weight = |row: &Row| table.get_fields(row)[3].is_empty();
     // Beside a weight such as 12, the default of 1 would leave a server almost empty.
@@ -85,7 +98,6 @@ pub fn parse_inventory(bytes: &[u8]) -> Result<Inventory> {
     ensure!(!servers.is_empty(), "no servers; expected rows of name,address,rack[,weight]");
     let has_weights = !table.rows.iter().all(lacks_weight);
     let omissions = describe_omissions(&table, has_weights);
-    let line_numbers = table.rows.iter().map(|row| row.line).collect();
     Ok(Inventory { servers, has_weights, omissions, line_numbers })
 }
 
@@ -103,13 +115,13 @@ fn describe_omissions(table: &Table, has_weights: bool) -> Vec<String> {
     omissions
 }
 
-fn parse_server(fields: [&str; 4]) -> Result<ServerSpec> {
+fn parse_server(fields: [&str; 5]) -> Result<ServerSpec> {
     for (column, field) in COLUMN_NAMES.iter().zip(fields).take(REQUIRED_COLUMN_COUNT) {
         ensure!(!field.is_empty(), "{column} is empty");
         ensure!(!is_error_value(field), "{column} is the error value {field}");
         ensure!(!field.contains('"'), "{column} {field:?} has a quote; remove the space before it");
     }
-    let [name, address, rack, weight] = fields;
+    let [name, address, rack, weight, _] = fields;
     ensure!(
         !name.contains(is_invisible),
         "name \"{}\" has an invisible character",
@@ -121,8 +133,30 @@ fn parse_server(fields: [&str; 4]) -> Result<ServerSpec> {
         name: name.into(),
         address: parse_address(address).with_context(|| format!("address {address:?}"))?,
         rack: rack.into(),
-        weight: parse_weight(weight).with_context(|| format!("weight {weight:?}"))?,
+        weight: parse_count(weight).with_context(|| format!("weight {weight:?}"))?,
+        disk: None,
     })
+}
+
+/// Returns one server for each of the `disk_count` disks of `host`, or `host` if that field is empty.
+fn list_disk_servers(host: &ServerSpec, disk_count: &str) -> Result<Vec<ServerSpec>> {
+    if disk_count.is_empty() {
+        return Ok(vec![host.clone()]);
+    }
+    let disk_count = parse_count(disk_count)?;
+    ensure!(disk_count <= MAX_DISK_COUNT, "the limit is {MAX_DISK_COUNT}");
+    let (host_address, port) = host.address.rsplit_once(':').context("the address has no port")?;
+    let first_port: u16 = port.parse()?;
+    let build_server = |index: u16| {
+        let port = first_port.checked_add(index).context("the last disk's port exceeds 65535")?;
+        Ok(ServerSpec {
+            name: format!("{}-d{}", host.name, index + 1),
+            address: format!("{host_address}:{port}"),
+            disk: Some(HostDisk { host: host.name.clone(), index }),
+            ..host.clone()
+        })
+    };
+    (0..disk_count as u16).map(build_server).collect()
 }
 
 /// Checks the form `host:port`, without resolving the host.
@@ -146,7 +180,7 @@ pub fn parse_address(text: &str) -> Result<String> {
 }
 
 /// An empty field is 1. A spreadsheet may append zero decimals, but three could be a thousands group.
-fn parse_weight(text: &str) -> Result<u32> {
+fn parse_count(text: &str) -> Result<u32> {
     let integer = match text.split_once(['.', ',']) {
         _ if text.is_empty() => "1",
         Some((integer, "0" | "00")) => integer,

@@ -6,13 +6,15 @@ use csv::{ReaderBuilder, StringRecord, Trim};
 use super::{fold_text, parse_address};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
-pub const COLUMN_NAMES: [&str; 4] = ["name", "address", "rack", "weight"];
-/// All columns but `weight`.
+pub const COLUMN_NAMES: [&str; 5] = ["name", "address", "rack", "weight", "data_disks"];
+/// The columns before `weight`.
 pub const REQUIRED_COLUMN_COUNT: usize = 3;
 const MASS_UNITS: [&str; 3] = ["kg", "lb", "lbs"];
 
 /// The field index of each of [`COLUMN_NAMES`].
-type Columns = [Option<usize>; 4];
+type Columns = [Option<usize>; 5];
+
+const HEADERLESS_COLUMNS: Columns = [Some(0), Some(1), Some(2), Some(3), None];
 
 /// A record that is not blank.
 pub struct Row<'a> {
@@ -98,7 +100,7 @@ impl<'a> Table<'a> {
         rows.iter().try_for_each(|row| row.check_quotes(delimiter))?;
         let mut table = Self {
             header: header.map(|(index, _)| rows[index].record.clone()),
-            columns: header.map_or([0, 1, 2, 3].map(Some), |(_, columns)| columns),
+            columns: header.map_or(HEADERLESS_COLUMNS, |(_, columns)| columns),
             rows: Vec::new(),
             commented_lines: Vec::new(),
         };
@@ -114,13 +116,14 @@ impl<'a> Table<'a> {
     }
 
     /// Returns the fields of `row` in the order of [`COLUMN_NAMES`]. An absent one is empty.
-    pub fn get_fields<'r>(&self, row: &'r Row) -> [&'r str; 4] {
+    pub fn get_fields<'r>(&self, row: &'r Row) -> [&'r str; 5] {
         self.columns.map(|index| index.and_then(|index| row.record.get(index)).unwrap_or_default())
     }
 
     /// Fails if `row` has a value beyond the last column.
     pub fn check_field_count(&self, row: &Row) -> Result<()> {
-        let field_count = self.header.as_ref().map_or(COLUMN_NAMES.len(), StringRecord::len);
+        let column_count = self.columns.iter().flatten().count();
+        let field_count = self.header.as_ref().map_or(column_count, StringRecord::len);
         ensure!(
             row.record.iter().skip(field_count).all(str::is_empty),
             "expected at most {field_count} fields, found {}",
@@ -190,7 +193,7 @@ fn parse_header(record: &StringRecord) -> Result<Option<Columns>> {
                 words.iter().any(|word| word.starts_with(name))
                     && !words.iter().any(|word| MASS_UNITS.contains(&word.as_str()))
             }
-            _ => words == [name],
+            _ => words.iter().eq(name.split('_')),
         };
         (0..headers.len()).filter(|index| is_match(&headers[*index])).collect::<Vec<_>>()
     });

@@ -3,7 +3,7 @@
 use super::*;
 
 fn build_spec(name: &str, address: &str, rack: &str, weight: u32) -> ServerSpec {
-    ServerSpec { name: name.into(), address: address.into(), rack: rack.into(), weight }
+    ServerSpec { name: name.into(), address: address.into(), rack: rack.into(), weight, disk: None }
 }
 
 #[test]
@@ -81,4 +81,32 @@ fn unused_data_is_reported() {
     ];
     assert_eq!(parse_inventory(text.as_bytes()).unwrap().omissions, expected);
     assert!(parse_inventory(b"a,h:1,r").unwrap().omissions.is_empty());
+}
+
+#[test]
+fn row_with_data_disks_gives_one_server_for_each() {
+    let parse_rows =
+        |rows| parse_inventory(format!("name,address,rack,Data disks\n{rows}").as_bytes());
+    let build_disk = |name, address, index| ServerSpec {
+        disk: Some(HostDisk { host: "a".into(), index }),
+        ..build_spec(name, address, "r", 1)
+    };
+    assert_eq!(
+        parse_rows("a,[::1]:7,r,2.0\nb,h:7,r,").unwrap().servers,
+        [
+            build_disk("a-d1", "[::1]:7", 0),
+            build_disk("a-d2", "[::1]:8", 1),
+            build_spec("b", "h:7", "r", 1)
+        ]
+    );
+    for (rows, expected) in [
+        ("a,h:7,r,0", "line 2: data_disks \"0\": expected a whole number"),
+        ("a,h:7,r,129", "the limit is 128"),
+        ("a,h:65535,r,2", "port exceeds 65535"),
+        ("a,h:7,r,2\nb,h:8,r,", "line 3: address \"h:8\" is also on line 2"),
+        ("a,h:7,r,2\na-d2,i:7,r,", "line 3: name \"a-d2\" is also on line 2"),
+    ] {
+        let message = format!("{:#}", parse_rows(rows).unwrap_err());
+        assert!(message.contains(expected), "{message}");
+    }
 }

@@ -80,7 +80,10 @@ impl<'a> Planner<'a> {
         let live = self.file.placement.get_live_shares(self.roster);
         let find_reason = |index: ShareIndex| {
             let server = self.file.get_server(index);
-            let state = self.roster.get_server(&server).map(|entry| entry.state);
+            let entry = self.roster.get_server(&server);
+            let state = entry.map(|entry| entry.state);
+            let follows_sibling =
+                |entry| self.find_host_shares(entry).any(|it| it < index && live.contains(it));
             Some(match self.file.conditions[index.as_usize()] {
                 _ if !live.contains(index) => MoveReason::Lost,
                 ShareCondition::Unreachable if self.servers.is_dead(&server) => MoveReason::Dead,
@@ -90,6 +93,7 @@ impl<'a> Planner<'a> {
                     MoveReason::Quarantined
                 }
                 _ if state == Some(ServerState::Draining) => MoveReason::Draining,
+                _ if entry.is_some_and(follows_sibling) => MoveReason::Spread,
                 _ => return None,
             })
         };
@@ -117,10 +121,27 @@ impl<'a> Planner<'a> {
         fullest > 1 && target_racks.any(|rack| count_rack_shares(&self.racks, rack) + 1 < fullest)
     }
 
-    /// Returns whether `entry` can take a share and holds none, now or after `plan`.
-    fn is_free_target(&self, entry: &ServerEntry, plan: &Plan, is_optional: bool) -> bool {
+    /// Returns the shares on the host of `entry`.
+    fn find_host_shares(&self, entry: &ServerEntry) -> impl Iterator<Item = ShareIndex> {
+        self.file.placement.encoding.list_share_indexes().filter(|index| {
+            let get_holder = || self.roster.get_server(&self.file.get_server(*index));
+            self.racks[index.as_usize()] == entry.rack
+                && get_holder().is_some_and(|holder| holder.get_host() == entry.get_host())
+        })
+    }
+
+    /// Returns whether `entry` can take the share `index` and holds none. Its host may hold no other
+    /// share, now or after `plan`.
+    fn is_free_target(
+        &self,
+        entry: &ServerEntry,
+        index: ShareIndex,
+        plan: &Plan,
+        is_optional: bool,
+    ) -> bool {
         self.file.placement.find_share_index(&entry.id).is_none()
-            && plan.iter().all(|replacement| replacement.target.id != entry.id)
+            && self.find_host_shares(entry).all(|other| other == index)
+            && plan.iter().all(|replacement| replacement.target.get_host() != entry.get_host())
             && self.can_take_share(entry, is_optional)
     }
 
@@ -143,7 +164,7 @@ impl<'a> Planner<'a> {
         let holder = self.roster.get_server(&self.file.get_server(index));
         let holder = holder.filter(|entry| is_missing && self.can_take_share(entry, false));
         let others = self.candidates.iter().copied();
-        let others = others.filter(|entry| self.is_free_target(entry, plan, is_optional));
+        let others = others.filter(|entry| self.is_free_target(entry, index, plan, is_optional));
         // A target replaces its former share. Only the move of a trusted share waits for that one's readers.
         let has_pin = |entry: &ServerEntry| self.file.pin_holders.contains(&entry.id);
         let others = others.filter(|entry| {
@@ -365,7 +386,7 @@ impl<'a> Planner<'a> {
                     && !self.file.pin_holders.contains(&target.id)
                     && (target.rack == source.rack
                         || count_rack_shares(&self.racks, &target.rack) < source_rack_size)
-                    && self.is_free_target(target, &Plan::new(), true)
+                    && self.is_free_target(target, index, &Plan::new(), true)
             })?;
             let reason = if is_overfull { MoveReason::Overfull } else { MoveReason::Rebalance };
             let plan = vec![Replacement { index, target: (*target).clone(), reason }];

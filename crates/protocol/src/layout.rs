@@ -1,5 +1,7 @@
 //! What an encoding survives on a set of servers, and the share counts of an adaptive encoding.
 
+use std::collections::BTreeMap;
+
 use truckee_format::{Encoding, MAX_SHARE_COUNT};
 
 use crate::{PlacementError, Quorums, Roster, ServerState, count_rack_sizes};
@@ -20,10 +22,12 @@ impl RackLayout {
         Self { rack_sizes: count_rack_sizes(racks) }
     }
 
-    /// Describes the servers of `roster` that take new shares, whether or not they are up.
+    /// Describes the servers of `roster` that take new shares, whether or not they are up. Those
+    /// of one host count once.
     pub fn from_roster(roster: &Roster) -> Self {
         let active = roster.servers.iter().filter(|entry| entry.state == ServerState::Active);
-        Self::from_racks(active.map(|entry| entry.rack.as_str()))
+        let racks = BTreeMap::from_iter(active.map(|it| (it.get_host(), it.rack.as_str())));
+        Self::from_racks(racks.into_values())
     }
 
     /// Describes `server_count` servers that are spread evenly over `rack_count` racks.

@@ -62,8 +62,7 @@ pub struct SyncStatus {
 pub fn select_witnesses(roster: &Roster, server: &ServerId) -> Vec<ServerId> {
     let (own, others): (Vec<_>, Vec<_>) =
         rank_servers(roster, &FileId(server.0)).into_iter().partition(|entry| entry.id == *server);
-    let own_racks: Vec<_> = own.iter().map(|entry| entry.rack.as_str()).collect();
-    select_servers(&others, &own_racks, MAX_WITNESS_COUNT).iter().map(|entry| entry.id).collect()
+    select_servers(&others, &own, MAX_WITNESS_COUNT).iter().map(|entry| entry.id).collect()
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

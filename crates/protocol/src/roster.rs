@@ -132,6 +132,9 @@ pub enum RosterError {
         /// The field.
         field: &'static str,
     },
+    /// The servers of one host have different racks.
+    #[error("the servers of host {0:?} are in different racks")]
+    HostInSeveralRacks(String),
     /// A field has an invalid value.
     #[error("server {server:?} is invalid: expected {expectation}")]
     InvalidField {
@@ -149,6 +152,11 @@ fn is_valid_text(text: &str, max_bytes: usize) -> bool {
 }
 
 impl ServerEntry {
+    /// Returns the name of its machine, which holds at most one share of a file.
+    pub fn get_host(&self) -> &str {
+        self.host.as_ref().unwrap_or(&self.name)
+    }
+
     /// Returns what is expected of the first field whose value is invalid.
     pub fn find_invalid_field(&self) -> Option<&'static str> {
         let port = self
@@ -188,6 +196,7 @@ impl Roster {
         }
         let (mut ids, mut names, mut addresses) =
             (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        let mut host_racks = BTreeMap::new();
         for entry in &self.servers {
             if let Some(expectation) = entry.find_invalid_field() {
                 return Err(RosterError::InvalidField { server: entry.name.clone(), expectation });
@@ -198,6 +207,12 @@ impl Roster {
                 "name"
             } else if entry.state != ServerState::Lost && !addresses.insert(&entry.address) {
                 "address"
+            } else if entry.state != ServerState::Lost
+                && host_racks
+                    .insert(entry.get_host(), &entry.rack)
+                    .is_some_and(|it| *it != entry.rack)
+            {
+                return Err(RosterError::HostInSeveralRacks(entry.get_host().into()));
             } else {
                 continue;
             };

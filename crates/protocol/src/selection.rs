@@ -25,23 +25,25 @@ pub fn rank_servers<'a>(roster: &'a Roster, file_id: &FileId) -> Vec<&'a ServerE
 
 /// Picks up to `count` of `candidates`, in their order, spreading them evenly over racks.
 ///
-/// `occupied_racks` has one label for each share that is already placed.
+/// `occupied` has the servers of the shares that are already placed. No host is used twice.
 pub fn select_servers<'a>(
     candidates: &[&'a ServerEntry],
-    occupied_racks: &[&str],
+    occupied: &[&ServerEntry],
     count: usize,
 ) -> Vec<&'a ServerEntry> {
     let mut rack_sizes = BTreeMap::<&str, usize>::new();
-    for rack in occupied_racks {
-        *rack_sizes.entry(rack).or_default() += 1;
-    }
     let mut remaining = candidates.to_vec();
+    for entry in occupied {
+        *rack_sizes.entry(&entry.rack).or_default() += 1;
+        remaining.retain(|other| other.get_host() != entry.get_host());
+    }
     let mut selected = Vec::new();
     while selected.len() < count {
         let get_rack_size =
             |index: &usize| rack_sizes.get(remaining[*index].rack.as_str()).copied();
         let Some(index) = (0..remaining.len()).min_by_key(get_rack_size) else { break };
-        let entry = remaining.remove(index);
+        let entry = remaining[index];
+        remaining.retain(|other| other.get_host() != entry.get_host());
         *rack_sizes.entry(&entry.rack).or_default() += 1;
         selected.push(entry);
     }

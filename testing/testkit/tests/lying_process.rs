@@ -51,6 +51,7 @@ async fn colluding_liars_in_a_process_change_no_answer() {
         address: socket.local_addr().unwrap().to_string(),
         rack: format!("rack-{index}"),
         weight: 1,
+        disk: None,
     };
     let servers: Vec<_> = sockets.iter().enumerate().map(build_spec).collect();
     let grid = create_grid(directory.path(), &servers, &Entropy::from_system()).unwrap();

@@ -71,6 +71,7 @@ impl LocalGrid {
             address: format!("127.0.0.1:{port}"),
             rack: format!("rack-{:02}", index % rack_count + 1),
             weight: 1,
+            disk: None,
         };
         let servers: Vec<_> = ports.into_iter().enumerate().map(build_spec).collect();
         create_grid(&self.directory, &servers, &entropy)?;

@@ -70,6 +70,7 @@ impl ProxiedGrid {
             address: port.local_addr().unwrap().to_string(),
             rack: format!("rack-{:02}", server % rack_count),
             weight: 1,
+            disk: None,
         };
         let specs: Vec<_> = ports.iter().enumerate().map(build_spec).collect();
         let layout = create_grid(directory.path(), &specs, &Entropy::from_system()).unwrap();

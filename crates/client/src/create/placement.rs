@@ -43,10 +43,7 @@ fn plan_placement(
     let total = encoding.total_shares();
     let preferred = select_servers(usable, &[], total);
     let complete_placement = |kept: &[&ServerEntry]| {
-        let is_free = |entry: &&ServerEntry| kept.iter().all(|other| other.id != entry.id);
-        let others: Vec<_> = usable.iter().chain(unusable).copied().filter(is_free).collect();
-        let racks: Vec<_> = kept.iter().map(|entry| entry.rack.as_str()).collect();
-        let added = select_servers(&others, &racks, total - kept.len());
+        let added = select_servers(&[usable, unusable].concat(), kept, total - kept.len());
         build_placement(roster, file_id, encoding, &[kept, &added].concat())
     };
     let placement = (0..=preferred.len())
@@ -93,8 +90,7 @@ impl Client {
             let list_spares = |count| {
                 let (chosen, others): (Vec<&ServerEntry>, Vec<_>) =
                     usable.iter().partition(|entry| probed.contains(&entry.id));
-                let racks: Vec<_> = chosen.iter().map(|entry| entry.rack.as_str()).collect();
-                select_servers(&others, &racks, count).iter().map(|entry| entry.id).collect()
+                select_servers(&others, &chosen, count).iter().map(|entry| entry.id).collect()
             };
             let late_servers =
                 self.probe_candidates(&probed, may_skip, list_spares, deadline).await;

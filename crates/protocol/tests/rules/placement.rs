@@ -77,8 +77,9 @@ proptest! {
 
 #[test]
 fn replacement_avoids_occupied_racks() {
-    let roster = build_roster(6, 3);
-    let selected = select_servers(&Vec::from_iter(&roster.servers), &["r0", "r0", "r1"], 2);
+    let roster = build_roster(10, 3);
+    let occupied = [6, 9, 7].map(|index| &roster.servers[index]);
+    let selected = select_servers(&Vec::from_iter(&roster.servers[..6]), &occupied, 2);
     assert_eq!(selected, [&roster.servers[2], &roster.servers[1]]);
 }
 

@@ -69,7 +69,8 @@ fn create_entropy() -> Entropy {
 
 pub(super) fn build_config_files() -> Vec<Vec<u8>> {
     let (directory, address) = (TempDir::new().unwrap(), "server.invalid:1".into());
-    let server = ServerSpec { name: "a".into(), address, rack: "rack".into(), weight: 1 };
+    let server =
+        ServerSpec { name: "a".into(), address, rack: "rack".into(), weight: 1, disk: None };
     let grid = create_grid(&directory.path().join("grid"), &[server], &create_entropy()).unwrap();
     let paths = [
         grid.get_server_path("a"),

@@ -83,35 +83,38 @@ impl InventoryArguments {
         let template = self.build_template()?;
         let inventory = self.load_valid_inventory(&session.layout)?;
         let base = session.fetch_roster().await?;
-        let (changed, new_keys) = inventory.check_servers(|servers| {
-            let (mut changed, mut new_keys) = (Roster::clone(&base), Vec::new());
+        let (changed, new_servers) = inventory.check_servers(|servers| {
+            let (mut changed, mut new_servers) = (Roster::clone(&base), Vec::new());
             for server in servers {
                 match base.servers.iter().find(|it| it.name.eq_ignore_ascii_case(&server.name)) {
                     Some(entry) => check_unchanged(entry, server)?,
                     None => {
                         let (key, entry) = server.generate_entry(&session.entropy);
                         changed.servers.push(entry);
-                        new_keys.push(key);
+                        new_servers
+                            .push((key, template.adapt_to_server(server).map_err(UsageError)?));
                     }
                 }
             }
             changed.validate()?;
             check_new_labels(&base, &changed)?;
-            Ok((changed, new_keys))
+            Ok((changed, new_servers))
         })?;
         let Inventory { servers, has_weights, .. } = inventory;
         // Beside a weight such as 12, the default of 1 would leave a server almost empty.
         ensure!(
             has_weights
-                || new_keys.is_empty()
+                || new_servers.is_empty()
                 || base.servers.iter().any(|it| it.weight == 1)
                 || base.servers.is_empty(),
             "the inventory has no weights, and every weight in the roster is above the default of \
              1; add a weight column"
         );
         // The keys are durable before the roster names them, and no uncommitted roster is on disk.
-        let added_count = new_keys.len();
-        for (entry, key) in changed.servers[base.servers.len()..].iter().zip(new_keys) {
+        let added_count = new_servers.len();
+        for (entry, (key, template)) in
+            changed.servers[base.servers.len()..].iter().zip(new_servers)
+        {
             session.layout.save_server(
                 &session.authority,
                 base.get_signed(),

@@ -25,6 +25,9 @@ pub struct Selection {
     /// Every server in this rack
     #[arg(long = "rack", value_name = "RACK")]
     racks: Vec<String>,
+    /// Every server on this host
+    #[arg(long = "host", value_name = "HOST")]
+    hosts: Vec<String>,
 }
 
 fn find_server_index(roster: &Roster, name: &str) -> Result<usize> {
@@ -48,18 +51,21 @@ impl Selection {
         for name in &self.names {
             ids.insert(roster.servers[find_server_index(roster, name)?].id);
         }
-        for rack in &self.racks {
-            let mut members = roster.servers.iter().filter(|entry| entry.rack == *rack).peekable();
+        let mut add_members = |kind: &str, label: &str, get_label: fn(&ServerEntry) -> &str| {
+            let mut members = roster.servers.iter().filter(|it| get_label(it) == label).peekable();
             ensure!(
                 members.peek().is_some(),
-                "the roster has no rack {rack:?}; see `truckee admin list`"
+                "the roster has no {kind} {label:?}; see `truckee admin list`"
             );
             ids.extend(members.map(|entry| entry.id));
-        }
+            Ok(())
+        };
+        self.racks.iter().try_for_each(|rack| add_members("rack", rack, |entry| &entry.rack))?;
+        self.hosts.iter().try_for_each(|host| add_members("host", host, ServerEntry::get_host))?;
         Ok(ids)
     }
 
-    /// Sets `state` on the selected servers. Lost servers in a selected rack stay lost.
+    /// Sets `state` on the selected servers. Lost servers in a selected rack or host stay lost.
     pub async fn set_state(&self, session: &AdminSession, state: ServerState) -> Result<()> {
         let base = session.fetch_roster().await?;
         let (ids, mut changed) = (self.resolve_servers(&base)?, Roster::clone(&base));
@@ -80,9 +86,13 @@ pub struct SetArguments {
     /// The server's name
     #[arg(value_name = "SERVER")]
     name: String,
-    /// The new rack. Managers then re-place the server's files
+    /// The new rack of every server on its host. Managers then re-place their files
     #[arg(long, group = "changes")]
     rack: Option<String>,
+    /// The name of the machine that it shares with other servers. Managers then leave at most one
+    /// share of each file there
+    #[arg(long, group = "changes")]
+    host: Option<String>,
     /// The new host:port. A new port needs a restart of that server
     #[arg(long, group = "changes", value_parser = parse_address)]
     address: Option<String>,
@@ -97,7 +107,12 @@ impl SetArguments {
         let (index, mut changed) = (find_server_index(&base, &self.name)?, Roster::clone(&base));
         let old = &base.servers[index];
         require_live_server(old)?;
+        if let (Some(rack), None) = (&self.rack, &self.host) {
+            let siblings = changed.servers.iter_mut().filter(|it| it.get_host() == old.get_host());
+            siblings.for_each(|entry| entry.rack.clone_from(rack));
+        }
         changed.servers[index] = ServerEntry {
+            host: self.host.or_else(|| old.host.clone()),
             rack: self.rack.unwrap_or_else(|| old.rack.clone()),
             address: self.address.unwrap_or_else(|| old.address.clone()),
             weight: self.weight.unwrap_or(old.weight),
@@ -159,6 +174,7 @@ pub async fn print_servers(session: &AdminSession, is_json: bool) -> Result<()> 
                 "key": entry.id.to_string(),
                 "address": entry.address,
                 "rack": entry.rack,
+                "host": entry.get_host(),
                 "weight": entry.weight,
                 "state": get_state_name(entry.state),
                 "reachable": status.is_some(),
