@@ -56,6 +56,21 @@ impl LostRace {
 #[error("conflict: the target is another file than --if-version names; nothing was written")]
 pub struct OtherFile;
 
+/// Someone else has written a file that `sync` would replace.
+#[derive(Debug, Default, thiserror::Error)]
+#[error("conflict: someone else has changed the destination {}", match is_concurrent {
+    true => "during the sync",
+    false => "since the last sync, or made it read-only; --force overrides that",
+})]
+pub struct ChangedDestination {
+    pub is_concurrent: bool,
+}
+
+/// `sync` has refused this many entries, and changed no other.
+#[derive(Debug, thiserror::Error)]
+#[error("conflict: nothing was copied; refused entries: {0}")]
+pub struct RefusedFiles(pub usize);
+
 /// The context of a refusal that follows an applied step of the same command.
 #[derive(Debug, thiserror::Error)]
 #[error(
@@ -116,15 +131,33 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
     ExitCode::from(get_exit_code(error))
 }
 
-fn find_cause<T: std::error::Error + 'static>(error: &anyhow::Error) -> Option<&T> {
+pub fn find_cause<T: std::error::Error + 'static>(error: &anyhow::Error) -> Option<&T> {
     error.chain().find_map(|cause| cause.downcast_ref())
 }
 
 /// Joins the chain's messages, and omits a cause that its predecessor already includes.
-fn describe_error(error: &anyhow::Error) -> String {
+pub fn describe_error(error: &anyhow::Error) -> String {
     let mut messages: Vec<_> = error.chain().map(ToString::to_string).collect();
     messages.dedup_by(|cause, predecessor| predecessor.contains(cause.as_str()));
     messages.join(": ")
+}
+
+/// Converts the error for a deleted file to `None`.
+pub fn ignore_deleted<T>(result: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
+    match result {
+        Err(error) if matches!(find_cause(&error), Some(Error::Deleted)) => Ok(None),
+        Err(error) if find_cause(&error).is_some_and(DirectoryError::is_deleted) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+pub fn is_conflict(error: &anyhow::Error) -> bool {
+    get_exit_code(error) == CONFLICT
+}
+
+/// Returns whether too few servers have answered.
+pub fn is_outage(error: &anyhow::Error) -> bool {
+    matches!(get_exit_code(error), UNAVAILABLE | INDETERMINATE)
 }
 
 fn get_signal_code(signal: Signal) -> u8 {
@@ -158,6 +191,12 @@ fn get_exit_code(error: &anyhow::Error) -> u8 {
             | Error::Replaced,
         ) => Some(CONFLICT),
         Some(Error::Indeterminate { .. }) => Some(INDETERMINATE),
+        // The source of a copy between grids has failed.
+        Some(Error::Source(cause)) => match cause.get_ref()?.downcast_ref() {
+            Some(Error::Unavailable(_)) => Some(UNAVAILABLE),
+            _ => None,
+        },
+        _ if cause.is::<ChangedDestination>() || cause.is::<RefusedFiles>() => Some(CONFLICT),
         _ if cause.is::<Unavailable>() => Some(UNAVAILABLE),
         _ if cause.is::<LostRace>() || cause.is::<ChangedBase>() || cause.is::<OtherFile>() => {
             Some(CONFLICT)

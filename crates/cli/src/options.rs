@@ -16,7 +16,7 @@ use crate::units::{parse_size, parse_timeout};
 use crate::version_tag::VersionTag;
 
 /// The options of every command.
-#[derive(Args)]
+#[derive(Args, Clone)]
 #[command(next_help_heading = "Global options")]
 pub struct GlobalOptions {
     /// The configuration file [default: $TRUCKEE_CONFIG, then truckee/client.toml in the user's

@@ -10,7 +10,7 @@ const DISPLAY_DELAY: Duration = Duration::from_millis(500);
 const REDRAW_INTERVAL: Duration = Duration::from_millis(200);
 const BOUNDED_TEMPLATE: &str =
     "{prefix} [{wide_bar}] {bytes}/{total_bytes} {bytes_per_sec} ETA {eta}";
-const UNBOUNDED_TEMPLATE: &str = "{prefix} {bytes} {bytes_per_sec} {elapsed}";
+const UNBOUNDED_TEMPLATE: &str = "{prefix} {bytes} {bytes_per_sec} {elapsed} {msg}";
 
 /// Counts the bytes of one transfer. Dropping it erases the bar.
 pub struct Progress {
@@ -48,11 +48,21 @@ impl Progress {
         self.bar.set_length(total_bytes);
         self.bar.set_position(byte_count);
     }
+
+    /// Returns a handle that counts bytes, and prints above the bar.
+    pub fn get_bar(&self) -> ProgressBar {
+        self.bar.clone()
+    }
+
+    /// Erases the bar for good.
+    pub fn hide_bar(&self) {
+        self.redraw_task.abort();
+        self.bar.finish_and_clear();
+    }
 }
 
 impl Drop for Progress {
     fn drop(&mut self) {
-        self.redraw_task.abort();
-        self.bar.finish_and_clear();
+        self.hide_bar();
     }
 }

@@ -46,11 +46,16 @@ pub fn run_client<T>(
         let client = connect_client(options)?.with_read_leases(false);
         let result = signals.run_until_signal(operation(&client)).await;
         if workload != Workload::Query {
-            let limit = if result.is_ok() { Duration::MAX } else { FAILURE_FLUSH_TIMEOUT };
-            let _ = timeout(limit, client.flush_requests()).await;
+            flush_client(&client, result.is_ok()).await;
         }
         result
     })
+}
+
+/// Waits for the last requests of a command, but only briefly unless it `has_succeeded`.
+pub async fn flush_client(client: &Client, has_succeeded: bool) {
+    let limit = if has_succeeded { Duration::MAX } else { FAILURE_FLUSH_TIMEOUT };
+    let _ = timeout(limit, client.flush_requests()).await;
 }
 
 /// Builds a client of the configured grid. It needs a runtime, and connects lazily.

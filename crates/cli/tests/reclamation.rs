@@ -90,7 +90,8 @@ async fn directory_frees_the_files_of_a_killed_put_and_a_killed_copy() {
     let directories = Directories::new(grid.connect_client(), Default::default());
     let directory = directories.open_root(&root.parse().unwrap()).await.unwrap();
     fs::create_dir(grid.get_path("tree")).unwrap();
-    fs::write(grid.get_path("tree/source"), generate_data(1 << 16)).unwrap();
+    // A source of up to 256 KiB is read before its file is created.
+    fs::write(grid.get_path("tree/source"), generate_data(1 << 20)).unwrap();
     let mut child = grid.build_command(&["put", "-", &format!("{root}/f")]).spawn().unwrap();
     while directory.list_owned_files().await.unwrap().is_empty() {
         assert!(child.try_wait().unwrap().is_none(), "put has failed");

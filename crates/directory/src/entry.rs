@@ -195,7 +195,12 @@ impl Entry {
 
     /// Returns whether [`Entry::get_capability`] gives a write capability.
     pub fn is_writable(&self) -> bool {
-        self.sealer.is_some() && self.stored.sealed_write_secret.is_some()
+        self.sealer.is_some() && self.has_write_secret()
+    }
+
+    /// Returns whether the entry gives a write capability to the writers of its directory.
+    pub fn has_write_secret(&self) -> bool {
+        self.stored.sealed_write_secret.is_some()
     }
 
     /// Returns the file's capability: a read capability if the entry or its directory has no more.

@@ -44,7 +44,7 @@ impl Arguments {
             let (source, name) = Node::open_argument(&self.source, &directories).await?;
             let is_directory = source.get_kind() == FileKind::Directory;
             ensure!(self.recursive || !is_directory, "the source is a directory; use -r");
-            let copier = Copier::new(directories.clone(), self.force);
+            let copier = Copier::new(self.force);
             if let Some(path) = self.destination.to_local_path() {
                 let slot = match name.as_deref() {
                     Some(name) if path.is_dir() => Slot::Local(Slot::join_local(path, name)),

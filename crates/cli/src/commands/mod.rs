@@ -11,6 +11,7 @@ mod cp;
 mod create;
 mod delete;
 mod demo;
+mod du;
 mod get;
 mod http;
 mod ln;
@@ -32,6 +33,7 @@ mod salvage;
 mod server;
 mod stat;
 mod status;
+mod sync;
 mod trash;
 mod truncate;
 mod version;
@@ -82,6 +84,8 @@ register_commands! {
     Rm => rm,
     Ln => ln,
     Cp => cp,
+    Sync => sync,
+    Du => du,
     Trash => trash,
     Mount => mount,
     Recover => recover,

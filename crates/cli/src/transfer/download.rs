@@ -2,12 +2,13 @@
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, IsTerminal, Read, Seek, Write};
+use std::ops::Range;
 use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{Stream, TryStreamExt};
 use rustix::fs::{PROC_SUPER_MAGIC, statfs};
 use rustix::io::Errno;
 use tokio::task::spawn_blocking;
@@ -29,7 +30,9 @@ pub struct Destination {
     file: Arc<File>,
     /// The name in error messages.
     name: String,
-    /// It is `None` for a pipe or a device, which is written directly.
+    /// It is false for a pipe or a device.
+    is_regular: bool,
+    /// It is `None` for a file that is written directly.
     replacement: Option<Replacement>,
 }
 
@@ -111,7 +114,12 @@ impl LocalTarget {
                 .map(|(file, replacement)| (file, Some(replacement)))
                 .with_context(|| format!("cannot write to {}", self.name))?,
         };
-        Ok(Destination { file: Arc::new(file), name: self.name, replacement })
+        Ok(Destination {
+            file: Arc::new(file),
+            name: self.name,
+            is_regular: replacement.is_some(),
+            replacement,
+        })
     }
 }
 
@@ -124,17 +132,22 @@ impl Destination {
     /// Opens standard output, without line buffering.
     pub fn open_standard_output() -> Result<Self> {
         let file = Arc::new(duplicate_standard_output()?);
-        Ok(Self { file, name: STANDARD_OUTPUT_NAME.into(), replacement: None })
+        Ok(Self { file, name: STANDARD_OUTPUT_NAME.into(), is_regular: false, replacement: None })
+    }
+
+    /// Writes to the regular `file`, which has its final size and no data. The caller renames it to `path`.
+    pub fn from_new_file(file: File, path: &Path) -> Self {
+        Self { file: file.into(), name: escape_path(path), is_regular: true, replacement: None }
     }
 
     /// Returns the temporary file, unless the destination is a pipe or a device.
     pub fn get_regular_file(&self) -> Option<&File> {
-        self.replacement.is_some().then_some(&self.file)
+        self.is_regular.then_some(&self.file)
     }
 
     /// Appends `bytes`. In a regular file, a chunk of zeros becomes a hole.
     pub async fn write_bytes(&self, bytes: Bytes) -> Result<()> {
-        if self.replacement.is_some() && is_all_zeros(&bytes) {
+        if self.is_regular && is_all_zeros(&bytes) {
             return self.write_zeros(bytes.len() as u64).await;
         }
         self.run_blocking(move |mut file| file.write_all(&bytes)).await
@@ -145,7 +158,7 @@ impl Destination {
         if byte_count == 0 {
             return Ok(());
         }
-        let is_seekable = self.replacement.is_some();
+        let is_seekable = self.is_regular;
         self.run_blocking(move |mut file| match is_seekable {
             true => file.seek_relative(byte_count as i64),
             false => io::copy(&mut io::repeat(0).take(byte_count), &mut file).map(drop),
@@ -167,19 +180,36 @@ impl Destination {
         // A bar would overwrite the data.
         let progress =
             (!self.file.is_terminal()).then(|| Progress::start("Downloading", Some(total_bytes)));
-        let (mut extents, mut position) = (reader.stream_extents(offset, length), 0);
-        while let Some((start, data)) = extents.try_next().await? {
-            self.write_zeros(start - offset - position).await?;
-            position = start - offset + data.len() as u64;
+        let extents = reader.stream_extents(offset, length).inspect_ok(|(start, data)| {
+            let position = start - offset + data.len() as u64;
             progress.iter().for_each(|bar| bar.set_position(position, total_bytes));
-            self.write_bytes(data).await?;
-        }
-        self.write_zeros(total_bytes - position).await
+        });
+        self.write_extents(extents, offset..offset + total_bytes).await
     }
 
-    /// Gives a regular file its final name, durably.
+    /// Appends `range` of a source, which is zeros except for the offsets and data in `extents`.
+    pub async fn write_extents<E: std::error::Error + Send + Sync + 'static>(
+        &self,
+        mut extents: impl Stream<Item = Result<(u64, Bytes), E>> + Unpin,
+        range: Range<u64>,
+    ) -> Result<()> {
+        let mut position = range.start;
+        while let Some((start, data)) = extents.try_next().await? {
+            self.write_zeros(start - position).await?;
+            position = start + data.len() as u64;
+            self.write_bytes(data).await?;
+        }
+        self.write_zeros(range.end - position).await
+    }
+
+    /// Makes a regular file durable, and gives a replacement its final name.
     pub async fn finish(mut self) -> Result<()> {
-        let Some(replacement) = self.replacement.take() else { return Ok(()) };
+        if !self.is_regular {
+            return Ok(());
+        }
+        let Some(replacement) = self.replacement.take() else {
+            return self.run_blocking(File::sync_all).await;
+        };
         // Seeking over a final hole does not extend the file.
         self.run_blocking(|mut file| file.set_len(file.stream_position()?)).await?;
         let result = replacement.commit_file(self.file).await;

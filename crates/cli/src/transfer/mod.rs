@@ -8,7 +8,7 @@ pub mod sparse;
 mod upload;
 
 pub use download::{Destination, LocalTarget};
-pub use open_version::OpenVersion;
+pub use open_version::{MAX_UNPINNED_BYTES, OpenVersion};
 pub use replacement::{AttributePolicy, apply_attributes, sync_parent};
 pub use upload::Source;
 

@@ -1,6 +1,7 @@
 //! The permission bits of transferred files.
 
 pub const PERMISSION_BITS: u16 = 0o777;
+pub const SET_ID_BITS: u16 = 0o6000;
 pub const OWNER_BITS: u16 = 0o700;
 pub const OWNER_READ_WRITE: u16 = 0o600;
 pub const GROUP_BITS: u16 = 0o070;

@@ -1,11 +1,10 @@
 //! The grid side of a whole-file read.
 
 use bytes::Bytes;
-use futures::stream::{self, BoxStream, StreamExt};
-use truckee_client::{ExtendedAttributes, File, FileStatus, PinnedReader, Result, VersionView};
+use truckee_client::{File, FileStatus, PinnedReader, Result, VersionView};
 
 /// A file up to this size arrives in one round trip, with no pin.
-const MAX_UNPINNED_BYTES: u64 = 256 << 10;
+pub const MAX_UNPINNED_BYTES: u64 = 256 << 10;
 
 /// One version of a file.
 pub enum OpenVersion {
@@ -31,21 +30,6 @@ impl OpenVersion {
         match self {
             Self::Buffered(view, _) => view.get_status(),
             Self::Pinned(reader) => reader.get_status(),
-        }
-    }
-
-    pub async fn read_extended_attributes(&self) -> Result<ExtendedAttributes> {
-        match self {
-            Self::Buffered(view, _) => view.read_extended_attributes().await,
-            Self::Pinned(reader) => reader.to_view().read_extended_attributes().await,
-        }
-    }
-
-    /// Streams all bytes of the version.
-    pub fn stream_bytes(&self) -> BoxStream<'static, Result<Bytes>> {
-        match self {
-            Self::Buffered(_, data) => stream::iter([Ok(data.clone())]).boxed(),
-            Self::Pinned(reader) => reader.stream_range(0, u64::MAX),
         }
     }
 }

@@ -95,7 +95,7 @@ impl Source {
         // A bar would overwrite what the user types.
         let progress = (!self.file.is_terminal()).then(|| Progress::start("Uploading", size));
         if let Some(size) = size.filter(|_| skips_holes) {
-            let extents = stream_extents(self.file, size).inspect_ok(|(offset, _)| {
+            let extents = stream_extents(self.file.into(), 0..size).inspect_ok(|(offset, _)| {
                 progress.iter().for_each(|bar| bar.set_position(*offset, size));
             });
             return file.stage_replacement(size, extents, settings).await;

@@ -151,6 +151,7 @@ impl Grid {
         command
             .current_dir(self.get_directory())
             .env("XDG_CONFIG_HOME", self.get_path("user-config"))
+            .env("XDG_CACHE_HOME", self.get_path("user-cache"))
             .env_remove("TRUCKEE_TRASH_RETENTION")
             .env("TRUCKEE_CONFIG", self.get_path("client.toml"));
         command

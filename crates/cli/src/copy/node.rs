@@ -1,0 +1,203 @@
+//! A file or directory on a local disk or a grid.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs::{self, Metadata};
+use std::io::{self, ErrorKind};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use futures::TryStreamExt;
+use tokio::task::spawn_blocking;
+use truckee_client::{Capability, ExtendedAttributes, File, FileId, VersionView};
+use truckee_directory::{Attributes, Directories, Directory, Entry, FileKind};
+
+use super::extended_attributes::read_local_attributes;
+use crate::output::escape_path;
+use crate::target::Target;
+
+/// The entries of a directory, in byte order. Adjacent names share the pages of a grid's directory.
+pub type Children = BTreeMap<OsString, Node>;
+
+/// A file or directory, as its directory's listing describes it.
+#[derive(Clone)]
+pub enum Node {
+    Local(PathBuf, Arc<Metadata>),
+    Grid(Directories, GridOrigin),
+}
+
+/// Where a grid node's capability comes from.
+#[derive(Clone)]
+pub enum GridOrigin {
+    Argument(Arc<Capability>, FileKind),
+    Entry(Arc<Entry>),
+}
+
+/// Everything of one version of a node but its data.
+pub struct Description {
+    pub attributes: Attributes,
+    pub extended_attributes: ExtendedAttributes,
+    pub size: u64,
+    pub version: NodeVersion,
+}
+
+/// Identifies the version that a [`Description`] is of.
+pub enum NodeVersion {
+    Local(Metadata),
+    Grid(File, VersionView),
+}
+
+fn get_local_kind(metadata: &Metadata) -> FileKind {
+    match metadata {
+        _ if metadata.is_dir() => FileKind::Directory,
+        _ if metadata.is_symlink() => FileKind::Symlink,
+        _ => FileKind::File,
+    }
+}
+
+/// Converts the error for a missing file to `None`.
+pub fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+pub async fn list_local_directory(path: PathBuf) -> Result<Children> {
+    let list_entries = move || {
+        let mut children = Children::new();
+        for entry in fs::read_dir(path)? {
+            let entry = entry?;
+            if let Some(metadata) = ignore_not_found(entry.metadata())? {
+                children.insert(entry.file_name(), Node::Local(entry.path(), metadata.into()));
+            }
+        }
+        Ok(children)
+    };
+    spawn_blocking(list_entries).await?
+}
+
+pub async fn list_grid_directory(directory: &Directory) -> Result<Children> {
+    let build_child =
+        |entry: Entry| (OsString::from_vec(entry.name.clone()), Node::from_entry(directory, entry));
+    Ok(directory.stream_entries().map_ok(build_child).try_collect().await?)
+}
+
+impl GridOrigin {
+    pub fn get_capability(&self) -> Result<Capability> {
+        match self {
+            Self::Argument(capability, _) => Ok(Capability::clone(capability)),
+            Self::Entry(entry) => Ok(entry.get_capability()?),
+        }
+    }
+
+    pub async fn open_file(&self, directories: &Directories) -> Result<File> {
+        Ok(directories.get_client().open_file(&self.get_capability()?).await?)
+    }
+}
+
+impl Node {
+    /// Opens a command's argument, and returns its name if it has one.
+    pub async fn open_argument(
+        target: &Target,
+        directories: &Directories,
+    ) -> Result<(Self, Option<Vec<u8>>)> {
+        if let Some(path) = target.to_local_path() {
+            let metadata =
+                fs::metadata(path).with_context(|| format!("cannot read {}", escape_path(path)))?;
+            let name = path.file_name().filter(|_| !path.as_os_str().as_bytes().ends_with(b"/."));
+            let name = name.map(|name| name.as_bytes().into());
+            return Ok((Self::Local(path.into(), metadata.into()), name));
+        }
+        let client = directories.get_client();
+        let capability = target.resolve_capability(client).await?;
+        let status = client.open_file(&capability).await?.get_status().await?;
+        let kind = Attributes::from_metadata(&status.metadata).kind;
+        let origin = GridOrigin::Argument(capability.into(), kind);
+        Ok((Self::Grid(directories.clone(), origin), target.list_names()?.pop()))
+    }
+
+    pub fn from_entry(parent: &Directory, entry: Entry) -> Self {
+        Self::Grid(parent.get_directories().clone(), GridOrigin::Entry(entry.into()))
+    }
+
+    pub fn get_kind(&self) -> FileKind {
+        match self {
+            Self::Local(_, metadata) => get_local_kind(metadata),
+            Self::Grid(_, GridOrigin::Argument(_, kind)) => *kind,
+            Self::Grid(_, GridOrigin::Entry(entry)) => entry.kind,
+        }
+    }
+
+    pub fn is_directory(&self) -> bool {
+        self.get_kind() == FileKind::Directory
+    }
+
+    /// Returns whether this is a grid's entry that does not own its file.
+    pub fn is_link(&self) -> bool {
+        matches!(self, Self::Grid(_, GridOrigin::Entry(entry)) if entry.is_link())
+    }
+
+    pub fn get_file_id(&self) -> Option<FileId> {
+        match self {
+            Self::Local(..) => None,
+            Self::Grid(_, GridOrigin::Argument(capability, _)) => Some(capability.get_file_id()),
+            Self::Grid(_, GridOrigin::Entry(entry)) => Some(entry.file_id),
+        }
+    }
+
+    pub async fn list_children(&self) -> Result<Children> {
+        match self {
+            Self::Local(path, _) => list_local_directory(path.clone()).await,
+            Self::Grid(directories, origin) => {
+                list_grid_directory(&directories.open_root(&origin.get_capability()?).await?).await
+            }
+        }
+    }
+
+    /// Describes the latest version on a grid, or the listed one of a local file.
+    pub async fn fetch_description(&self) -> Result<Description> {
+        match self {
+            Self::Local(path, metadata) => Description::from_local(path, Metadata::clone(metadata)),
+            Self::Grid(directories, origin) => {
+                Description::fetch_latest(origin.open_file(directories).await?).await
+            }
+        }
+    }
+}
+
+impl Description {
+    pub fn from_local(path: &Path, metadata: Metadata) -> Result<Self> {
+        let attributes = Attributes {
+            mode: metadata.mode() as u16 & 0o7777,
+            user_id: Some(metadata.uid()),
+            group_id: Some(metadata.gid()),
+            access_time: metadata.accessed()?,
+            modification_time: metadata.modified()?,
+            ..Attributes::new(get_local_kind(&metadata))
+        };
+        let extended_attributes = match metadata.is_symlink() {
+            true => ExtendedAttributes::new(),
+            false => read_local_attributes(path)?,
+        };
+        let (size, version) = (metadata.len(), NodeVersion::Local(metadata));
+        Ok(Self { attributes, extended_attributes, size, version })
+    }
+
+    pub async fn fetch_latest(file: File) -> Result<Self> {
+        let view = file.fetch_latest_view().await?;
+        Self::from_view(file, view).await
+    }
+
+    pub async fn from_view(file: File, view: VersionView) -> Result<Self> {
+        Ok(Self {
+            attributes: Attributes::from_metadata(&view.get_status().metadata),
+            extended_attributes: view.read_extended_attributes().await?,
+            size: view.get_status().size,
+            version: NodeVersion::Grid(file, view),
+        })
+    }
+}

@@ -1,0 +1,331 @@
+//! A directory that `sync` writes to, with the records of what earlier syncs wrote there.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use tempfile::{NamedTempFile, TempPath};
+use tokio::task::spawn_blocking;
+use truckee_client::FileStatus;
+use truckee_directory::{
+    Attributes, Directories, Directory, Error, FileKind, SourceFingerprint, SyncTag,
+};
+
+use super::file::compute_local_fingerprint;
+use super::local_records::LocalRecords;
+use crate::copy::directory::{prepare_local_directory, restrict_grid_directory};
+use crate::copy::node::{
+    Children, Description, GridOrigin, Node, NodeVersion, ignore_not_found, list_grid_directory,
+    list_local_directory,
+};
+use crate::directories::{check_directory, ensure_directory};
+use crate::exit::{AppliedSteps, ChangedDestination};
+use crate::output::escape_path;
+use crate::target::Target;
+use crate::transfer::sync_parent;
+
+const TEMPORARY_PREFIX: &str = ".truckee-partial-";
+
+/// What has happened to a file of the destination since a sync wrote it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum History {
+    /// No sync wrote it.
+    Unrecorded,
+    /// Someone else has changed its contents or attributes.
+    Modified,
+    /// It is still a copy of this source.
+    Unmodified(SourceFingerprint),
+}
+
+pub struct LocalDirectory {
+    /// The canonical path.
+    pub path: PathBuf,
+    pub records: Mutex<LocalRecords>,
+}
+
+pub enum Location {
+    Local(LocalDirectory),
+    Grid(Directory),
+    /// A dry run has not created the directory.
+    Missing,
+}
+
+pub struct DestinationDirectory {
+    /// The path below the root of the destination.
+    pub path: PathBuf,
+    pub location: Location,
+    pub is_local: bool,
+    /// Whether an earlier sync has reached the end of this directory.
+    pub was_synced: bool,
+    /// Whether this sync creates the directory.
+    is_new: bool,
+    /// Its state before this sync, unless it is new.
+    pub initial_state: Option<Description>,
+    is_dry_run: bool,
+}
+
+impl LocalDirectory {
+    /// Calls `create` with an unused path in this directory. A later sync removes it after a kill.
+    pub fn create_temporary<T>(
+        &self,
+        create: impl FnMut(&Path) -> io::Result<T>,
+    ) -> io::Result<(T, TempPath)> {
+        let result = tempfile::Builder::new().prefix(TEMPORARY_PREFIX).make_in(&self.path, create);
+        result.map(NamedTempFile::into_parts)
+    }
+
+    /// Renames `temporary_path`, which is a copy of `source`, to `name`, unless that is no longer `existing`.
+    pub fn install_file(
+        &self,
+        temporary_path: TempPath,
+        (name, existing): (&OsStr, Option<&Node>),
+        source: SourceFingerprint,
+    ) -> Result<()> {
+        let (path, mut records) = (self.path.join(name), self.records.lock());
+        if let Some(current) = ignore_not_found(path.symlink_metadata())? {
+            // This sync changes the change time of a file when it replaces one of its hard links.
+            let is_unchanged =
+                matches!(records.get_history(name, &current), History::Unmodified(_))
+                    || matches!(existing, Some(Node::Local(_, listed))
+                    if compute_local_fingerprint(listed) == compute_local_fingerprint(&current));
+            ensure!(is_unchanged, ChangedDestination { is_concurrent: true });
+        }
+        records.record_file(name, &temporary_path.symlink_metadata()?, source, true)?;
+        temporary_path.persist(&path)?;
+        let metadata = path.symlink_metadata()?;
+        if records.get_history(name, &metadata) == History::Unmodified(source) {
+            records.record_file(name, &metadata, source, false)?;
+        }
+        Ok(())
+    }
+}
+
+impl DestinationDirectory {
+    /// Opens or creates the directory that `target` names. `source_mode` is as for [`Self::open_child`].
+    pub async fn open_root(
+        (target, directories): (&Target, &Directories),
+        source_mode: Option<u16>,
+        is_dry_run: bool,
+    ) -> Result<Self> {
+        let mut root = Self {
+            path: PathBuf::new(),
+            location: Location::Missing,
+            is_local: target.to_local_path().is_some(),
+            was_synced: false,
+            is_new: false,
+            initial_state: None,
+            is_dry_run,
+        };
+        if let Some(path) = target.to_local_path() {
+            let describe_failure = || format!("cannot write to '{}'", escape_path(path));
+            let metadata = ignore_not_found(path.metadata()).with_context(describe_failure)?;
+            root.is_new = metadata.is_none();
+            ensure!(
+                metadata.is_none_or(|it| it.is_dir()),
+                "{}: not a directory",
+                describe_failure()
+            );
+            if root.is_new && !is_dry_run {
+                let parent = path.parent().filter(|_| source_mode.is_some());
+                fs::create_dir_all(parent.unwrap_or(path)).with_context(describe_failure)?;
+            }
+            return root.open_local(path, source_mode);
+        }
+        let mut directory = target.open_names(directories, &[]).await?;
+        for name in target.list_names()? {
+            directory = match directory.find_entry(&name).await? {
+                Some(entry) => directory.open_directory(&entry).await?,
+                None if is_dry_run => return Ok(Self { is_new: true, ..root }),
+                None => {
+                    root.is_new = true;
+                    ensure_directory(&directory, &name, &AppliedSteps::default()).await?
+                }
+            };
+        }
+        check_directory(&directory).await?;
+        let denial = truckee_client::Error::PermissionDenied { required: "write" };
+        ensure!(directory.is_writable() || is_dry_run, Error::Client(denial));
+        root.open_grid(directory, source_mode).await
+    }
+
+    /// Opens the subdirectory `name`, or creates it if `existing` is `None`. With `source_mode`, it
+    /// becomes writable, and unreadable for those whom that mode excludes.
+    pub async fn open_child(
+        &self,
+        name: &OsStr,
+        existing: Option<&Node>,
+        source_mode: Option<u16>,
+    ) -> Result<Self> {
+        let (path, is_new) = (self.path.join(name), existing.is_none());
+        let child = Self {
+            path,
+            location: Location::Missing,
+            was_synced: false,
+            is_new,
+            initial_state: None,
+            ..*self
+        };
+        match (&self.location, existing) {
+            (Location::Local(parent), _) => {
+                let path = parent.path.join(name);
+                ensure!(!path.is_symlink(), ChangedDestination { is_concurrent: true });
+                child.open_local(&path, source_mode)
+            }
+            (Location::Grid(parent), Some(Node::Grid(_, GridOrigin::Entry(entry)))) => {
+                Box::pin(child.open_grid(parent.open_directory(entry).await?, source_mode)).await
+            }
+            (Location::Grid(parent), _) if !self.is_dry_run => {
+                let steps = AppliedSteps::default();
+                let directory = Box::pin(ensure_directory(parent, name.as_bytes(), &steps)).await?;
+                Box::pin(child.open_grid(directory, source_mode)).await
+            }
+            _ => Ok(child),
+        }
+    }
+
+    fn open_local(mut self, path: &Path, source_mode: Option<u16>) -> Result<Self> {
+        if !self.is_new {
+            self.initial_state = Some(Description::from_local(path, path.metadata()?)?);
+        }
+        match source_mode {
+            _ if self.is_dry_run && self.is_new => return Ok(self),
+            Some(mode) if !self.is_dry_run => prepare_local_directory(path, mode, true)?,
+            _ => {}
+        }
+        let path = fs::canonicalize(path)?;
+        let records = LocalRecords::open(&path, self.is_dry_run)?;
+        let was_synced = records.is_finished();
+        let location = Location::Local(LocalDirectory { path, records: records.into() });
+        Ok(Self { location, was_synced, ..self })
+    }
+
+    async fn open_grid(self, directory: Directory, source_mode: Option<u16>) -> Result<Self> {
+        let view = directory.get_file().fetch_latest_view().await?;
+        let was_synced = SyncTag::from_metadata(&view.get_status().metadata).is_some();
+        let state = Description::from_view(directory.get_file().clone(), view).await?;
+        if let Some(mode) =
+            source_mode.filter(|it| *it != state.attributes.mode && !self.is_dry_run)
+        {
+            restrict_grid_directory(&directory, mode).await?;
+        }
+        let initial_state = (!self.is_new).then_some(state);
+        Ok(Self { location: Location::Grid(directory), was_synced, initial_state, ..self })
+    }
+
+    pub fn get_grid_directory(&self) -> Option<&Directory> {
+        match &self.location {
+            Location::Grid(directory) => Some(directory),
+            _ => None,
+        }
+    }
+
+    pub fn to_node(&self) -> Result<Option<Node>> {
+        Ok(match &self.location {
+            Location::Local(LocalDirectory { path, .. }) => {
+                Some(Node::Local(path.clone(), path.metadata()?.into()))
+            }
+            Location::Grid(directory) => {
+                let capability = directory.get_capability().clone().into();
+                let origin = GridOrigin::Argument(capability, FileKind::Directory);
+                Some(Node::Grid(directory.get_directories().clone(), origin))
+            }
+            Location::Missing => None,
+        })
+    }
+
+    pub async fn list_children(&self) -> Result<Children> {
+        match &self.location {
+            Location::Local(directory) => list_local_directory(directory.path.clone()).await,
+            Location::Grid(directory) => list_grid_directory(directory).await,
+            Location::Missing => Ok(Children::new()),
+        }
+    }
+
+    pub async fn find_child(&self, name: &OsStr) -> Result<Option<Node>> {
+        Ok(match &self.location {
+            Location::Local(directory) => {
+                let path = directory.path.join(name);
+                ignore_not_found(path.symlink_metadata())?.map(|it| Node::Local(path, it.into()))
+            }
+            Location::Grid(directory) => {
+                let entry = directory.find_entry(name.as_bytes()).await?;
+                entry.map(|entry| Node::from_entry(directory, entry))
+            }
+            Location::Missing => None,
+        })
+    }
+
+    /// Removes the temporary files of killed syncs from the disk and from `children`, except
+    /// copies of `source_children`.
+    pub fn remove_temporary_files(
+        &self,
+        children: &mut Children,
+        source_children: &Children,
+    ) -> Result<()> {
+        let temporary_files = children.extract_if(.., |name, child| {
+            self.is_local
+                && name.as_bytes().starts_with(TEMPORARY_PREFIX.as_bytes())
+                && !child.is_directory()
+                && !source_children.contains_key(name)
+        });
+        for (_, child) in temporary_files {
+            if let (Node::Local(path, _), false) = (child, self.is_dry_run) {
+                ignore_not_found(fs::remove_file(path))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the history of the file `name`, whose current state is `description`.
+    pub async fn fetch_history(&self, name: &OsStr, description: &Description) -> Result<History> {
+        let (file, status) = match (&description.version, &self.location) {
+            (NodeVersion::Grid(file, view), _) => (file, view.get_status()),
+            (NodeVersion::Local(metadata), Location::Local(directory)) => {
+                return Ok(directory.records.lock().get_history(name, metadata));
+            }
+            (NodeVersion::Local(_), _) => return Ok(History::Unrecorded),
+        };
+        let Some(tag) = SyncTag::from_metadata(&status.metadata) else {
+            return Ok(History::Unrecorded);
+        };
+        // Naming a version, a rename and a fence make versions that change nothing.
+        let tagged_status = match tag.get_version(status) {
+            version if version == status.version => return Ok(History::Unmodified(tag.source)),
+            version
+                if status.version.0 - version.0 >= truckee_format::HISTORY_LENGTH
+                    || version.0 == 0 =>
+            {
+                return Ok(History::Modified);
+            }
+            version => Box::pin(file.fetch_past_status(version)).await?,
+        };
+        let get_state = |it: &FileStatus| (it.content_id, Attributes::from_metadata(&it.metadata));
+        Ok(match get_state(&tagged_status) == get_state(status) {
+            true => History::Unmodified(tag.source),
+            false => History::Modified,
+        })
+    }
+
+    /// Makes the entries of a local directory durable, and the entry of the root.
+    pub async fn flush_directory(&self) -> Result<()> {
+        let Location::Local(directory) = &self.location else { return Ok(()) };
+        let (path, is_new_root) =
+            (directory.path.clone(), self.is_new && self.path.as_os_str().is_empty());
+        let flush = move || {
+            sync_parent(&path.join("entry"))?;
+            // The command may have created any of the root's ancestors on its file system.
+            let device = path.metadata()?.dev();
+            let is_on_device = |path: &&Path| path.metadata().is_ok_and(|it| it.dev() == device);
+            path.ancestors()
+                .filter(|_| is_new_root)
+                .take_while(is_on_device)
+                .try_for_each(sync_parent)
+        };
+        Ok(spawn_blocking(flush).await??)
+    }
+}

@@ -1,0 +1,224 @@
+//! Records what `sync` has written to one local directory, in a log in the user's configuration directory.
+//!
+//! A file's record is appended before the rename that gives the file its name, so a kill loses none.
+//! A record that a power failure loses only makes its file count as changed by someone else.
+
+use std::collections::HashMap;
+use std::ffi::OsStr;
+use std::fs::{self, File, Metadata, TryLockError};
+use std::io::{self, Read, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Context, Result, bail};
+use borsh::{BorshDeserialize, BorshSerialize};
+use rustix::fs::Timespec;
+use tempfile::NamedTempFile;
+use truckee_config::get_user_directory;
+use truckee_directory::SourceFingerprint;
+use truckee_format::encode_to_vec;
+
+use super::destination::History;
+use super::file::compute_digest;
+use crate::copy::node::ignore_not_found;
+
+type Digest = SourceFingerprint;
+
+/// One state in which a sync has left a file.
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+struct FileRecord {
+    name: Digest,
+    source: SourceFingerprint,
+    /// The digest of the inode number, the size and the modification time.
+    status: Digest,
+    /// It is `None` if a rename or a hard link may still change it.
+    change_time: Option<(i64, i64)>,
+    /// Whether the name may still have the file of the previous record.
+    is_pending: bool,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum LogEntry {
+    /// The first entry. It tells the directory from an earlier one at its path.
+    Directory(Digest),
+    File(FileRecord),
+    /// A sync has reached the end of the directory.
+    Finished,
+}
+
+/// `new_time` replaces the modification time.
+fn compute_status_digest(metadata: &Metadata, new_time: Option<Timespec>) -> Digest {
+    let time =
+        new_time.map_or((metadata.mtime(), metadata.mtime_nsec()), |it| (it.tv_sec, it.tv_nsec));
+    compute_digest(&(metadata.ino(), metadata.len(), time))
+}
+
+fn get_change_time(metadata: &Metadata) -> Option<(i64, i64)> {
+    (metadata.nlink() == 1).then_some((metadata.ctime(), metadata.ctime_nsec()))
+}
+
+/// The records of one directory.
+#[derive(Default)]
+pub struct LocalRecords {
+    log_path: PathBuf,
+    /// The locked log. A dry run has none.
+    log: Option<File>,
+    entry_count: usize,
+    directory: Digest,
+    files: HashMap<Digest, Vec<FileRecord>>,
+    is_finished: bool,
+}
+
+impl LocalRecords {
+    /// Loads the records of the directory at the canonical `path`.
+    pub fn open(path: &Path, is_dry_run: bool) -> Result<Self> {
+        let log_directory = get_user_directory()?.join("sync");
+        let log_path =
+            log_directory.join(&blake3::hash(path.as_os_str().as_bytes()).to_hex()[..32]);
+        let metadata = fs::metadata(path)?;
+        let birth_time = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        let directory = compute_digest(&(metadata.ino(), birth_time.map(|time| time.as_nanos())));
+        let mut records = Self { log_path: log_path.clone(), directory, ..Self::default() };
+        let result = records.load_log(&log_directory, is_dry_run);
+        result.with_context(|| format!("cannot use the records in {}", log_path.display()))?;
+        Ok(records)
+    }
+
+    fn load_log(&mut self, log_directory: &Path, is_dry_run: bool) -> Result<()> {
+        if is_dry_run {
+            self.replay_entries(&ignore_not_found(fs::read(&self.log_path))?.unwrap_or_default());
+            return Ok(());
+        }
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(log_directory)?;
+        let mut log = File::options().read(true).append(true).create(true).open(&self.log_path)?;
+        match log.try_lock() {
+            Err(TryLockError::WouldBlock) => bail!("another sync is writing to the directory"),
+            result => result?,
+        }
+        let mut bytes = Vec::new();
+        log.read_to_end(&mut bytes)?;
+        log.set_len(self.replay_entries(&bytes) as u64)?;
+        self.log = Some(log);
+        if self.entry_count == 0 {
+            self.append_entry(LogEntry::Directory(self.directory))?;
+        }
+        Ok(())
+    }
+
+    /// Applies the valid entries at the start of `bytes`, and returns their length.
+    fn replay_entries(&mut self, bytes: &[u8]) -> usize {
+        let (mut remaining_bytes, mut valid_length) = (bytes, 0);
+        while let Ok(entry) = LogEntry::deserialize(&mut remaining_bytes) {
+            let is_header = matches!(entry, LogEntry::Directory(it) if it == self.directory);
+            if is_header != (valid_length == 0) {
+                break;
+            }
+            self.apply_entry(entry);
+            valid_length = bytes.len() - remaining_bytes.len();
+        }
+        valid_length
+    }
+
+    fn apply_entry(&mut self, entry: LogEntry) {
+        self.entry_count += 1;
+        match entry {
+            LogEntry::Directory(_) => {}
+            LogEntry::Finished => self.is_finished = true,
+            LogEntry::File(record) if record.is_pending => {
+                self.files.entry(record.name).or_default().push(record)
+            }
+            LogEntry::File(record) => _ = self.files.insert(record.name, vec![record]),
+        }
+    }
+
+    fn append_entry(&mut self, entry: LogEntry) -> io::Result<()> {
+        self.log.iter().try_for_each(|mut log| log.write_all(&encode_to_vec(&entry)))?;
+        self.apply_entry(entry);
+        Ok(())
+    }
+
+    /// Returns whether a sync has ever reached the end of the directory.
+    pub fn is_finished(&self) -> bool {
+        self.is_finished
+    }
+
+    pub fn get_history(&self, name: &OsStr, metadata: &Metadata) -> History {
+        let Some(records) = self.files.get(&compute_digest(&name.as_bytes())) else {
+            return History::Unrecorded;
+        };
+        let (status, change_time) =
+            (compute_status_digest(metadata, None), get_change_time(metadata));
+        let is_match = |record: &&FileRecord| {
+            record.status == status
+                && record.change_time.zip(change_time).is_none_or(|(old, new)| old == new)
+        };
+        match records.iter().rfind(is_match) {
+            Some(record) => History::Unmodified(record.source),
+            None if records.iter().all(|record| record.is_pending) => History::Unrecorded,
+            None => History::Modified,
+        }
+    }
+
+    /// Records that the file with `metadata` is a copy of `source`. If `is_pending`, it is about to get `name`.
+    pub fn record_file(
+        &mut self,
+        name: &OsStr,
+        metadata: &Metadata,
+        source: SourceFingerprint,
+        is_pending: bool,
+    ) -> io::Result<()> {
+        let (name, status) =
+            (compute_digest(&name.as_bytes()), compute_status_digest(metadata, None));
+        let change_time = get_change_time(metadata).filter(|_| !is_pending);
+        let record = FileRecord { name, source, status, change_time, is_pending };
+        match self.files.get(&name).is_some_and(|records| records.last() == Some(&record)) {
+            true => Ok(()),
+            false => self.append_entry(LogEntry::File(record)),
+        }
+    }
+
+    /// Records that the file with `metadata`, a copy of `source`, is about to get new attributes and
+    /// `modification_time`.
+    pub fn record_attribute_change(
+        &mut self,
+        name: &OsStr,
+        metadata: &Metadata,
+        source: SourceFingerprint,
+        modification_time: Timespec,
+    ) -> io::Result<()> {
+        let name = compute_digest(&name.as_bytes());
+        [None, Some(modification_time)].into_iter().try_for_each(|new_time| {
+            let status = compute_status_digest(metadata, new_time);
+            let record = FileRecord { name, source, status, change_time: None, is_pending: true };
+            self.append_entry(LogEntry::File(record))
+        })
+    }
+
+    /// Records the end of the directory, whose entries now have `names`, and compacts the log if most of
+    /// it is obsolete. No record may follow.
+    pub fn finish_log(&mut self, names: &[std::ffi::OsString]) -> io::Result<()> {
+        if !self.is_finished {
+            self.append_entry(LogEntry::Finished)?;
+        }
+        let Some(log) = self.log.take() else { return Ok(()) };
+        let mut entries = vec![LogEntry::Directory(self.directory), LogEntry::Finished];
+        let records =
+            names.iter().filter_map(|it| self.files.remove(&compute_digest(&it.as_bytes())));
+        entries.extend(records.flatten().map(LogEntry::File));
+        if self.entry_count <= 2 * entries.len() {
+            return log.sync_data();
+        }
+        let mut compacted_log = NamedTempFile::new_in(self.log_path.with_file_name(""))?;
+        compacted_log.write_all(&Vec::from_iter(entries.iter().flat_map(encode_to_vec)))?;
+        compacted_log.as_file().sync_data()?;
+        compacted_log.persist(&self.log_path)?;
+        Ok(())
+    }
+
+    /// Deletes the log of a directory that is removed.
+    pub fn delete_log(&mut self) -> io::Result<()> {
+        self.log.take().map_or(Ok(()), |_| fs::remove_file(&self.log_path))
+    }
+}

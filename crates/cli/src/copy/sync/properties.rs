@@ -1,0 +1,225 @@
+//! Gives a copy the mode, owner, times and extended attributes of its source.
+
+use std::ffi::OsStr;
+use std::fs::{self, File, FileTimes, Permissions};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt, lchown};
+use std::path::Path;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use rustix::fs::{AtFlags, CWD, OFlags, Timespec, Timestamps, utimensat};
+use truckee_client::{Edit, ExtendedAttributes};
+use truckee_directory::{Attributes, FileKind, SyncTag};
+use xattr::FileExt;
+
+use super::Synchronizer;
+use super::destination::{DestinationDirectory, Location};
+use super::report::Action;
+use crate::copy::extended_attributes::USER_PREFIX;
+use crate::copy::node::Description;
+use crate::copy::omissions::{Omissions, Property};
+use crate::transfer::mode::{OWNER_READ_WRITE, SET_ID_BITS};
+
+/// The properties that a copy must have.
+pub struct Properties {
+    attributes: Attributes,
+    extended_attributes: ExtendedAttributes,
+}
+
+pub fn convert_time(time: SystemTime) -> io::Result<Timespec> {
+    let result = match time.duration_since(UNIX_EPOCH) {
+        Ok(elapsed) => Timespec::try_from(elapsed),
+        Err(error) => Timespec::try_from(error.duration()).map(|distance| -distance),
+    };
+    result.map_err(io::Error::other)
+}
+
+impl Properties {
+    /// Returns the properties of a copy of `source`, which is on a local disk if `is_local`.
+    pub fn from_source(source: &Description, is_local: bool) -> Self {
+        let mut attributes = Attributes {
+            change_time: SystemTime::now(),
+            is_blind_write: false,
+            rewrite_time: None,
+            ..source.attributes
+        };
+        let mut extended_attributes = source.extended_attributes.clone();
+        if is_local {
+            extended_attributes.retain(|name, _| name.starts_with(USER_PREFIX));
+            // Any writer on the grid can choose a file's owner.
+            if attributes.kind != FileKind::Directory {
+                attributes.mode &= !SET_ID_BITS;
+            }
+        }
+        Self { attributes, extended_attributes }
+    }
+
+    /// Records the properties of `source` that these lack.
+    pub fn record_omissions(&self, source: &Description, path: &Path, omissions: &Omissions) {
+        let names = source.extended_attributes.keys();
+        omissions.record_attribute_names(
+            path,
+            names.filter(|it| !self.extended_attributes.contains_key(*it)),
+        );
+        if self.attributes.mode != source.attributes.mode {
+            omissions.record_omission(Property::SetIdBits, path);
+        }
+    }
+
+    /// A source without an owner belongs to whoever looks at it, so any owner matches.
+    fn has_owner_of(&self, existing: &Attributes) -> bool {
+        self.attributes.user_id.is_none_or(|id| Some(id) == existing.user_id)
+            && self.attributes.group_id.is_none_or(|id| Some(id) == existing.group_id)
+    }
+
+    /// Returns whether `existing` has these properties, apart from the owner and the access time.
+    pub fn matches_except_owner(&self, existing: &Description) -> bool {
+        let (expected, actual) = (&self.attributes, &existing.attributes);
+        (expected.mode == actual.mode || expected.kind == FileKind::Symlink)
+            && expected.modification_time == actual.modification_time
+            && self.extended_attributes == existing.extended_attributes
+    }
+
+    pub fn matches_description(&self, existing: &Description) -> bool {
+        self.matches_except_owner(existing) && self.has_owner_of(&existing.attributes)
+    }
+
+    /// Returns an edit that gives these properties and `tag` to `existing`, or to a new file. With
+    /// `is_rewrite`, a mount's sequential readers finish in the version that it replaces.
+    pub fn build_edit(
+        &self,
+        existing: Option<&Description>,
+        tag: SyncTag,
+        is_rewrite: bool,
+    ) -> Edit {
+        let attributes =
+            Attributes { rewrite_time: is_rewrite.then(SystemTime::now), ..self.attributes };
+        let edit =
+            Edit::new().update_metadata(move |it| Ok(tag.replace_in_metadata(attributes, it)));
+        let expected = self.extended_attributes.clone();
+        if existing.map_or(expected.is_empty(), |it| it.extended_attributes == expected) {
+            return edit;
+        }
+        edit.update_extended_attributes(move |stored| {
+            stored.clone_from(&expected);
+            Ok(())
+        })
+    }
+
+    fn write_extended_attributes(&self, file: &File, existing: &Description) -> io::Result<()> {
+        if self.extended_attributes == existing.extended_attributes {
+            return Ok(());
+        }
+        // Changing them needs write permission.
+        file.set_permissions(Permissions::from_mode(
+            (existing.attributes.mode | OWNER_READ_WRITE).into(),
+        ))?;
+        for name in existing.extended_attributes.keys() {
+            if !self.extended_attributes.contains_key(name) {
+                file.remove_xattr(OsStr::from_bytes(name))?;
+            }
+        }
+        (self.extended_attributes.iter())
+            .try_for_each(|(name, value)| file.set_xattr(OsStr::from_bytes(name), value))
+    }
+
+    /// Applies these properties to `local_path`, whose state is `existing`. Returns those that it cannot keep.
+    fn apply_to_path(&self, local_path: &Path, existing: &Description) -> Result<Vec<Property>> {
+        let Attributes { kind, mode, user_id, group_id, access_time, modification_time, .. } =
+            self.attributes;
+        let mut omitted = Vec::new();
+        if !self.has_owner_of(&existing.attributes)
+            && lchown(local_path, user_id, group_id).is_err()
+        {
+            omitted.push(Property::Owner);
+            // Only root can set the owner, but a member can set the group.
+            if group_id.is_some_and(|id| Some(id) != existing.attributes.group_id) {
+                let _ = lchown(local_path, None, group_id);
+            }
+        }
+        if self.matches_except_owner(existing) {
+            return Ok(omitted);
+        }
+        if kind == FileKind::Symlink {
+            omitted
+                .extend((!self.extended_attributes.is_empty()).then_some(Property::UserAttributes));
+            let (last_access, last_modification) =
+                (convert_time(access_time)?, convert_time(modification_time)?);
+            let times = Timestamps { last_access, last_modification };
+            utimensat(CWD, local_path, &times, AtFlags::SYMLINK_NOFOLLOW)
+                .context("cannot set its times")?;
+            return Ok(omitted);
+        }
+        let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
+        let file = File::options().read(true).custom_flags(flags).open(local_path)?;
+        if self.write_extended_attributes(&file, existing).is_err() {
+            omitted.push(Property::UserAttributes);
+        }
+        let times = FileTimes::new().set_accessed(access_time).set_modified(modification_time);
+        file.set_times(times).context("cannot set its times")?;
+        file.set_permissions(Permissions::from_mode(mode.into())).context("cannot set its mode")?;
+        Ok(omitted)
+    }
+}
+
+impl Synchronizer {
+    /// Applies `properties` to `local_path`, which is the entry `path` and has the state `existing`.
+    /// Returns whether that has changed anything.
+    pub(super) fn apply_local_properties(
+        &self,
+        properties: &Properties,
+        (path, local_path): (&Path, &Path),
+        existing: &Description,
+    ) -> Result<bool> {
+        let omitted = properties.apply_to_path(local_path, existing)?;
+        omitted.iter().for_each(|property| self.engine.omissions.record_omission(*property, path));
+        Ok(match omitted.contains(&Property::Owner) {
+            true => !properties.matches_except_owner(existing),
+            false => !properties.matches_description(existing),
+        })
+    }
+
+    /// Gives `directory`, whose entries are final, the properties of `source`, and records that it is synced.
+    pub(super) async fn finish_directory(
+        &self,
+        directory: &DestinationDirectory,
+        source: &Description,
+    ) -> Result<()> {
+        let path = match directory.path.as_os_str().is_empty() {
+            true => "./".into(),
+            false => directory.path.join(""),
+        };
+        let properties = Properties::from_source(source, directory.is_local);
+        properties.record_omissions(source, &path, &self.engine.omissions);
+        let Some(node) = directory.to_node()? else { return Ok(()) };
+        let existing = node.fetch_description().await?;
+        let mut is_changed = !properties.matches_description(&existing);
+        match &directory.location {
+            Location::Local(local) if !self.options.dry_run => {
+                let entries = fs::read_dir(&local.path)?.map(|entry| Ok(entry?.file_name()));
+                let names: Vec<_> = entries.collect::<io::Result<_>>()?;
+                is_changed =
+                    self.apply_local_properties(&properties, (&path, &local.path), &existing)?;
+                directory.flush_directory().await?;
+                local.records.lock().finish_log(&names)?;
+            }
+            Location::Grid(grid)
+                if !self.options.dry_run && (is_changed || !directory.was_synced) =>
+            {
+                self.report.steps.record_step();
+                let edit = properties.build_edit(Some(&existing), SyncTag::default(), false);
+                grid.get_file().commit(edit.retry_on_conflict()).await?;
+            }
+            _ => {}
+        }
+        // This sync has itself changed the modification time, and perhaps the mode.
+        let was_different = (directory.initial_state.as_ref())
+            .is_some_and(|initial_state| !properties.matches_description(initial_state));
+        match is_changed && was_different {
+            true => self.report_action(&path, Action::SetAttributes),
+            false => Ok(()),
+        }
+    }
+}

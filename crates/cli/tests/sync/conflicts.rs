@@ -1,0 +1,89 @@
+//! A sync destroys nobody's changes.
+
+use std::fs;
+
+use crate::harness::*;
+
+#[test]
+fn changed_files_on_a_grid_are_refused_unless_forced() {
+    let (grid, names) = (start_grid(), ["created", "replaced", "written"]);
+    for name in ["named", "replaced", "written"] {
+        write_file(&grid, &format!("tree/{name}"), "first");
+    }
+    write_file(&grid, "input", "input");
+    run_lines(
+        &grid,
+        &[
+            "sync tree main:",
+            "put - main:created",
+            "cp input main:replaced",
+            "write main:written --offset 0",
+            "version keep main:named --name approved",
+        ],
+    );
+    run_line(&grid, "sync tree main:").expect_failure(3, "refused entries: 2");
+    for name in names.iter().chain(&["named"]) {
+        write_file(&grid, &format!("tree/{name}"), "later");
+    }
+    let errors = run_line(&grid, "sync tree main:").expect_failure(1, "failed entries: 3");
+    grid.assert_contents("main:named", b"later");
+    for name in names {
+        assert!(errors.contains(&format!("'{name}': conflict")), "{errors}");
+        grid.assert_contents(&format!("main:{name}"), b"input");
+    }
+    assert_changes(
+        &grid,
+        "tree main: --force",
+        &["update created", "update replaced", "update written"],
+    );
+    grid.assert_contents("main:written", b"later");
+    assert_eq!(run_line(&grid, "get main:written - --at-version 2").expect_text(), "input");
+}
+
+#[test]
+fn changed_local_files_are_neither_replaced_nor_deleted() {
+    let grid = start_grid();
+    run_lines(
+        &grid,
+        &["mkdir main:old", "put - main:old/file", "put - main:file", "sync main: output"],
+    );
+    for name in ["output/file", "output/old/file"] {
+        overwrite_range(&grid, name, 0, b"local");
+    }
+    write_file(&grid, "output/created", "local");
+    run_lines(&grid, &["rm -r main:old", "write main:file --offset 1", "put - main:created"]);
+    run_line(&grid, "sync main: output --delete").expect_failure(3, "refused entries: 3");
+    for name in ["output/created", "output/file", "output/old/file"] {
+        assert_eq!(fs::read(grid.get_path(name)).unwrap(), b"local");
+    }
+    assert_changes(
+        &grid,
+        "main: output --delete --force",
+        &["delete old/", "update created", "update file"],
+    );
+}
+
+#[test]
+fn first_sync_adopts_an_earlier_copy() {
+    let grid = start_grid();
+    write_file(&grid, "tree/changed", "first");
+    write_file(&grid, "tree/equal", "equal");
+    run_line(&grid, "cp -r tree main:").expect_text();
+    write_file(&grid, "tree/changed", "later");
+    run_line(&grid, "sync tree main:tree").expect_failure(0, "copied: 5 B");
+    grid.assert_contents("main:tree/changed", b"later");
+    assert_eq!(run_line(&grid, "get main:tree/changed - --at-version 1").expect_text(), "first");
+}
+
+#[test]
+fn only_delete_removes_entries_and_the_trash_restores_them() {
+    let grid = start_grid();
+    write_file(&grid, "tree/file", "data");
+    run_lines(&grid, &["mkdir main:old", "put - main:old/file", "put - main:extra"]);
+    assert_changes(&grid, "tree main:", &["create file"]);
+    assert_changes(&grid, "tree main: --delete", &["delete extra", "delete old/"]);
+    assert_eq!(run_line(&grid, "ls main:").expect_text(), "file");
+    run_lines(&grid, &["trash restore main:old", "trash restore main:extra"]);
+    grid.assert_contents("main:old/file", b"input");
+    grid.assert_contents("main:extra", b"input");
+}
