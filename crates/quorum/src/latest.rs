@@ -161,6 +161,7 @@ impl RemoteFile {
         let Some(root) = answers.head.clone() else {
             return Ok(LatestRead { root: None, collector: None });
         };
+        let deadline = answers.extended_deadline.unwrap_or(deadline);
         self.wait_until_confirmed(&root, Some((answers.epoch, answers.head_holders)), deadline)
             .await?;
         // Tell a share that lags by more than the commit in flight, so that it catches up.

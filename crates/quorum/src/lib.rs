@@ -15,6 +15,7 @@ mod fork;
 mod holder_audit;
 mod latest;
 mod lookup;
+mod minority_lease;
 mod own_writes;
 mod pin;
 mod quorum_read;

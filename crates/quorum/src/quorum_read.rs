@@ -156,6 +156,15 @@ impl<'a> QuorumRead<'a> {
                 }
             };
             has_ended = matches!(received, Event::Ended);
+            if has_ended
+                && self.machine.get_pending_version().is_some()
+                && self.answers.extended_deadline.is_none()
+                && Box::pin(file.has_minority_lease()).await
+            {
+                let deadline = deadline.max(Instant::now() + truckee_protocol::LEASE_LIFETIME);
+                self.round.set_deadline(deadline);
+                (self.answers.extended_deadline, has_ended) = (Some(deadline), false);
+            }
             event = match received {
                 Event::Reply(index, reply) => {
                     self.authenticate_reply(index, reply).unwrap_or_else(|| {

@@ -20,6 +20,8 @@ pub(crate) struct ReadAnswers {
     pub(crate) head: Option<Arc<SignedRoot>>,
     /// The shares that have `head` durably, if it needs a write-back.
     pub(crate) head_holders: ShareSet,
+    /// The read's new deadline, if it has waited for a lease to expire.
+    pub(crate) extended_deadline: Option<tokio::time::Instant>,
     versions: Vec<(ShareIndex, Version)>,
     /// The last blocks of each share that sent any, in the order of their arrival.
     ranges: Vec<(ShareIndex, RangeData)>,

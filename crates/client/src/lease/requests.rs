@@ -8,7 +8,7 @@ use truckee_format::SigningKey;
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::lease::{LeaseRound, LeaseRoundStep, RenewalVerdict};
 use truckee_protocol::{
-    FileRequest, LEASE_RENEWAL_INTERVAL, LeaseRequest, Refusal, Reply, Request,
+    FileRequest, LEASE_LIFETIME, LEASE_RENEWAL_INTERVAL, LeaseRequest, Refusal, Reply, Request,
 };
 use truckee_quorum::{Event, Failure, Round};
 use truckee_transport::{Lane, PendingResponse};
@@ -54,9 +54,9 @@ pub(super) async fn run_judged_round(
     straggler_timeout: Duration,
     judge_reply: impl Fn(&Reply) -> RenewalVerdict,
 ) -> (LeaseRound, Result<()>) {
-    let (remote, deadline) = (&shared.remote, Instant::now() + shared.timeout);
+    let (remote, mut deadline) = (&shared.remote, Instant::now() + shared.timeout);
     let is_renewal = matches!(request, LeaseRequest::Renew(_) | LeaseRequest::Extend { .. });
-    let mut lane = Lane::Interactive;
+    let (mut lane, mut has_extended_deadline) = (Lane::Interactive, false);
     'placement: loop {
         let mut round = Round::new(remote, lane, deadline);
         if let Some(key) = key {
@@ -112,6 +112,10 @@ pub(super) async fn run_judged_round(
                 }
                 Event::Failed(..) => {}
                 Event::Moved => continue 'placement,
+                Event::Ended if !has_extended_deadline && tally.is_blocked_by_minority() => {
+                    (deadline, has_extended_deadline) = (Instant::now() + LEASE_LIFETIME, true);
+                    round.set_deadline(deadline);
+                }
                 Event::Timer | Event::Ended => break,
             }
         }

@@ -217,6 +217,18 @@ impl LeaseTable {
         (claim, known_version): (&Arc<LeaseClaim>, Version),
         now: Duration,
     ) -> Result<Version, Refusal> {
+        self.record_renewal(file_id, caller, (claim, known_version), false, now)
+    }
+
+    /// `was_valid` says that a quorum's grant was valid when the request left.
+    fn record_renewal(
+        &mut self,
+        file_id: FileId,
+        caller: LeaseCaller,
+        (claim, known_version): (&Arc<LeaseClaim>, Version),
+        was_valid: bool,
+        now: Duration,
+    ) -> Result<Version, Refusal> {
         let inherited = self.inherited.find_own_lease(file_id, caller, claim, now);
         let proven = inherited.as_ref().filter(|own| own.is_proven);
         let granted = self.find_grant(file_id, &caller.key, claim.client_id);
@@ -226,9 +238,11 @@ impl LeaseTable {
         if self.is_revoking(file_id, now) && !is_granted && proven.is_none() {
             return Err(Refusal::LeaseRevoked);
         }
-        // An inherited lease may have been released, so it ends no lease that the share knows.
+        // An inherited lease may have ended, so it ends no lease that the share knows, and no writer's
+        // valid one. It stays recorded, and still excludes acquisitions and writes.
+        let is_known = is_active || inherited.is_some() || (was_valid && caller.is_writer);
         let rival = self.inherited.find_conflict(file_id, claim.client_id, claim.mode, now);
-        if let Some(rival) = rival.filter(|it| it.is_proven && !is_active && inherited.is_none()) {
+        if let Some(rival) = rival.filter(|it| it.is_proven && !is_known) {
             return Err(Refusal::Leased(rival.claim));
         }
         let fence_version =
@@ -304,7 +318,7 @@ impl LeaseTable {
         {
             own.is_revoked = own.is_broken;
         }
-        self.renew_lease(file_id, caller, (claim, Version(0)), now)?;
+        self.record_renewal(file_id, caller, (claim, Version(0)), grant_count > 0, now)?;
         if let Some(own) = self.find_grant(file_id, &caller.key, claim.client_id).filter(is_own) {
             own.grant_count = own.grant_count.max(grant_count);
             if own.claim.revision.mode_serial == claim.revision.mode_serial {

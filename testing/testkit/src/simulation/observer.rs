@@ -44,8 +44,6 @@ struct Observations {
     proposers: BTreeMap<WriteId, Vec<PublicKey>>,
     /// Who first sent each version's root, and so collected its votes. It is `None` for a certified root.
     deciders: BTreeMap<(FileId, Version), Option<PublicKey>>,
-    /// When a lease on a file, by its holder's key, last made an honest server refuse a recovery.
-    fenced_recovery_times: BTreeMap<(FileId, PublicKey), Instant>,
     ledger: Ledger,
 }
 
@@ -152,21 +150,6 @@ impl Observer {
         let change = changes
             .find(|root| proposers.get(&root.write_id).is_some_and(|it| !it.contains(holder)));
         change.map(|root| root.version)
-    }
-
-    /// Returns whether an honest server has refused a recovery of `file_id` since `start_time`, because
-    /// of the lease of a client that has ended.
-    pub(super) fn has_ended_client_fenced_recovery(
-        &self,
-        file_id: FileId,
-        start_time: Instant,
-    ) -> bool {
-        let Observations { fenced_recovery_times, processes, .. } = &*self.observations.lock();
-        fenced_recovery_times.iter().any(|((fenced_file_id, holder), time)| {
-            *fenced_file_id == file_id
-                && *time >= start_time
-                && processes.get(holder).is_some_and(|process| !process.is_alive())
-        })
     }
 
     pub(super) fn inspect_ledger<T>(&self, inspect: impl FnOnce(&Ledger) -> T) -> T {
@@ -285,14 +268,8 @@ impl Observer {
         has_blocks: bool,
         response: &Response,
     ) {
-        let Observations { ledger, fenced_recovery_times, .. } = &mut *self.observations.lock();
+        let ledger = &mut self.observations.lock().ledger;
         match (response, vote.phase) {
-            (Err(Refusal::Leased(claim) | Refusal::LeaseUnproven(claim)), _)
-                if vote.subject.rank.origin.is_some() =>
-            {
-                let key = (vote.subject.file_id, claim.credential.key);
-                fenced_recovery_times.insert(key, Instant::now());
-            }
             (Ok(_), VotePhase::Accept) => {
                 ledger.record_promise(vote.subject.file_id, server, vote.subject.rank.ballot);
                 ledger.vote_times.insert(server, Instant::now());

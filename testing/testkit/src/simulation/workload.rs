@@ -470,7 +470,6 @@ impl RecordedFile<'_> {
         let (start_time, pinned) = (world.advance_clock(), pinned.map(|version| version.0));
         tracing::info!(client, file, start_time, offset, length, ?pinned, "reading");
         let handle = world.recorder.begin_read(client, file, start_time, offset, length, pinned);
-        let read_start_time = Instant::now();
         let record_cache_lease = || {
             if self.file.get_cached_view().is_some() {
                 let mut state = world.state.lock();
@@ -504,8 +503,7 @@ impl RecordedFile<'_> {
         };
         world.count_event(event);
         world.recorder.finish_read(handle, world.advance_clock(), outcome);
-        let file_id = self.file.get_capability().get_file_id();
-        world.check_read_availability(file_id, read_start_time, &result)?;
+        world.check_availability(&result)?;
         Ok(result)
     }
 

@@ -251,25 +251,6 @@ impl World {
         }
     }
 
-    /// Like [`Self::check_availability`], for a read of `file_id` that began at `start_time`. It may
-    /// time out on an unfinished write whose recovery an ended client's unexpired lease has blocked.
-    pub(super) fn check_read_availability<T>(
-        &self,
-        file_id: FileId,
-        start_time: Instant,
-        result: &Result<T, Error>,
-    ) -> anyhow::Result<()> {
-        match result {
-            Err(Error::Unavailable(cause))
-                if cause.operation == "deciding an unfinished write"
-                    && self.observer.has_ended_client_fenced_recovery(file_id, start_time) =>
-            {
-                Ok(())
-            }
-            result => self.check_availability(result),
-        }
-    }
-
     /// Like [`Self::check_availability`], for an operation that needs W servers of `file_id`, or of a
     /// new file. Drains can leave so few racks that W no longer spares the unreliable servers.
     pub(super) fn check_write_availability<T>(

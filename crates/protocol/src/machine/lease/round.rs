@@ -34,6 +34,8 @@ pub struct LeaseRound {
     awaits_all: bool,
     /// Whether that holds while the replies have different fence versions, or an open proposal.
     awaits_fence: bool,
+    /// Whether the caller holds the lease. Refusals then end the round only if they show its loss.
+    is_renewal: bool,
     replies: BTreeMap<ShareIndex, Reply>,
     /// The granting shares that report an unknown rival, which may have got no quorum.
     suspect_shares: ShareSet,
@@ -55,6 +57,10 @@ impl LeaseRound {
             awaits_all: matches!(request, LeaseRequest::List | LeaseRequest::Break(_)),
             awaits_fence: matches!(request, LeaseRequest::Acquire(claim) | LeaseRequest::Renew(claim)
                 if claim.fence_version != LeaseClaim::NO_FENCE),
+            is_renewal: matches!(
+                request,
+                LeaseRequest::Renew(_) | LeaseRequest::Extend { grant_count: 1.., .. }
+            ),
             superseding_shares: ShareSet::default(),
             replies: BTreeMap::new(),
             suspect_shares: ShareSet::default(),
@@ -124,7 +130,9 @@ impl LeaseRound {
             !is_incomplete || awaited_shares.is_empty()
         } else if self.is_superseded() {
             true
-        } else if self.refusals.is_credible(&self.placement.encoding) {
+        } else if self.refusals.is_credible(&self.placement.encoding)
+            && (!self.is_renewal || self.is_lease_lost())
+        {
             possible_count < self.needed_count
         } else {
             return LeaseRoundStep::Wait;
@@ -162,6 +170,14 @@ impl LeaseRound {
         self.is_superseded()
             || (self.refusals.is_credible(&self.placement.encoding)
                 && !self.placement.quorums.is_write_quorum(remaining))
+    }
+
+    /// Returns whether a renewal lacks only shares that refuse it for a lease which no quorum records.
+    pub fn is_blocked_by_minority(&self) -> bool {
+        let shares = self.get_answered_shares().union(self.refusals.get_refusing_shares());
+        self.is_renewal
+            && !self.is_lease_lost()
+            && (self.replies.len() + 1..=shares.count_shares()).contains(&self.needed_count)
     }
 
     fn list_fence_versions(&self) -> Vec<Version> {

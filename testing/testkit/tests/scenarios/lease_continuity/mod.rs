@@ -1,5 +1,6 @@
 //! Leases whose servers lose their records, and proposals that are older than a lease.
 
+mod dead_holders;
 mod fences;
 mod records;
 
