@@ -71,6 +71,13 @@ impl RemoteFile {
         self.rank_shares(placement, placement.get_all_shares()).get_hedge_delay()
     }
 
+    /// Returns the shortest round trip to a server of the file that has been contacted.
+    pub fn estimate_min_latency(&self) -> Option<Duration> {
+        let members = &self.get_placement().members;
+        let latencies = members.iter().filter_map(|it| self.0.pool.estimate_latency(it.server));
+        latencies.filter(|latency| !latency.is_zero()).min()
+    }
+
     /// Returns the hedge delay of a new freshness round.
     ///
     /// It is 1.5 median round trips while few rounds hedge, and grows while many do. So on a noisy network

@@ -33,6 +33,11 @@ impl File {
         self.to_cache_scope(CacheScope::Nothing)
     }
 
+    /// Returns whether the handle's reads of bytes use cache leases.
+    pub fn uses_read_leases(&self) -> bool {
+        self.cache_scope >= CacheScope::Bytes
+    }
+
     fn to_cache_scope(&self, cache_scope: CacheScope) -> Self {
         let mut file = self.clone();
         file.cache_scope = cache_scope;
