@@ -11,6 +11,7 @@ mod metrics;
 mod options;
 mod output;
 mod progress;
+mod read_leases;
 mod runtime;
 mod session;
 mod signals;

@@ -48,6 +48,16 @@ fn lock_commands_fail_for_a_deleted_file_or_directory() {
     }
 }
 
+#[test]
+fn issued_credential_has_read_leases_only_with_the_option() {
+    let grid = Grid::start();
+    for arguments in [&["artist", "--read-leases"][..], &["guest"]] {
+        let path = grid.run(&[&["admin", "credential", "issue"], arguments].concat()).expect_text();
+        let config = truckee_config::ClientConfig::load(&grid.get_path(&path)).unwrap();
+        assert_eq!(config.read_leases, arguments.len() == 2);
+    }
+}
+
 #[tokio::test]
 async fn reads_take_cache_leases_only_if_the_configuration_says_so() {
     let grid = Grid::start();

@@ -10,6 +10,7 @@ use truckee_mount::{Mount, MountOptions};
 use crate::directories::TrashOptions;
 use crate::metrics::MetricsOptions;
 use crate::options::GlobalOptions;
+use crate::read_leases::ReadLeaseOptions;
 use crate::runtime::{Threading, run_future};
 use crate::session::connect_client;
 use crate::signals::listen_for_shutdown;
@@ -44,6 +45,8 @@ pub struct Arguments {
     #[arg(long, value_name = "DIRECTORY")]
     recovery_directory: Option<PathBuf>,
     #[command(flatten)]
+    read_leases: ReadLeaseOptions,
+    #[command(flatten)]
     trash: TrashOptions,
     #[command(flatten)]
     metrics: MetricsOptions,
@@ -63,6 +66,7 @@ impl Arguments {
         };
         run_future(Threading::Multiple, async {
             let (client, shutdown) = (connect_client(options)?, listen_for_shutdown()?);
+            let client = self.read_leases.configure_client(client);
             self.metrics.start_listener(&client).await?;
             let mut settings = self.trash.apply_retention(&client);
             settings.busy_timeout = self.busy_timeout.unwrap_or(settings.busy_timeout);

@@ -13,6 +13,7 @@ use crate::directories::TrashOptions;
 use crate::metrics::MetricsOptions;
 use crate::options::{GlobalOptions, VersionOptions};
 use crate::output::print_message;
+use crate::read_leases::ReadLeaseOptions;
 use crate::runtime::{Threading, build_runtime, run_future};
 use crate::session::{connect_client, open_target};
 use crate::signals::listen_for_shutdown;
@@ -43,6 +44,8 @@ pub struct Arguments {
     #[arg(long, value_name = "COUNT", default_value = "1", value_parser = parse_thread_count)]
     threads: NonZeroUsize,
     #[command(flatten)]
+    read_leases: ReadLeaseOptions,
+    #[command(flatten)]
     version: VersionOptions,
     #[command(flatten)]
     trash: TrashOptions,
@@ -71,7 +74,7 @@ impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         let transfer_runtime = build_runtime(Threading::Multiple)?;
         run_future(Threading::from_count(self.threads), async {
-            let client = connect_client(options)?;
+            let client = self.read_leases.configure_client(connect_client(options)?);
             client.get_pool().set_bulk_runtime(transfer_runtime.handle().clone());
             self.metrics.start_listener(&client).await?;
             self.trash.apply_retention(&client);

@@ -31,6 +31,9 @@ pub enum Action {
         /// Lets the client read retained versions with only a read capability, as a backup must
         #[arg(long, conflicts_with = "manager")]
         read_history: bool,
+        /// Sets read_leases = true, for fast reads on a physical machine
+        #[arg(long, conflicts_with = "manager")]
+        read_leases: bool,
         /// The directory to write [default: credentials/NAME in the grid's directory]
         #[arg(long, value_name = "DIR")]
         output: Option<PathBuf>,
@@ -78,7 +81,7 @@ impl Action {
     pub async fn run(self, session: &AdminSession) -> Result<()> {
         let issued = load_credentials(&session.layout.get_credentials_path())?;
         match self {
-            Self::Issue { name, manager, read_history, output } => {
+            Self::Issue { name, manager, read_history, read_leases, output } => {
                 let role = match (manager, read_history) {
                     (true, _) => Role::Manager,
                     (false, true) => Role::HistoryClient,
@@ -86,7 +89,7 @@ impl Action {
                 };
                 // The key depends on the revocations, which a restored roster may lack.
                 let _ = timeout(ROSTER_FETCH_TIMEOUT, session.probe_servers()).await;
-                issue_credential(session, issued, &name, role, output)
+                issue_credential(session, issued, &name, role, read_leases, output)
             }
             Self::List { json } => print_credentials(session, &issued, json),
             Self::Revoke { name, force } => revoke_credential(session, &issued, &name, force).await,
@@ -99,6 +102,7 @@ fn issue_credential(
     mut issued: Vec<Credential>,
     name: &str,
     role: Role,
+    read_leases: bool,
     output_directory: Option<PathBuf>,
 ) -> Result<()> {
     let roster = session.pool.get_roster();
@@ -118,7 +122,8 @@ fn issue_credential(
     }
     let roster_path = std::path::absolute(layout.get_roster_path())?;
     let private_key = session.authority.derive_credential_key(role, name, &roster);
-    let config = session.authority.build_client_config(private_key, role, name, roster_path);
+    let mut config = session.authority.build_client_config(private_key, role, name, roster_path);
+    config.read_leases = read_leases;
     save_roster(&config.roster_path, roster.get_signed())?;
     // The list is saved before the key, so that no usable credential is unlisted.
     issued.push(config.credential.content.clone());
