@@ -209,6 +209,7 @@ impl OpenFile {
         slot.take_if(|pass| is_overwritten(pass) || !is_continued(pass));
         let Some(pass) = slot.clone() else { return Ok(None) };
         drop(slot);
+        pass.pin.as_ref().and_then(|pin| pin.request_reader());
         Ok((!self.end_pass_at_barrier(&pass, reader)?).then_some(pass))
     }
 
@@ -317,7 +318,7 @@ impl OpenFile {
         pass.is_superseded = !self.session.is_current(pass.view.get_status())
             && Box::pin(pass.is_superseded_by(latest)).await?;
         if pass.is_superseded {
-            let pin = pass.pin.as_ref().and_then(|pin| pin.reader.lock().clone());
+            let pin = pass.pin.as_ref().and_then(|pin| pin.request_reader());
             pass.own_version = pin.map(ReadSource::Pinned).map(|source| {
                 let reader = Prefetcher::new(source.clone(), self.session.get_prefetch_budget());
                 Arc::new(OwnVersion { reader, extents: ExtentFinder::new(source) })
@@ -355,9 +356,7 @@ impl OpenFile {
             && pass.end < view.get_status().size
             && !session.inspect_state(|state| state.has_lease())
         {
-            let request_pin =
-                || self.runs.find_pin(view).unwrap_or_else(|| Arc::new(view.request_pin()));
-            pass.pin = Some(session.pass_pins.share_pin(view.get_status().version, request_pin));
+            pass.pin = Some(session.pass_pins.share_pin(view, || self.runs.find_pin(view)));
         }
         *self.passes.current.lock() =
             Some(pass).filter(|it| it.empty_read_count < MAX_EMPTY_READ_COUNT);
