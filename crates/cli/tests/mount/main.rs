@@ -14,6 +14,7 @@ mod conflicts;
 mod environments;
 mod exits;
 mod extended_attributes;
+mod fast_reads;
 mod faults;
 mod files;
 mod harness;

@@ -11,8 +11,8 @@ use tokio_util::sync::CancellationToken;
 use truckee_client::{ExtentFinder, PinnedReader, Prefetcher, ReadSource};
 
 use crate::errno::Result;
-use crate::inode::Node;
 use crate::inode::contents::Contents;
+use crate::inode::{Node, ShownVersions};
 use crate::kernel::ThreadId;
 use crate::lock::table::LockRequest;
 use crate::open_file::read_pass::PassTracker;
@@ -42,6 +42,9 @@ impl Volume {
             true => ReadSource::Pinned(self.join_pin(&node).await?),
             false => ReadSource::Latest(node.file.clone()),
         };
+        if can_write || node.get_pin().is_none() {
+            node.state.lock().shown_versions = ShownVersions::Several;
+        }
         // The lookup of this call, or its validation, has found the latest version.
         let view = match node.file.get_newest_view() {
             Some(view) => view,

@@ -35,6 +35,9 @@ impl Volume {
             true => reader.read_range(bytes.clone()).await?,
             false => open_file.read_in_pass(caller, bytes.clone()).await?,
         };
+        if !(reader.is_pinned() || open_file.node.file.uses_read_leases()) {
+            self.read_lease_hint.record_read(data.len());
+        }
         let needs_base = self.options.pins_open_files && open_file.can_write;
         session.inspect_state(|state| state.check_reader(handle, needs_base))?;
         open_file.check_read_offset(offset)?;
@@ -72,8 +75,9 @@ impl Volume {
         let reader = open_file.page_reader.as_ref().unwrap_or(&open_file.reader);
         if let ReadSource::Pinned(pin) = reader.get_source() {
             let contents = Contents::new(open_file.node.get_file_id(), pin.get_status());
-            for other in self.list_other_readers(&open_file) {
-                other.base.record_cached_pages(contents);
+            open_file.node.state.lock().has_pinned_pages = true;
+            for reader in self.list_other_readers(&open_file).iter().chain([&open_file]) {
+                reader.base.record_cached_file(contents);
             }
             return self.read_file(handle, offset, length, caller).await;
         }

@@ -18,8 +18,11 @@ impl Volume {
         if flags.acc_mode() != OpenAccMode::O_RDONLY || has_flag(flags, OFlags::TRUNC) {
             return Err(Errno::EROFS.into());
         }
-        let reader =
-            VersionReader::new(node.open_reader().await?, self.write_back.prefetch_budget.clone());
+        let reader = VersionReader::new(
+            node.open_reader().await?,
+            node.is_immutable(),
+            self.write_back.prefetch_budget.clone(),
+        );
         let handle = self.open_files.allocate_handle();
         self.version_readers.assign_handle(handle, reader.into());
         Ok(handle)

@@ -259,7 +259,10 @@ impl Filesystem for Dispatcher {
             });
         }
         self.run_request(async move |volume| {
-            send_attributes(reply, volume.get_attributes(number, handle, caller).await);
+            match volume.get_attributes(number, handle, caller).await {
+                Ok(file_attr) => reply.attr(&volume.get_attribute_timeout(handle), &file_attr),
+                Err(Failure(errno)) => reply.error(errno),
+            }
         });
     }
 
@@ -380,7 +383,11 @@ impl Filesystem for Dispatcher {
         let writers = self.parallel_writers.clone();
         self.run_interruptible(request, async move |volume, interrupt| {
             match volume.open_file_until(number, flags, caller, interrupt).await {
-                Ok(handle) => reply.opened(handle, writers.add_descriptor(handle, flags)),
+                Ok(handle) => {
+                    let cache_flags = volume.select_cache_flags(handle, caller);
+                    let add_descriptor = || writers.add_descriptor(handle, flags);
+                    reply.opened(handle, cache_flags.unwrap_or_else(add_descriptor));
+                }
                 Err(Failure(errno)) => reply.error(errno),
             }
         });

@@ -84,6 +84,23 @@ pub(crate) struct Location {
     pub(crate) path: String,
 }
 
+/// The versions whose size or pages the kernel may have for an inode.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum ShownVersions {
+    #[default]
+    Zero,
+    One(Version),
+    Several,
+}
+
+impl ShownVersions {
+    /// Adds `version`. `None` stands for contents that may change.
+    pub(crate) fn add_version(self, version: Option<Version>) -> Self {
+        let added = version.map_or(Self::Several, Self::One);
+        if self == Self::Zero || self == added { added } else { Self::Several }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct NodeState {
     /// The last link and the last owning entry under which the node was found.
@@ -94,6 +111,9 @@ pub(crate) struct NodeState {
     pub(crate) recent_sizes: VecDeque<u64>,
     /// The largest size to which a write or a notification has raised the kernel's.
     pub(crate) extended_size: u64,
+    pub(crate) shown_versions: ShownVersions,
+    /// Whether the kernel has read a page of a pinned version.
+    pub(crate) has_pinned_pages: bool,
     pub(crate) scan: Option<Scan>,
     /// Whether the last request for a cache lease failed, as it does while another client edits the file.
     pub(crate) is_lease_declined: bool,

@@ -84,6 +84,7 @@ impl Volume {
     pub(crate) fn build_file_attr(&self, node: &Node, snapshot: InodeAttributes) -> FileAttr {
         let (InodeAttributes { size, attributes, .. }, mut state) = (snapshot, node.state.lock());
         state.attributes = attributes;
+        state.shown_versions = state.shown_versions.add_version(snapshot.version);
         state.recent_sizes.truncate(RECENT_SIZE_COUNT - 1);
         state.recent_sizes.push_front(size);
         // An older count could make a dense file look sparse, which `cp` reads in several steps.
@@ -172,6 +173,12 @@ impl Volume {
             return Err(Errno::ESTALE.into());
         }
         let file_attr = self.build_file_attr(&node, snapshot);
+        // An `open` may have pinned the inode meanwhile, and its reads end at the kernel's size.
+        if let Some(pin) = node.get_pin()
+            && Some(pin.get_status().version) != snapshot.version
+        {
+            return Ok(self.build_file_attr(&node, pin.get_status().into()));
+        }
         if let Some(session) = session {
             let had_pages = session.has_pages(number);
             if handle.is_some() && node.get_pin().is_none() && !had_pages {

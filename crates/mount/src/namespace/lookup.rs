@@ -9,7 +9,7 @@ use truckee_directory::{Directory, Entry, Error, FileKind, MAX_NAME_BYTES};
 use crate::errno::{Failure, Result};
 use crate::inode::attributes::InodeAttributes;
 use crate::inode::directory_link::{is_directory_link, parse_target_name};
-use crate::inode::{Content, Location, Node};
+use crate::inode::{Content, Location, Node, ShownVersions};
 use crate::kernel::ThreadId;
 use crate::versions::table::is_version_number;
 use crate::volume::Volume;
@@ -60,11 +60,15 @@ impl Volume {
         // Writable mappings must share their pages, and another link is rarely a renamed one.
         let may_be_mapped = modes.iter().any(|(_, can_read, can_write)| *can_read && *can_write);
         let has_only_readers = modes.iter().all(|(.., can_write)| !can_write);
-        // These readers were opened beside a writer, and keep the inode from having a pin.
-        let has_unpinned_readers =
+        // Any readers of such an inode were opened beside a writer, and keep it from having a pin.
+        let lacks_pin =
             self.options.pins_open_files && node.get_pin().is_none() && has_only_readers;
+        // Only an inode with one version is read through the page cache.
+        let has_other_version = node.kind == FileKind::File
+            && node.state.lock().shown_versions.add_version(snapshot.version)
+                == ShownVersions::Several;
         (node.is_renamed_to(location, is_owner) && (is_owner || !may_be_mapped))
-            || (!modes.is_empty() && has_unpinned_readers)
+            || (lacks_pin && (!modes.is_empty() || has_other_version))
             || self.has_old_pages(node, snapshot)
             // A new descriptor's size and pages would reach a copy of the older version.
             || self.has_conflicting_pass(node, snapshot.size, has_only_readers)

@@ -162,6 +162,21 @@ impl BaseTracker {
         }
     }
 
+    /// Returns whether the process has a base other than `contents`, or a backup, which only its reads renew.
+    pub(crate) fn has_other_base(&self, contents: Contents) -> bool {
+        let table = &mut self.write_back.bases.lock();
+        let base = table.find_base(self.process, &self.path);
+        base.is_some_and(|it| it.record.base.get_contents() != contents)
+            || table.has_backup(self.process, &self.path.entry)
+    }
+
+    /// Records that the process may read all of `contents` from the page cache. That renews no base.
+    pub(crate) fn record_cached_file(&self, contents: Contents) {
+        if !self.has_other_base(contents) {
+            self.record_contents(self.process, contents, true);
+        }
+    }
+
     /// Records that `reader` has seen `contents`, or a part of them unless `is_whole`.
     pub(crate) fn record_contents(&self, reader: ProcessId, contents: Contents, is_whole: bool) {
         let table = &mut self.write_back.bases.lock();

@@ -34,6 +34,11 @@ impl VersionNode {
         }
     }
 
+    /// Returns whether it is one version. An open descriptor can still write a file in the trash.
+    pub(crate) fn is_immutable(&self) -> bool {
+        matches!(self, Self::Contents(EarlierContents { retained: Some(_), .. }))
+    }
+
     pub(super) fn get_file_id(&self) -> FileId {
         match self {
             Self::Root(directory) | Self::History(History { directory, .. }) => {

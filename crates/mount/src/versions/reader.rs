@@ -11,12 +11,18 @@ use crate::errno::Result;
 pub(crate) struct VersionReader {
     reader: Prefetcher,
     extents: ExtentFinder,
+    /// Whether every descriptor of its inode reads the same version, so that the kernel may cache it.
+    pub(crate) is_immutable: bool,
 }
 
 impl VersionReader {
-    pub(crate) fn new(pin: PinnedReader, budget: PrefetchBudget) -> Self {
+    pub(crate) fn new(pin: PinnedReader, is_immutable: bool, budget: PrefetchBudget) -> Self {
         let source = ReadSource::Pinned(Arc::new(pin));
-        Self { extents: ExtentFinder::new(source.clone()), reader: Prefetcher::new(source, budget) }
+        Self {
+            extents: ExtentFinder::new(source.clone()),
+            reader: Prefetcher::new(source, budget),
+            is_immutable,
+        }
     }
 
     pub(crate) async fn read_bytes(&self, offset: u64, length: u32) -> Result<Bytes> {

@@ -2,6 +2,7 @@
 
 mod bases;
 pub(crate) mod listing;
+mod read_lease_hint;
 pub(crate) mod recent_paths;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ use crate::versions::node::VersionNode;
 use crate::versions::reader::VersionReader;
 use crate::versions::table::{VersionNodeTable, is_version_number};
 use crate::volume::listing::Listing;
+use crate::volume::read_lease_hint::ReadLeaseHint;
 use crate::volume::recent_paths::{MAX_THREAD_COUNT, RecentPaths, RefusedOpen};
 
 /// Settings of a mount.
@@ -104,6 +106,7 @@ pub struct Volume {
     /// Each directory below a moved one in which a process has created or renamed by a relative path,
     /// with the number of directories between the two.
     pub(crate) moved_depths: Mutex<LruCache<(ProcessId, INodeNo), usize>>,
+    pub(crate) read_lease_hint: ReadLeaseHint,
     pub(crate) kernel: Arc<dyn Kernel>,
     /// The mounting user, who appears as the owner of files that have none.
     pub(crate) user_id: u32,
@@ -133,6 +136,7 @@ impl Volume {
             directories,
             nodes: Mutex::new(nodes),
             open_files: HandleTable::new(),
+            read_lease_hint: ReadLeaseHint::default(),
             version_nodes: Mutex::default(),
             version_readers: HandleTable::new(),
             listings: HandleTable::new(),
