@@ -519,3 +519,19 @@ fn roster_counts_as_pushed_only_once_it_is_saved() {
     grid.run_until(&["admin", "push"], 0, "is on 2 of 2 servers").expect_text();
     assert!(fs::read_to_string(&paths[1]).unwrap().contains("serial = 2"));
 }
+
+#[test]
+fn new_grid_has_the_highest_feature_level_and_status_names_silent_servers() {
+    let grid = Grid::start_with_options(&["--servers", "2", "--no-manager"]);
+    grid.kill_servers(&grid.list_servers()[1..]);
+    let level = truckee_protocol::MAX_FEATURE_LEVEL;
+    let expected = serde_json::json!({
+        "feature_level": level,
+        "max_feature_level": level,
+        "silent_servers": ["server-02"],
+        "outdated_servers": [],
+        "outdated_credentials": [],
+    });
+    assert_eq!(run_admin(&grid, &["upgrade", "status", "--json"]).expect_json::<Value>(), expected);
+    run_admin(&grid, &["upgrade", "finalize"]).expect_failure(0, "Roster 1 needs no change");
+}

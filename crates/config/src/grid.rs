@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use truckee_format::{Entropy, SigningKey};
-use truckee_protocol::{Role, Roster, ServerEntry, ServerId, ServerState, SignedRoster};
+use truckee_protocol::{
+    MAX_FEATURE_LEVEL, Role, Roster, ServerEntry, ServerId, ServerState, SignedRoster,
+};
 
 use crate::server::{DEFAULT_LOG_BYTES, check_capacity};
 use crate::values::check_path;
@@ -205,7 +207,7 @@ impl GridDirectory {
                 serial: 1,
                 servers: entries,
                 revoked_keys: Vec::new(),
-                feature_level: 0,
+                feature_level: MAX_FEATURE_LEVEL,
             })
             .map_err(|error| ConfigError::from_invalid(&self.0, error))?;
         servers.iter().try_for_each(|server| self.check_server_name(&server.name))?;

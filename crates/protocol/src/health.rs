@@ -10,6 +10,10 @@ use crate::refusal::escape_text;
 pub struct HealthReport {
     /// The release that it runs.
     pub software_version: String,
+    /// The highest feature level that it supports.
+    pub max_feature_level: u32,
+    /// Up to [`Self::MAX_OUTDATED_CREDENTIALS`] names of credentials that it last saw with a lower one.
+    pub outdated_credentials: Vec<String>,
     /// The serial of the newest roster that outlasts its restart.
     pub saved_roster_serial: u64,
     /// The rate at which it has recently rebuilt records from peers.
@@ -35,9 +39,14 @@ pub struct HealthReport {
 }
 
 impl HealthReport {
+    /// The most names in `outdated_credentials`.
+    pub const MAX_OUTDATED_CREDENTIALS: usize = 64;
+
     /// Escapes and shortens the texts of a report from an untrusted server.
     pub fn escape_texts(self) -> Self {
+        let names = self.outdated_credentials.iter().take(Self::MAX_OUTDATED_CREDENTIALS);
         Self {
+            outdated_credentials: names.map(|name| escape_text(name)).collect(),
             software_version: escape_text(&self.software_version),
             disk_error: self.disk_error.as_deref().map(escape_text),
             checkpoint_error: self.checkpoint_error.as_deref().map(escape_text),

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use truckee_format::FileId;
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{HealthReport, MembershipState};
+use truckee_protocol::{HealthReport, MAX_FEATURE_LEVEL, MembershipState};
 use truckee_store::StoreError;
 
 use crate::Server;
@@ -108,6 +108,9 @@ impl Server {
         let mut errors = table.failures.values().filter_map(|failure| failure.stall_error.as_ref());
         HealthReport {
             software_version: env!("CARGO_PKG_VERSION").into(),
+            max_feature_level: MAX_FEATURE_LEVEL,
+            outdated_credentials: (self.pool.get_roster_cell().get_caller_levels())
+                .list_callers_below(MAX_FEATURE_LEVEL, HealthReport::MAX_OUTDATED_CREDENTIALS),
             saved_roster_serial: self.pool.get_roster_cell().get_saved_serial(),
             rebuilt_bytes_per_second: self.repair_metrics.rebuild_rate.add_bytes(0),
             move_bytes_per_second: self.options.move_bytes_per_second,

@@ -25,7 +25,8 @@ pub use pool::{
 };
 pub use roster_cell::RosterCell;
 pub use serve::{
-    Admission, Caller, Handler, NoticeSender, Outcome, RequestPermit, ServeBudget, serve_link,
+    ADMIN_CREDENTIAL_NAME, Admission, Caller, CallerLevels, Handler, NoticeSender, Outcome,
+    RequestPermit, ServeBudget, serve_link,
 };
 pub use tls::{TlsListener, TlsNetwork};
 pub use wire::Rejection;

@@ -11,8 +11,8 @@ use tokio::sync::futures::OwnedNotified;
 use tokio::sync::{Notify, watch};
 use truckee_protocol::{RosterError, SignedRoster, VerifiedRoster};
 
-use crate::CatalogCell;
 use crate::wire::{Frame, encode_frame};
+use crate::{CallerLevels, CatalogCell};
 
 /// A shared roster whose serial only increases.
 #[derive(Clone)]
@@ -28,6 +28,7 @@ struct Shared {
     /// A serial and its encoded frame, which all connections share.
     frame: Mutex<Option<(u64, Bytes)>>,
     catalog: CatalogCell,
+    caller_levels: CallerLevels,
 }
 
 impl RosterCell {
@@ -40,6 +41,7 @@ impl RosterCell {
             changed: Arc::default(),
             frame: Mutex::default(),
             catalog: CatalogCell::default(),
+            caller_levels: CallerLevels::default(),
         }))
     }
 
@@ -51,6 +53,11 @@ impl RosterCell {
     /// Returns the snapshot catalog, which travels on the same connections.
     pub fn get_catalog_cell(&self) -> &CatalogCell {
         &self.0.catalog
+    }
+
+    /// Returns the feature levels of the callers that were admitted by this roster.
+    pub fn get_caller_levels(&self) -> &CallerLevels {
+        &self.0.caller_levels
     }
 
     /// Returns the current roster's serial.

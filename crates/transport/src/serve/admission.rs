@@ -11,7 +11,7 @@ use truckee_protocol::{CredentialError, Role, ServerId, SignedCredential, Verifi
 use super::ServeBudget;
 use crate::Rejection;
 use crate::wire::{
-    Channel, Frame, MAX_FRAME_BYTES, MAX_HELLO_BYTES, WIRE_VERSION, create_format_error,
+    BASE_WIRE_VERSION, Channel, Frame, MAX_FRAME_BYTES, MAX_HELLO_BYTES, create_format_error,
 };
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
@@ -45,15 +45,15 @@ async fn read_hello(
     else {
         return Err(create_format_error("expected a hello frame"));
     };
-    if wire_version != WIRE_VERSION {
+    let caller_level = wire_version.checked_sub(BASE_WIRE_VERSION).map(u32::from);
+    if let Err(rejection) = check_feature_level(&channel.roster.get(), caller_level) {
         // The rejection's text names this build's version as the caller's, so it suits only the caller.
-        reject_caller(channel, Rejection::UnsupportedVersion { server_version: WIRE_VERSION })
-            .await;
+        reject_caller(channel, rejection).await;
         return Err(create_format_error(format!(
-            "the caller uses wire version {wire_version}, expected {WIRE_VERSION}"
+            "the caller uses wire version {wire_version}, which is below the grid's"
         )));
     }
-    channel.peer_serial = roster_serial;
+    (channel.peer_serial, channel.caller_level) = (roster_serial, caller_level.unwrap_or(0));
     let name = credential.as_ref().map_or("", |credential| &credential.name);
     let decide = |channel: &Channel| {
         find_role(&channel.roster.get(), key, credential.as_ref())
@@ -90,6 +90,19 @@ fn find_role(
         Err(CredentialError::Revoked) => Err(Rejection::Revoked),
         Err(CredentialError::WrongRole) => Err(Rejection::WrongRole),
     }
+}
+
+/// Checks that a caller that supports up to `caller_level` can use the feature level of `roster`.
+pub(super) fn check_feature_level(
+    roster: &VerifiedRoster,
+    caller_level: Option<u32>,
+) -> Result<(), Rejection> {
+    if caller_level >= Some(roster.feature_level) {
+        return Ok(());
+    }
+    Err(Rejection::UnsupportedVersion {
+        server_version: BASE_WIRE_VERSION + roster.feature_level as u16,
+    })
 }
 
 /// Checks that `roster` still admits `key` in `role`.

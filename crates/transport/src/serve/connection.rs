@@ -14,7 +14,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::{Sleep, sleep, timeout};
 use truckee_protocol::{MAX_MESSAGE_BYTES, Refusal, Request, Response, Role};
 
-use super::admission::{check_revocation, reject_caller};
+use super::admission::{check_feature_level, check_revocation, reject_caller};
 use super::budget::{ConnectionBudget, Reservation};
 use super::monitor::TransferMonitor;
 use super::notices::NoticeReceiver;
@@ -176,6 +176,7 @@ impl Connection {
         if self.checked_serial != Some(self.channel.roster.get_serial()) {
             let roster = self.channel.roster.get();
             check_revocation(&roster, self.caller.role, self.caller.key)?;
+            check_feature_level(&roster, Some(self.channel.caller_level))?;
             self.checked_serial = Some(roster.serial);
             self.channel.announce_roster(self.caller.role == Role::Server);
         }

@@ -2,12 +2,14 @@
 
 mod admission;
 mod budget;
+mod caller_levels;
 mod connection;
 mod monitor;
 mod notices;
 mod request;
 
 pub use budget::ServeBudget;
+pub use caller_levels::{ADMIN_CREDENTIAL_NAME, CallerLevels};
 pub use notices::NoticeSender;
 
 use std::sync::Arc;
@@ -101,6 +103,10 @@ pub async fn serve_link(
             Ok(admitted) => admitted,
             Err(error) => return tracing::debug!(caller = ?key, %error, "caller not admitted"),
         };
+    let levels = channel.roster.get_caller_levels();
+    let is_admin = role == Role::Manager && credential_name == ADMIN_CREDENTIAL_NAME;
+    let _token = (role != Role::Server && !is_admin)
+        .then(|| levels.add_connection(key, &credential_name, channel.caller_level));
     let notices = handler.get_notice_sender().add_connection();
     let caller = Caller { role, key, connection_id: notices.connection_id, is_writer: false };
     handler.open_connection(&caller, &credential_name);

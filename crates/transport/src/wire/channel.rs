@@ -19,6 +19,8 @@ pub(crate) struct Channel {
     pub(crate) roster: RosterCell,
     /// The highest serial that the peer has announced, sent or been sent.
     pub(crate) peer_serial: u64,
+    /// On a server, the highest feature level that the caller supports.
+    pub(crate) caller_level: u32,
     /// The serial of the last roster that the peer sent.
     received_serial: Option<u64>,
     /// The serial in the last `RosterSerial` frame, or else the one when the channel opened.
@@ -36,6 +38,7 @@ impl Channel {
             writer,
             roster,
             peer_serial: 0,
+            caller_level: 0,
             received_serial: None,
             announced_serial,
             catalog_serials: CatalogSerials::default(),

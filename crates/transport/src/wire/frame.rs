@@ -10,8 +10,10 @@ use truckee_protocol::{
 
 use super::delta::RequestDelta;
 
-/// The only version of frames and messages that this release speaks.
-pub(crate) const WIRE_VERSION: u16 = 7;
+/// The wire version of feature level 0. Each level adds one.
+pub(crate) const BASE_WIRE_VERSION: u16 = 7;
+/// The highest version of frames and messages that this release speaks.
+pub(crate) const WIRE_VERSION: u16 = BASE_WIRE_VERSION + truckee_protocol::MAX_FEATURE_LEVEL as u16;
 pub(crate) const LENGTH_BYTES: usize = 4;
 /// The bytes that decide a frame's limit: its length and its variant tag.
 pub(crate) const HEADER_BYTES: usize = LENGTH_BYTES + 1;
@@ -27,9 +29,9 @@ const RESPONSE_TAG: u8 = 7;
 /// Why a server does not admit a caller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum Rejection {
-    /// The server has another wire version than the caller.
+    /// The server does not speak the caller's wire version.
     #[error(
-        "the server uses wire version {server_version} and the caller {WIRE_VERSION}; upgrade all processes together"
+        "the server uses wire version {server_version} and the caller {WIRE_VERSION}; upgrade the older one"
     )]
     UnsupportedVersion {
         /// The server's wire version.

@@ -13,7 +13,8 @@ pub(crate) use channel::Channel;
 pub(crate) use delta::DeltaCoder;
 pub use frame::Rejection;
 pub(crate) use frame::{
-    Frame, MAX_FRAME_BYTES, MAX_HELLO_BYTES, WIRE_VERSION, encode_frame, measure_bytes,
+    BASE_WIRE_VERSION, Frame, MAX_FRAME_BYTES, MAX_HELLO_BYTES, WIRE_VERSION, encode_frame,
+    measure_bytes,
 };
 pub(crate) use proof::ProofCache;
 pub(crate) use reader::READ_BUFFER_BYTES;

@@ -193,11 +193,11 @@ async fn server_closes_on_malformed_input() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn server_admits_only_its_wire_version_and_names_it() {
+async fn server_rejects_each_lower_wire_version_and_names_its_own() {
     let server = Server::new(RecordingHandler::new(echo_request));
     let welcome = vec![2, 1, 0, 0, 0, 0, 0, 0, 0];
     for wire_version in 0..=8 {
-        let expected_frame = if wire_version == 7 { welcome.clone() } else { vec![1, 0, 7, 0] };
+        let expected_frame = if wire_version >= 7 { welcome.clone() } else { vec![1, 0, 7, 0] };
         let mut stream = server.open_stream(CLIENT, 0);
         stream.write_all(&encode_hello(wire_version, CLIENT)).await.unwrap();
         assert_eq!(read_frame(&mut stream).await.unwrap(), expected_frame);

@@ -10,6 +10,7 @@ mod retire;
 mod servers;
 mod session;
 mod trust;
+mod upgrade;
 
 use std::path::PathBuf;
 
@@ -55,7 +56,7 @@ enum SessionAction {
     Drain(servers::Selection),
     /// Returns draining servers to service
     Undrain(servers::Selection),
-    /// Changes a server's rack, address or weight
+    /// Changes a server's rack, host, address or weight
     Set(servers::SetArguments),
     /// Revokes the keys of servers that are permanently gone. This cannot be undone
     MarkLost(retire::RetireArguments),
@@ -78,6 +79,9 @@ enum SessionAction {
     /// Issues, lists and revokes client and manager credentials
     #[command(subcommand)]
     Credential(credentials::Action),
+    /// Shows and raises the feature level, which lets processes be upgraded one at a time
+    #[command(subcommand)]
+    Upgrade(upgrade::Action),
 }
 
 impl Arguments {
@@ -111,6 +115,7 @@ impl SessionAction {
             Self::Files { json } => files::print_files(session, json).await,
             Self::Tombstone(arguments) => arguments.install_tombstone(session).await,
             Self::Credential(action) => action.run(session).await,
+            Self::Upgrade(action) => action.run(session).await,
         }
     }
 }

@@ -3,12 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use futures::future::join_all;
 use serde_json::json;
-use tokio::time::timeout;
 use truckee_inventory::{check_new_labels, parse_address};
-use truckee_protocol::{Reply, Request, Roster, ServerEntry, ServerId, ServerState};
-use truckee_transport::Lane;
+use truckee_protocol::{Roster, ServerEntry, ServerId, ServerState};
 
 use super::racks::print_rack_change;
 use super::session::AdminSession;
@@ -147,25 +144,14 @@ fn get_state_name(state: ServerState) -> &'static str {
     }
 }
 
-async fn fetch_software_version(
-    session: &AdminSession,
-    server: ServerId,
-) -> Option<(ServerId, String)> {
-    let response = session.pool.send(server, Lane::Interactive, Request::GetHealth, None);
-    match timeout(session.timeout, response).await {
-        Ok(Ok(Ok(Reply::Health(health)))) => Some((server, health.escape_texts().software_version)),
-        _ => None,
-    }
-}
-
 /// Prints the roster with each server's own account of its release and its fill.
 pub async fn print_servers(session: &AdminSession, is_json: bool) -> Result<()> {
     let report = session.probe_servers().await;
     let roster = session.pool.get_roster();
     let get_status = |entry: &ServerEntry| report.results.get(&entry.id)?.as_ref().ok().copied();
     let reachable = roster.servers.iter().filter(|entry| get_status(entry).is_some());
-    let versions = join_all(reachable.map(|entry| fetch_software_version(session, entry.id))).await;
-    let versions: BTreeMap<_, _> = versions.into_iter().flatten().collect();
+    let reports = session.fetch_health_reports(reachable).await.into_iter();
+    let versions = BTreeMap::from_iter(reports.map(|(id, report)| (id, report.software_version)));
     if is_json {
         let build_object = |entry: &ServerEntry| {
             let status = get_status(entry);

@@ -13,11 +13,11 @@ use truckee_config::{Authority, ClientConfig, GridDirectory, load_roster, save_r
 use truckee_format::Entropy;
 use truckee_manager::{Manager, ManagerOptions};
 use truckee_protocol::{
-    ProbePadding, Reply, Request, Role, Roster, ServerEntry, ServerId, ServerState, ServerStatus,
-    VerifiedRoster,
+    HealthReport, ProbePadding, Reply, Request, Role, Roster, ServerEntry, ServerId, ServerState,
+    ServerStatus, VerifiedRoster,
 };
 use truckee_quorum::{Failure, Unavailable};
-use truckee_transport::{Lane, Pool};
+use truckee_transport::{ADMIN_CREDENTIAL_NAME, Lane, Pool};
 
 use crate::options::GlobalOptions;
 use crate::output::print_message;
@@ -104,7 +104,7 @@ impl AdminSession {
         let authority = Authority::load(&layout.get_authority_path())?;
         let identity = authority.issue_client_config(
             Role::Manager,
-            "admin",
+            ADMIN_CREDENTIAL_NAME,
             layout.get_roster_path(),
             &entropy,
         );
@@ -157,6 +157,21 @@ impl AdminSession {
         let live_servers = roster.servers.iter().filter(|entry| entry.state != ServerState::Lost);
         let results = join_all(live_servers.map(probe_server)).await.into_iter().collect();
         ProbeReport { roster, results }
+    }
+
+    /// Returns the reports of those `servers` that answer, with their texts escaped.
+    pub async fn fetch_health_reports(
+        &self,
+        servers: impl Iterator<Item = &ServerEntry>,
+    ) -> BTreeMap<ServerId, HealthReport> {
+        let fetch_report = async |entry: &ServerEntry| {
+            let response = self.pool.send(entry.id, Lane::Interactive, Request::GetHealth, None);
+            match timeout(self.timeout, response).await {
+                Ok(Ok(Ok(Reply::Health(health)))) => Some((entry.id, health.escape_texts())),
+                _ => None,
+            }
+        };
+        join_all(servers.map(fetch_report)).await.into_iter().flatten().collect()
     }
 
     /// Returns the newest roster that the directory or any reachable server has, and saves it.
