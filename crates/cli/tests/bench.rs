@@ -349,6 +349,11 @@ fn load_through_a_mount_is_verified() {
 }
 
 #[test]
+fn load_through_synchronous_descriptors_is_verified() {
+    check_interface("mount-dsync");
+}
+
+#[test]
 fn load_through_nbd_exports_is_verified() {
     check_interface("nbd");
 }

@@ -25,6 +25,9 @@ pub enum Interface {
     Library,
     /// Each client has a file descriptor on one `truckee mount`.
     Mount(#[serde(skip)] ServiceCommand),
+    /// The same with `O_DSYNC` instead of `fdatasync`.
+    #[serde(rename = "mount-dsync")]
+    MountDsync(#[serde(skip)] ServiceCommand),
     /// Each client has a connection to its file's `truckee nbd`.
     Nbd(#[serde(skip)] ServiceCommand),
 }

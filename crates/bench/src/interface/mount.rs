@@ -66,16 +66,25 @@ impl Drop for LinkDirectory {
 }
 
 /// A file descriptor. Each operation in flight occupies a thread.
-pub(crate) struct MountedFile(Arc<fs::File>);
+pub(crate) struct MountedFile {
+    file: Arc<fs::File>,
+    is_synchronous: bool,
+}
 
 impl MountedFile {
-    pub(super) async fn open_path(path: &Path) -> io::Result<Self> {
-        let file = tokio::fs::File::options().read(true).write(true).open(path).await?;
-        Ok(Self(Arc::new(file.into_std().await)))
+    pub(super) async fn open_path(path: &Path, is_synchronous: bool) -> io::Result<Self> {
+        let flags = if is_synchronous { libc::O_DSYNC } else { 0 };
+        let file = tokio::fs::File::options()
+            .read(true)
+            .write(true)
+            .custom_flags(flags)
+            .open(path)
+            .await?;
+        Ok(Self { file: Arc::new(file.into_std().await), is_synchronous })
     }
 
     pub(super) async fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
-        let file = self.0.clone();
+        let file = self.file.clone();
         let read_data = move || {
             let mut data = vec![0; (range.end - range.start) as usize];
             let byte_count = file.read_at(&mut data, range.start)?;
@@ -86,8 +95,11 @@ impl MountedFile {
     }
 
     pub(super) async fn write_durably(&self, offset: u64, data: Bytes) -> io::Result<()> {
-        let file = self.0.clone();
-        spawn_blocking(move || file.write_all_at(&data, offset).and_then(|()| file.sync_data()))
-            .await?
+        let (file, is_synchronous) = (self.file.clone(), self.is_synchronous);
+        let write_data = move || {
+            file.write_all_at(&data, offset)?;
+            if is_synchronous { Ok(()) } else { file.sync_data() }
+        };
+        spawn_blocking(write_data).await?
     }
 }

@@ -26,20 +26,24 @@ pub(crate) struct Services {
     children: Vec<Child>,
     /// The grid directory of the mount. Exports have none.
     link_directory: Option<LinkDirectory>,
+    /// Whether the mount's files are opened with `O_DSYNC`.
+    is_synchronous: bool,
     /// Holds capabilities, which must not appear in command lines, and sockets or the mount point.
     private_directory: TempDir,
 }
 
 /// The local name of a served file.
 pub(crate) enum Endpoint {
-    MountedPath(PathBuf),
+    MountedPath { path: PathBuf, is_synchronous: bool },
     NbdSocket(PathBuf),
 }
 
 impl Endpoint {
     pub(crate) async fn open_file(&self) -> Result<UnversionedFile> {
         Ok(match self {
-            Self::MountedPath(path) => UnversionedFile::Mount(MountedFile::open_path(path).await?),
+            Self::MountedPath { path, is_synchronous } => {
+                UnversionedFile::Mount(MountedFile::open_path(path, *is_synchronous).await?)
+            }
             Self::NbdSocket(path) => {
                 UnversionedFile::Nbd(NbdConnection::connect_socket(path).await?)
             }
@@ -64,6 +68,7 @@ impl Services {
         Ok(Self {
             children: Vec::new(),
             link_directory: None,
+            is_synchronous: false,
             private_directory: builder.tempdir()?,
         })
     }
@@ -87,11 +92,14 @@ impl Services {
         interface: &Interface,
         subjects: &[Arc<Subject>],
     ) -> Result<Option<Self>> {
-        let (Interface::Mount(command) | Interface::Nbd(command)) = interface else {
+        let (Interface::Mount(command) | Interface::MountDsync(command) | Interface::Nbd(command)) =
+            interface
+        else {
             return Ok(None);
         };
         let mut services = Self::create_directory()?;
-        if let Interface::Mount(_) = interface {
+        services.is_synchronous = matches!(interface, Interface::MountDsync(_));
+        if let Interface::Mount(_) | Interface::MountDsync(_) = interface {
             services.start_mount(workers, command, subjects).await?;
         } else {
             services.start_exports(command, subjects).await?;
@@ -109,7 +117,10 @@ impl Services {
 
     pub(crate) fn get_endpoint(&self, file_index: usize) -> Endpoint {
         match self.link_directory {
-            Some(_) => Endpoint::MountedPath(self.get_mount_point(0).join(file_index.to_string())),
+            Some(_) => Endpoint::MountedPath {
+                path: self.get_mount_point(0).join(file_index.to_string()),
+                is_synchronous: self.is_synchronous,
+            },
             None => Endpoint::NbdSocket(self.get_socket_path(file_index)),
         }
     }

@@ -120,6 +120,7 @@ struct FileOptions {
 enum InterfaceName {
     Library,
     Mount,
+    MountDsync,
     Nbd,
 }
 
@@ -242,6 +243,7 @@ impl LoadOptions {
         let interface = match self.interface {
             InterfaceName::Library => Interface::Library,
             InterfaceName::Mount => Interface::Mount(build_service_command(options)?),
+            InterfaceName::MountDsync => Interface::MountDsync(build_service_command(options)?),
             InterfaceName::Nbd => Interface::Nbd(build_service_command(options)?),
         };
         let workload = Workload {
