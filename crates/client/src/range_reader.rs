@@ -87,7 +87,8 @@ impl RangeReader<'_> {
             decode_range(codec, self.key, range, &runs)?.into()
         };
         if let Some((root, proof)) = get_cached_root(source).zip(collector.get_proof()) {
-            self.cache.record_read(root, range, proof, &plaintext);
+            let newest_tree_root = self.remote.get_highest_root().map(|newest| newest.tree_root);
+            self.cache.record_read((root, newest_tree_root), range, proof, &plaintext);
         }
         Ok(plaintext)
     }

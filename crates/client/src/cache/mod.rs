@@ -123,11 +123,17 @@ impl ReadCache {
     }
 
     /// Records the tree that has the ascending `subtrees`, and `siblings` around them.
-    pub(crate) fn record_tree(
+    pub(crate) fn record_tree(&self, file_id: &FileId, subtrees: Vec<Change>, siblings: &[Hash]) {
+        self.insert_tree(file_id, subtrees, siblings, None);
+    }
+
+    /// Like [`Self::record_tree`], but it replaces no node of the tree with `kept_tree_root`.
+    fn insert_tree(
         &self,
         file_id: &FileId,
         mut subtrees: Vec<Change>,
         siblings: &[Hash],
+        kept_tree_root: Option<Hash>,
     ) {
         let Some(mut state) = self.lock_if_enabled() else { return };
         let nodes = list_siblings(subtrees.iter().map(|subtree| subtree.node));
@@ -135,13 +141,14 @@ impl ReadCache {
             nodes.into_iter().zip(siblings).map(|(node, hash)| Change { node, hash: *hash }),
         );
         subtrees.sort_by_key(|subtree| subtree.node.get_segments().start);
-        state.tree.insert_nodes(file_id, NodeId::ROOT, &mut &subtrees[..]);
+        state.tree.insert_nodes(file_id, (NodeId::ROOT, kept_tree_root), &mut &subtrees[..]);
     }
 
     /// Records the `plaintext` that a read of `range` has decrypted, and the proof that verified it.
+    /// If a commit has overtaken the read, the nodes of `newest_tree_root` stay cached.
     pub(crate) fn record_read(
         &self,
-        root: &Root,
+        (root, newest_tree_root): (&Root, Option<Hash>),
         range: SegmentRange,
         (leaves, siblings): (&[Hash], &[Hash]),
         plaintext: &[u8],
@@ -153,7 +160,13 @@ impl ReadCache {
                 state.segments.insert_segments(root.file_id, range.start, leaves, plaintext);
             }
             drop(state);
-            self.record_tree(&root.file_id, list_leaves(range.start, leaves), siblings);
+            let kept_tree_root = newest_tree_root.filter(|hash| *hash != root.tree_root);
+            self.insert_tree(
+                &root.file_id,
+                list_leaves(range.start, leaves),
+                siblings,
+                kept_tree_root,
+            );
         }
     }
 
@@ -175,7 +188,7 @@ impl ReadCache {
         state.segments.insert_segments(file_id, first_segment, leaves, plaintext);
         let mut subtrees = &list_leaves(first_segment, leaves)[..];
         for node in SegmentRange::new(first_segment, range.end).list_covering_nodes() {
-            state.tree.insert_nodes(&file_id, node, &mut subtrees);
+            state.tree.insert_nodes(&file_id, (node, None), &mut subtrees);
         }
     }
 }

@@ -76,20 +76,21 @@ impl TreeCache {
     }
 
     /// Records the nodes from `node` down to the next of the ascending `subtrees`, which must cover it.
+    /// They replace no cached node of the tree in which `node` has `kept_hash`.
     pub(super) fn insert_nodes(
         &mut self,
         file_id: &FileId,
-        node: NodeId,
+        (node, kept_hash): (NodeId, Option<Hash>),
         subtrees: &mut &[Change],
     ) {
-        self.insert_subtree(file_id, node, None, subtrees);
+        self.insert_subtree(file_id, (node, kept_hash), None, subtrees);
     }
 
     /// Returns the hash of `node`. `block_index` is its block, if the caller has found that.
     fn insert_subtree(
         &mut self,
         file_id: &FileId,
-        node: NodeId,
+        (node, kept_hash): (NodeId, Option<Hash>),
         block_index: Option<usize>,
         subtrees: &mut &[Change],
     ) -> Hash {
@@ -102,14 +103,21 @@ impl TreeCache {
         let (key, branch_index) = locate_node(file_id, node);
         let block_index = block_index.unwrap_or_else(|| self.find_or_add_block(key));
         let child_block = inherit_block(node, block_index);
-        let children = node
-            .get_children()
-            .map(|child| self.insert_subtree(file_id, child, child_block, subtrees));
+        let branch = &self.blocks[block_index][branch_index];
+        let kept_children = (Some(branch.hash) == kept_hash).then_some(branch.children);
+        let children = [0, 1].map(|side| {
+            let child = (node.get_children()[side], kept_children.map(|hashes| hashes[side]));
+            self.insert_subtree(file_id, child, child_block, subtrees)
+        });
         let branch = &mut self.blocks[block_index][branch_index];
-        if branch.children != children {
-            *branch = Branch { hash: hash_children(&children[0], &children[1]), children };
+        if branch.children == children {
+            return branch.hash;
         }
-        branch.hash
+        let hash = hash_children(&children[0], &children[1]);
+        if kept_children.is_none() {
+            *branch = Branch { hash, children };
+        }
+        hash
     }
 
     pub(super) fn find_proof(&mut self, root: &Root, range: SegmentRange) -> PartialProof {

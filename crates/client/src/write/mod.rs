@@ -2,7 +2,7 @@
 //!
 //! `queue` groups edits with `batch_delay`, and `batch` gives each group its outcome. `plan` turns
 //! edits into segments, `encoder` codes them, and `upload` and `stager` deliver their records.
-//! `retention` decides which versions the commit keeps.
+//! `retention` decides which versions the commit keeps. `partial_segments` fetches old bytes early.
 //!
 //! `driver` runs the machine: `host` signs for it, `exchange` sends its requests, `takeover` fetches
 //! what earlier writers left, and `contention` spaces the attempts of rival writers.
@@ -19,6 +19,7 @@ mod encoder;
 mod exchange;
 mod extended_attributes;
 mod host;
+mod partial_segments;
 mod plan;
 mod queue;
 mod retention;

@@ -20,7 +20,9 @@ use super::batch::{Batch, BatchResult, QueuedEdit};
 use super::batch_delay::BatchDelay;
 use super::driver::Driver;
 use super::host::{Host, WriteContext};
+use super::partial_segments::{FetchEnd, PartialSegmentFetcher};
 use crate::client::SharedFile;
+use crate::edit::Step;
 use crate::{Edit, Error, Result, WriteReceipt};
 
 const MAX_QUEUED_EDITS: usize = 16384;
@@ -38,6 +40,7 @@ pub(crate) struct Writer {
     pool: Pool,
     timeout: Duration,
     queue: Mutex<Queue>,
+    pub(super) partial_segments: Arc<PartialSegmentFetcher>,
     /// Wakes a task that only waits to deliver its last root.
     arrival: Notify,
 }
@@ -48,7 +51,8 @@ struct QueuedAcquisition {
 }
 
 struct Queue {
-    edits: VecDeque<QueuedEdit>,
+    /// Each edit has the fetches of its partial segments.
+    edits: VecDeque<(QueuedEdit, Vec<FetchEnd>)>,
     byte_count: usize,
     /// It goes before the edits. A file's acquisitions run one at a time.
     acquisition: Option<QueuedAcquisition>,
@@ -66,26 +70,31 @@ impl Queue {
         self.acquisition.is_none()
             && self.edits.len() < MAX_BATCH_EDITS
             && self.byte_count < MAX_DELAYED_BYTES
-            && self.edits.front().is_none_or(|first| !first.edit.requires_own_batch())
+            && self.edits.front().is_none_or(|(first, _)| !first.edit.requires_own_batch())
     }
 
-    fn pop_edit_if(&mut self, predicate: impl FnOnce(&QueuedEdit) -> bool) -> Option<QueuedEdit> {
-        let queued = self.edits.pop_front_if(|queued| predicate(queued))?;
+    fn pop_edit_if(
+        &mut self,
+        predicate: impl FnOnce(&QueuedEdit, &[FetchEnd]) -> bool,
+    ) -> Option<QueuedEdit> {
+        let (queued, _) =
+            self.edits.pop_front_if(|(queued, fetches)| predicate(queued, fetches))?;
         self.byte_count -= queued.edit.count_data_bytes();
         Some(queued)
     }
 
-    /// Removes the oldest edits that can share a version.
+    /// Removes the oldest edits that can share a version. None of them delays an earlier one by a fetch.
     fn take_batch(&mut self, max_count: usize) -> Vec<QueuedEdit> {
         let mut edits: Vec<QueuedEdit> = Vec::new();
         let mut byte_count = 0;
-        while let Some(queued) = self.pop_edit_if(|next| {
+        while let Some(queued) = self.pop_edit_if(|next, fetches| {
             byte_count += next.edit.count_data_bytes();
             edits.first().is_none_or(|first| {
                 !first.edit.requires_own_batch()
                     && !next.edit.requires_own_batch()
                     && first.precondition == next.precondition
                     && first.edit.is_lease_exempt() == next.edit.is_lease_exempt()
+                    && fetches.iter().all(FetchEnd::is_cancelled)
                     && edits.len() < max_count
                     && byte_count <= MAX_BATCH_BYTES
                     && edits.iter().all(|earlier| next.edit.may_share_version_with(&earlier.edit))
@@ -99,7 +108,7 @@ impl Queue {
     fn restore_edits(&mut self, edits: Vec<QueuedEdit>) {
         for queued in edits.into_iter().rev() {
             self.byte_count += queued.edit.count_data_bytes();
-            self.edits.push_front(queued);
+            self.edits.push_front((queued, Vec::new()));
         }
     }
 }
@@ -125,13 +134,20 @@ impl Writer {
 
     fn from_machine(machine: WriterMachine, host: Host) -> Arc<Self> {
         let (pool, timeout) = (host.context.remote.get_pool().clone(), host.context.timeout);
+        let partial_segments = PartialSegmentFetcher::new(host.context.clone());
         let queue = Queue {
             edits: VecDeque::new(),
             byte_count: 0,
             acquisition: None,
             idle_driver: Some(Box::new(Driver::new(machine, host))),
         };
-        Arc::new(Self { pool, timeout, queue: Mutex::new(queue), arrival: Notify::new() })
+        Arc::new(Self {
+            pool,
+            timeout,
+            queue: Mutex::new(queue),
+            partial_segments,
+            arrival: Notify::new(),
+        })
     }
 
     /// Acquires the exclusive lease `claim` together with a ballot.
@@ -163,17 +179,25 @@ impl Writer {
         let (sender, receiver) = oneshot::channel();
         {
             let mut queue = self.queue.lock();
-            let byte_count = queue.byte_count + edit.count_data_bytes();
+            let data_bytes = edit.count_data_bytes();
+            let byte_count = queue.byte_count + data_bytes;
             if queue.edits.len() >= MAX_QUEUED_EDITS || byte_count > MAX_QUEUED_BYTES {
                 return Err(Error::Overloaded);
             }
             queue.byte_count = byte_count;
-            queue.edits.push_back(QueuedEdit {
-                edit,
-                precondition,
-                sender,
-                arrival_time: Instant::now(),
-            });
+            let (is_busy, mut fetches) = (queue.idle_driver.is_none(), Vec::new());
+            for step in &edit.steps {
+                if let Step::Write { offset, data } = step {
+                    let bytes = *offset..offset.saturating_add(data.len() as u64);
+                    // Another step may replace the rest of the segment.
+                    let may_start = is_busy && data_bytes == data.len();
+                    fetches.extend(self.partial_segments.join_fetches(bytes, may_start));
+                }
+            }
+            let arrival_time = Instant::now();
+            queue
+                .edits
+                .push_back((QueuedEdit { edit, precondition, sender, arrival_time }, fetches));
             self.start_driver(&mut queue);
         }
         receive_outcome(receiver).await
@@ -182,6 +206,17 @@ impl Writer {
     async fn wait_for_work(&self) {
         while self.queue.lock().is_empty() {
             self.arrival.notified().await;
+        }
+    }
+
+    /// Waits until the partial segments of the oldest edit are fetched, unless an acquisition is queued.
+    async fn wait_for_fetches(&self, driver: &mut Driver) {
+        let fetches = {
+            let queue = self.queue.lock();
+            queue.edits.front().filter(|_| queue.acquisition.is_none()).map(|it| it.1.clone())
+        };
+        for end in fetches.into_iter().flatten() {
+            driver.run_alongside(end.cancelled()).await;
         }
     }
 
@@ -206,6 +241,7 @@ impl Writer {
         let (mut max_count, mut batch_delay) = (MAX_BATCH_EDITS, BatchDelay::new());
         loop {
             driver.deliver_root_until(self.wait_for_work()).await;
+            self.wait_for_fetches(&mut driver).await;
             let (acquisition, edits) = {
                 let mut queue = self.queue.lock();
                 if queue.is_empty() {
@@ -240,7 +276,7 @@ impl Writer {
         // Edits that waited out an outage behind this batch do not wait for a second one.
         if let Some(cause) = result.outage {
             while let Some(queued) =
-                queue.pop_edit_if(|next| next.arrival_time.elapsed() >= self.timeout / 4)
+                queue.pop_edit_if(|next, _| next.arrival_time.elapsed() >= self.timeout / 4)
             {
                 queued.send_error(cause.clone().into());
             }

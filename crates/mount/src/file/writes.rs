@@ -54,6 +54,10 @@ impl Volume {
         }
         let end = offset.saturating_add(data.len() as u64);
         node.record_extension(end);
+        // The fetch overlaps the lease's acquisition, or the commit before that of a synchronous write.
+        if !is_append && (is_synchronous || !session.inspect_state(|state| state.has_lease())) {
+            node.file.prefetch_partial_segments(offset..end);
+        }
         let request = WriteRequest {
             offset,
             data,

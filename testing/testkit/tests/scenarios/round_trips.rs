@@ -195,3 +195,35 @@ fn two_silent_racks_delay_no_operation_beyond_250_ms() {
         assert!(longest <= Duration::from_millis(250));
     }
 }
+
+/// Returns the mean round trips of uncached 512-byte edits that start 7 ms apart.
+async fn measure_unaligned_edits(cache_bytes: usize) -> f64 {
+    const EDIT_COUNT: u32 = 400;
+    let grid = start_uniform_grid(10);
+    let (creator, mut contents) = create_filled_file(&grid, 2 * MIB).await;
+    let client = grid.create_client();
+    client.set_cache_capacity(cache_bytes);
+    let file = client.open_file(creator.get_capability()).await.unwrap();
+    file.write(0, contents[..4096].to_vec()).await.unwrap();
+    let compute_offset = |index: u32| (1 + index as usize * 37 % 511) * 4096 + 512;
+    let measure_edit = async |index: u32| {
+        sleep(index * Duration::from_millis(7)).await;
+        let start_time = Instant::now();
+        file.write(compute_offset(index) as u64, vec![1; 512]).await.unwrap();
+        start_time.elapsed().div_duration_f64(ROUND_TRIP)
+    };
+    let round_trip_counts = join_all((0..EDIT_COUNT).map(measure_edit)).await;
+    (0..EDIT_COUNT).for_each(|index| contents[compute_offset(index)..][..512].fill(1));
+    assert!(creator.read(0, 2 * MIB).await.unwrap().data == contents);
+    round_trip_counts.iter().sum::<f64>() / f64::from(EDIT_COUNT)
+}
+
+/// An edit takes its fetch, on average half of the previous proposal, and its own proposal.
+#[test]
+fn queued_unaligned_edits_fetch_their_segments_during_the_previous_proposal() {
+    // The edits overfill the smaller cache.
+    for cache_bytes in [32 << 20, 512 << 10] {
+        let round_trip_count = run_simulation(measure_unaligned_edits(cache_bytes));
+        assert!(round_trip_count < 2.6, "{round_trip_count} with cache_bytes {cache_bytes}");
+    }
+}
