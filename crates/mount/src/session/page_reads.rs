@@ -50,7 +50,10 @@ impl Session {
                     result => return Ok((contents, result?.1)),
                 }
             }
-            let (view, data, _) = self.read_range(reader, bytes.clone()).await?;
+            let (view, data, _) = match self.read_locked_pages(read.inode, bytes.clone()).await {
+                Some(result) if attempt_count == 1 => result,
+                _ => self.read_range(reader, bytes.clone()).await?,
+            };
             let (status, may_retry) = (view.get_status(), attempt_count < MAX_FIRST_READ_COUNT);
             match self.update_pages(|state| state.finish_page_read(read, &view, may_retry)) {
                 PageVerdict::Retry => continue,

@@ -1,11 +1,12 @@
 //! Combines the latest version with the changes that this mount has buffered.
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use fuser::FileHandle;
-use truckee_client::{File, FileStatus, Prefetcher, Result, VersionView};
+use fuser::{FileHandle, INodeNo};
+use truckee_client::{File, FileStatus, LeaseMode, Prefetcher, Result, VersionView};
 use truckee_directory::Attributes;
 
 use super::Session;
@@ -15,6 +16,7 @@ use super::descriptor::Revision;
 use super::event::Event;
 use super::state::State;
 use crate::inode::attributes::InodeAttributes;
+use crate::write::changes::Overlay;
 
 /// Returns a function that adds `batch` to a snapshot of the contents before it.
 fn capture_attributes(state: &State, batch: &Batch) -> impl Fn(&mut InodeAttributes) + use<> {
@@ -23,6 +25,22 @@ fn capture_attributes(state: &State, batch: &Batch) -> impl Fn(&mut InodeAttribu
         change.update_attributes(&mut snapshot.attributes, base_time);
         (snapshot.size, snapshot.version) = (size, None);
     }
+}
+
+/// Returns `view`, its `data` with `overlays`, and whether there are any.
+fn apply_overlays(
+    view: VersionView,
+    data: Bytes,
+    overlays: Vec<io::Result<Overlay>>,
+) -> Result<(VersionView, Bytes, bool)> {
+    if overlays.is_empty() {
+        return Ok((view, data, false));
+    }
+    let mut buffer = Vec::from(data);
+    for overlay in overlays {
+        overlay.map_err(to_source_error)?.patch_buffer(&mut buffer);
+    }
+    Ok((view, buffer.into(), true))
 }
 
 impl Session {
@@ -75,14 +93,31 @@ impl Session {
         let select_overlay = |_: &State, batch: &Batch| batch.changes.select_range(bytes.clone());
         let (view, data, overlays) =
             self.fetch_with_changes(|| reader.read_range(bytes.clone()), select_overlay).await?;
-        if overlays.is_empty() {
-            return Ok((view, data, false));
-        }
-        let mut buffer = Vec::from(data);
-        for overlay in overlays {
-            overlay.map_err(to_source_error)?.patch_buffer(&mut buffer);
-        }
-        Ok((view, buffer.into(), true))
+        apply_overlays(view, data, overlays)
+    }
+
+    /// Like [`Self::read_range`], but from the base and without a freshness round, for a writable mapping
+    /// of `inode` under a lock with a valid exclusive lease. Each unlock drops its pages only to write them
+    /// back, and the kernel would otherwise still serve the same bytes. Returns `None` in any other case.
+    pub(super) async fn read_locked_pages(
+        &self,
+        inode: INodeNo,
+        bytes: Range<u64>,
+    ) -> Option<(VersionView, Bytes, bool)> {
+        let (view, overlays) = self.inspect_state(|state| {
+            let is_locked = state.exclusive_lease.as_ref()?.is_valid()
+                && state.locks.needs_lease(LeaseMode::Exclusive)
+                && state.pages.contains_key(&inode)
+                && !state.has_stale_pages(inode)
+                && state.list_descriptors(inode).any(|it| it.has_writable_mapping());
+            let view = is_locked.then(|| state.file.get_newest_view())??;
+            let overlays =
+                state.queue.batches.iter().map(|it| it.changes.select_range(bytes.clone()));
+            (view.get_status().content_id == state.base.content_id)
+                .then(|| (view, overlays.collect()))
+        })?;
+        let data = Box::pin(view.read(bytes.start, bytes.end - bytes.start)).await;
+        data.and_then(|data| apply_overlays(view, data, overlays)).ok()
     }
 
     /// Returns the size and attributes of the latest version of `file`, with the buffered changes.

@@ -5,9 +5,10 @@ use std::time::Duration;
 use fuser::LockType;
 use libc::{O_APPEND, O_RDWR, O_TRUNC, O_WRONLY};
 use tokio::time::{Instant, sleep};
-use truckee_mount::ThreadId;
+use truckee_mount::{LockKind, ThreadId};
 use truckee_testkit::run_simulation;
 
+use crate::page_cache::{run_with_page_cache, set_lock};
 use crate::support::{Descriptor, Fixture, ROUND_TRIP};
 
 pub async fn count_round_trips<T>(operation: impl Future<Output = T>) -> (u128, T) {
@@ -83,5 +84,47 @@ fn only_the_first_lock_and_the_last_unlock_take_a_round_trip() {
         assert_eq!(count_round_trips(file.read_bytes(0, 4096)).await.0, 1);
         assert_eq!(count_round_trips(file.set_lock(1, LockType::Unlock)).await, (0, Ok(())));
         assert_eq!(count_round_trips(file.set_lock(2, LockType::Unlock)).await, (1, Ok(())));
+    });
+}
+
+#[test]
+fn unaligned_edit_fetches_its_segments_during_the_acquisition() {
+    run_with_page_cache(async |mounts| {
+        let creator = mounts.open_with_library("file").await;
+        creator.write(0, vec![7; 64 << 10]).await.unwrap();
+        let file = mounts.open_file("file", O_RDWR).await;
+        edit_durably(&file).await;
+        file.release_file().await;
+        let file = mounts.open_file("file", O_RDWR).await;
+        let edit_unaligned = async {
+            file.write_bytes(20_000, vec![2; 10_000]).await.unwrap();
+            file.sync_file().await.unwrap();
+        };
+        assert_eq!(count_round_trips(edit_unaligned).await.0, 2);
+        let expected = [vec![7; 4000], vec![2; 10_000], vec![7; 4000]].concat();
+        assert!(creator.read(16_000, 18_000).await.unwrap().data == expected);
+    });
+}
+
+#[test]
+fn fault_after_an_unlock_takes_a_round_trip_only_without_another_lock() {
+    run_with_page_cache(async |mounts| {
+        let file = mounts.open_file("file", O_RDWR).await;
+        let read_page = async || {
+            let read = mounts.local.read_pages(file.handle, 0, 4096, ThreadId(1));
+            let (count, result) = count_round_trips(read).await;
+            (count, result.unwrap())
+        };
+        for owner in [1, 2] {
+            set_lock(&file, (LockKind::Posix, owner), LockType::Write).await.unwrap();
+        }
+        mounts.pages.store_bytes(&file, 0, "new").await;
+        set_lock(&file, (LockKind::Posix, 1), LockType::Unlock).await.unwrap();
+        assert_eq!(mounts.read_remotely("file").await, "new");
+        assert_eq!(read_page().await, (0, "new".into()));
+        file.write_bytes(3, "er").await.unwrap();
+        assert_eq!(read_page().await, (0, "newer".into()));
+        set_lock(&file, (LockKind::Posix, 2), LockType::Unlock).await.unwrap();
+        assert_eq!(read_page().await, (1, "newer".into()));
     });
 }
