@@ -46,6 +46,7 @@ pub fn build_directories(client: &Client) -> Directories {
 pub async fn purge_expired_trash(directory: &Directory) {
     let root = directory.get_root();
     if root.is_writable()
+        && root.get_directories().get_client().get_snapshot().is_none()
         && let Ok(report) = timeout(PURGE_TIMEOUT, root.purge_expired_trash()).await
         && let Some(error) = report.first_error
     {

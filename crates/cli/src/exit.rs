@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use rustix::process::Signal;
 use truckee_client::{Error, Unavailable};
 use truckee_directory::Error as DirectoryError;
+use truckee_manager::SnapshotError;
 pub use truckee_target::UsageError;
 
 use crate::output::print_message;
@@ -197,6 +198,9 @@ fn get_exit_code(error: &anyhow::Error) -> u8 {
             _ => None,
         },
         _ if cause.is::<ChangedDestination>() || cause.is::<RefusedFiles>() => Some(CONFLICT),
+        _ if matches!(cause.downcast_ref(), Some(SnapshotError::Indeterminate(_))) => {
+            Some(INDETERMINATE)
+        }
         _ if cause.is::<Unavailable>() => Some(UNAVAILABLE),
         _ if cause.is::<LostRace>() || cause.is::<ChangedBase>() || cause.is::<OtherFile>() => {
             Some(CONFLICT)

@@ -15,6 +15,7 @@ mod read_leases;
 mod runtime;
 mod session;
 mod signals;
+mod snapshot_options;
 mod standard_streams;
 mod transfer;
 mod units;

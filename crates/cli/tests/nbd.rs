@@ -262,3 +262,15 @@ fn export_retains_the_image_at_its_first_write_and_another_serves_that_version()
     });
     assert!(export.stop_process().contains("is not retained"));
 }
+
+#[test]
+fn export_of_a_snapshot_is_read_only_and_ignores_later_writes() {
+    let (grid, image) = (Grid::start(), generate_data(2 << 20));
+    let capability = grid.put_data(&image);
+    grid.run(&["snapshot", "create", "first"]).expect_text();
+    let arguments = ["nbd", &capability, "--listen", "127.0.0.1:0", "--snapshot", "first"];
+    let export = Export::start_with_arguments(&grid, &arguments);
+    grid.run(&["truncate", &capability, "--size", "1", "--trash-retention", "0s"]).expect_text();
+    run_tool(&grid, &format!("nbdinfo --is read-only {}", export.uri)).expect_text();
+    assert!(run_tool(&grid, &format!("nbdcopy {} -", export.uri)).expect_bytes() == image);
+}

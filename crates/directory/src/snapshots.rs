@@ -3,7 +3,7 @@
 //! A transaction is in a snapshot only if its decision is. Each intent is acknowledged before the decision,
 //! and is applied after it, so a snapshot shows all of a transaction or none of it.
 
-use truckee_client::{Client, Error as ClientError};
+use truckee_client::{Client, Error as ClientError, Snapshot};
 
 use crate::decision::{DECISION_TIMEOUT, Outcome, StoredDecision};
 use crate::{Directories, Directory, Error, Result};
@@ -12,6 +12,11 @@ impl Directories {
     /// Returns a read-only directory layer for the snapshot `name`. See [`Client::open_snapshot`].
     pub async fn open_snapshot(&self, name: &str) -> Result<Self> {
         Ok(Self::new(self.get_client().open_snapshot(name).await?, self.get_options().clone()))
+    }
+
+    /// Like [`Self::open_snapshot`], for a `snapshot` of the client's catalog.
+    pub fn to_snapshot_directories(&self, snapshot: Snapshot) -> Self {
+        Self::new(self.get_client().to_snapshot_client(snapshot), self.get_options().clone())
     }
 }
 

@@ -34,7 +34,9 @@ impl From<ClientError> for Failure {
             ClientError::Conflict { .. }
             | ClientError::Deleted
             | ClientError::Replaced
+            | ClientError::SnapshotNotFound { .. }
             | ClientError::VersionNotRetained { .. } => Errno::ESTALE,
+            ClientError::NotInSnapshot { .. } => Errno::ENOENT,
             ClientError::Leased { .. } | ClientError::Contended { .. } => {
                 tracing::warn!("{error}");
                 Errno::EBUSY

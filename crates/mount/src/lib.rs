@@ -6,7 +6,7 @@
 //! - `namespace` serves the requests that name an entry or an inode.
 //! - `file` serves the requests through a descriptor.
 //! - `volume` has the tables of one mount.
-//! - `versions` has the inodes and descriptors in `.versions`.
+//! - `versions` has the inodes and descriptors in `.versions` and in snapshots.
 //! - `open_file` has the state of one descriptor.
 //! - `session` has what the descriptors of one file share: leases, locks, pages and the commit queue.
 //! - `conflict` decides whether a save is stale.
@@ -134,7 +134,8 @@ impl Mount {
             return Err(MountError::RecoveryInsideMount(recovery));
         }
         options.recovery_directory = recovery;
-        options.is_read_only |= !root.is_writable();
+        options.is_read_only |=
+            !root.is_writable() || root.get_directories().get_client().get_snapshot().is_some();
         // This fails unless `root` is a directory and its servers answer.
         root.list_entries(b"", 1).await?;
 

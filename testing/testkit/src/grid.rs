@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use truckee_client::{Client, ClientOptions, File};
 use truckee_format::{Entropy, SigningKey};
+use truckee_manager::{Manager, ManagerOptions};
 use truckee_protocol::{
     Credential, Role, Roster, ServerEntry, ServerId, ServerState, SignedCredential, SignedRoster,
     VerifiedRoster,
@@ -222,6 +223,23 @@ impl SimulatedGrid {
     /// Starts a client.
     pub fn create_client(&self) -> SimulatedClient {
         self.create_client_with_role(Role::Client)
+    }
+
+    /// Returns a manager that is not running, as a command has, and its process.
+    pub fn create_manager(&self) -> (Arc<Manager>, SimulatedClient) {
+        self.create_custom_manager(ManagerOptions::default())
+    }
+
+    /// Like [`Self::create_manager`], with `options`.
+    pub fn create_custom_manager(
+        &self,
+        options: ManagerOptions,
+    ) -> (Arc<Manager>, SimulatedClient) {
+        let client = self.create_client_with_role(Role::Manager);
+        let (pool, entropy) = (client.get_pool().clone(), client.get_entropy().clone());
+        let manager =
+            Manager::new(pool, client.key.clone(), client.credential.clone(), entropy, options);
+        (manager.expect("the credential is a manager's"), client)
     }
 
     /// Starts a client whose credential grants `role`.

@@ -8,6 +8,7 @@ use crate::directories::{TrashOptions, locate_destination, purge_expired_trash};
 use crate::exit::UsageError;
 use crate::options::GlobalOptions;
 use crate::session::{Workload, run_client};
+use crate::snapshot_options::SnapshotOptions;
 use crate::target::Target;
 
 /// Copies files and directories to, from or within the grid, with their modes and times
@@ -28,11 +29,14 @@ pub struct Arguments {
     #[arg(long, short)]
     force: bool,
     #[command(flatten)]
+    snapshot: SnapshotOptions,
+    #[command(flatten)]
     trash: TrashOptions,
 }
 
 impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
+        self.snapshot.check_source(&self.source)?;
         ensure!(
             self.source.to_local_path().is_none() || self.destination.to_local_path().is_none(),
             UsageError(
@@ -41,7 +45,9 @@ impl Arguments {
         );
         run_client(options, Workload::Transfer, async |client| {
             let directories = self.trash.build_directories(client);
-            let (source, name) = Node::open_argument(&self.source, &directories).await?;
+            let source_layer =
+                self.trash.build_directories(&self.snapshot.open_client(client).await?);
+            let (source, name) = Node::open_argument(&self.source, &source_layer).await?;
             let is_directory = source.get_kind() == FileKind::Directory;
             ensure!(self.recursive || !is_directory, "the source is a directory; use -r");
             let copier = Copier::new(self.force);

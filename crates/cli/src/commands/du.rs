@@ -18,6 +18,7 @@ use crate::exit::{UsageError, ignore_deleted};
 use crate::options::GlobalOptions;
 use crate::output::{escape_path, print_json, print_table};
 use crate::session::{Workload, run_client};
+use crate::snapshot_options::SnapshotOptions;
 use crate::target::Target;
 
 /// Prints the space that a tree and its subdirectories use
@@ -34,6 +35,8 @@ pub struct Arguments {
     /// Prints JSON, with exact byte counts
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    snapshot: SnapshotOptions,
 }
 
 #[derive(Clone, Copy, Default, Serialize)]
@@ -120,7 +123,8 @@ impl Arguments {
         let message = "the target is a local path; expected ALIAS:path or a capability";
         anyhow::ensure!(self.target.to_local_path().is_none(), UsageError(message.into()));
         let rows = run_client(options, Workload::Transfer, async |client| {
-            let (node, _) = Node::open_argument(&self.target, &build_directories(client)).await?;
+            let directories = build_directories(&self.snapshot.open_client(client).await?);
+            let (node, _) = Node::open_argument(&self.target, &directories).await?;
             if !node.is_directory() {
                 return Ok(BTreeMap::from([(".".into(), measure_file(node).await?)]));
             }

@@ -7,11 +7,13 @@ use truckee_directory::{Attributes, FileKind};
 
 use crate::options::{GlobalOptions, VersionOptions};
 use crate::session::{Workload, open_target, run_client};
+use crate::snapshot_options::SnapshotOptions;
 use crate::target::Target;
 use crate::transfer::{AttributePolicy, LocalTarget, OpenVersion};
 
 /// Downloads one version of a file
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("history").args(["at_version", "snapshot"]))]
 pub struct Arguments {
     /// A capability, @FILE or ALIAS:path
     target: Target,
@@ -19,11 +21,14 @@ pub struct Arguments {
     file: PathBuf,
     #[command(flatten)]
     version: VersionOptions,
+    #[command(flatten)]
+    snapshot: SnapshotOptions,
 }
 
 impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         run_client(options, Workload::Transfer, async |client| {
+            let client = &self.snapshot.open_client(client).await?;
             let local_target = LocalTarget::open(&self.file).await?;
             let file = open_target(client, &self.target).await?;
             // The current mode applies to earlier versions too.

@@ -12,6 +12,7 @@ use crate::directories::{build_directories, purge_expired_trash};
 use crate::options::GlobalOptions;
 use crate::output::format_time;
 use crate::session::{Workload, run_client};
+use crate::snapshot_options::SnapshotOptions;
 use crate::standard_streams::get_standard_output;
 use crate::target::Target;
 
@@ -28,6 +29,8 @@ pub struct Arguments {
     /// Prints JSON
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    snapshot: SnapshotOptions,
 }
 
 /// Returns `None` for an entry whose file is deleted.
@@ -81,6 +84,7 @@ impl Arguments {
 
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         run_client(options, Workload::Edit, async |client| {
+            let client = &self.snapshot.open_client(client).await?;
             let directories = build_directories(client);
             let (mut directory, mut file_entry) = (None, None);
             if let Some((parent, name)) = self.target.open_parent(&directories).await? {

@@ -31,6 +31,7 @@ mod resolve;
 mod rm;
 mod salvage;
 mod server;
+mod snapshot;
 mod stat;
 mod status;
 mod sync;
@@ -70,6 +71,7 @@ register_commands! {
     Write => write,
     Truncate => truncate,
     Version => version,
+    Snapshot => snapshot,
     Delete => delete,
     Resolve => resolve,
     Lock => lock,

@@ -14,6 +14,7 @@ use crate::read_leases::ReadLeaseOptions;
 use crate::runtime::{Threading, run_future};
 use crate::session::connect_client;
 use crate::signals::listen_for_shutdown;
+use crate::snapshot_options::SnapshotOptions;
 use crate::target::Target;
 use crate::units::parse_timeout;
 
@@ -47,6 +48,8 @@ pub struct Arguments {
     #[command(flatten)]
     read_leases: ReadLeaseOptions,
     #[command(flatten)]
+    snapshot: SnapshotOptions,
+    #[command(flatten)]
     trash: TrashOptions,
     #[command(flatten)]
     metrics: MetricsOptions,
@@ -70,11 +73,11 @@ impl Arguments {
             self.metrics.start_listener(&client).await?;
             let mut settings = self.trash.apply_retention(&client);
             settings.busy_timeout = self.busy_timeout.unwrap_or(settings.busy_timeout);
-            let directories = Directories::new(client.clone(), settings);
+            let directories = Directories::new(self.snapshot.open_client(&client).await?, settings);
             let root = self.target.open_directory(&directories).await?;
             let mount = Mount::start(root.clone(), &self.mount_point, mount_options).await?;
             tracing::info!("mounted at {}", self.mount_point.display());
-            if !self.read_only {
+            if !self.read_only && !self.snapshot.has_snapshot() {
                 tokio::spawn(root.get_root().run_trash_collector());
             }
             let result = mount.serve_until(shutdown).await;

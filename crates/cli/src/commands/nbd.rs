@@ -17,6 +17,7 @@ use crate::read_leases::ReadLeaseOptions;
 use crate::runtime::{Threading, build_runtime, run_future};
 use crate::session::{connect_client, open_target};
 use crate::signals::listen_for_shutdown;
+use crate::snapshot_options::SnapshotOptions;
 use crate::target::Target;
 use crate::units::{format_size, parse_thread_count, parse_timeout};
 
@@ -24,6 +25,7 @@ const ROOT_USER_ID: u32 = 0;
 
 /// Serves a file as the default NBD export, until SIGINT or SIGTERM
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("history").args(["at_version", "snapshot"]))]
 pub struct Arguments {
     /// The file. A read capability or a read-only mode makes the export read-only
     target: Target,
@@ -47,6 +49,8 @@ pub struct Arguments {
     read_leases: ReadLeaseOptions,
     #[command(flatten)]
     version: VersionOptions,
+    #[command(flatten)]
+    snapshot: SnapshotOptions,
     #[command(flatten)]
     trash: TrashOptions,
     #[command(flatten)]
@@ -78,8 +82,12 @@ impl Arguments {
             client.get_pool().set_bulk_runtime(transfer_runtime.handle().clone());
             self.metrics.start_listener(&client).await?;
             self.trash.apply_retention(&client);
-            let file = open_target(&client, &self.target).await?;
-            let reader = self.version.open_version(&file).await?;
+            let file =
+                open_target(&self.snapshot.open_client(&client).await?, &self.target).await?;
+            let reader = match self.snapshot.has_snapshot() {
+                true => Some(file.pin_latest().await?),
+                false => self.version.open_version(&file).await?,
+            };
             let listener = self.bind_listener().await;
             let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
             let (is_read_only, outage_timeout) =

@@ -4,6 +4,7 @@ use anyhow::Result;
 
 use crate::options::{GlobalOptions, VersionOptions};
 use crate::session::{Workload, open_target, run_client};
+use crate::snapshot_options::SnapshotOptions;
 use crate::target::Target;
 use crate::transfer::Destination;
 use crate::units::parse_size;
@@ -13,6 +14,7 @@ const MAX_BUFFERED_BYTES: u64 = 4 << 20;
 
 /// Writes a range of one version to standard output
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("history").args(["at_version", "snapshot"]))]
 pub struct Arguments {
     /// A capability, @FILE or ALIAS:path
     target: Target,
@@ -24,6 +26,8 @@ pub struct Arguments {
     length: Option<u64>,
     #[command(flatten)]
     version: VersionOptions,
+    #[command(flatten)]
+    snapshot: SnapshotOptions,
 }
 
 impl Arguments {
@@ -32,6 +36,7 @@ impl Arguments {
         let is_small = length <= MAX_BUFFERED_BYTES;
         let workload = if is_small { Workload::Query } else { Workload::Transfer };
         run_client(options, workload, async |client| {
+            let client = &self.snapshot.open_client(client).await?;
             let file = open_target(client, &self.target).await?;
             let destination = Destination::open_standard_output()?;
             if let Some(reader) = self.version.open_version(&file).await? {

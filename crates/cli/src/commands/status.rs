@@ -26,7 +26,7 @@ pub struct Arguments {
     json: bool,
 }
 
-fn find_manager_config(options: &GlobalOptions) -> Result<PathBuf> {
+pub(super) fn find_manager_config(options: &GlobalOptions) -> Result<PathBuf> {
     let path = ClientConfig::find_path(options.config.as_deref())?;
     let sibling = GridDirectory::new(path.with_file_name("")).get_manager_path();
     let is_manager = ClientConfig::load(&path)?.credential.role == Role::Manager;

@@ -9,6 +9,7 @@ use crate::directories::TrashOptions;
 use crate::exit::UsageError;
 use crate::options::GlobalOptions;
 use crate::session::{Workload, flush_client, load_client, run_client};
+use crate::snapshot_options::SnapshotOptions;
 use crate::target::Target;
 
 /// Copies what differs from one tree to another, on a local disk, this grid or another grid
@@ -28,11 +29,14 @@ pub struct Arguments {
     #[command(flatten)]
     sync: SyncOptions,
     #[command(flatten)]
+    snapshot: SnapshotOptions,
+    #[command(flatten)]
     trash: TrashOptions,
 }
 
 impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
+        self.snapshot.check_source(&self.source)?;
         if self.destination.to_local_path().is_some() {
             let message = "both arguments are local paths; expected ALIAS:path or a capability";
             ensure!(self.source.to_local_path().is_none(), UsageError(message.into()));
@@ -48,7 +52,7 @@ impl Arguments {
         run_client(&options, Workload::Transfer, async |client| {
             let other_client =
                 destination_config.map(|path| load_client(&path, &options)).transpose()?;
-            let source = self.trash.build_directories(client);
+            let source = self.trash.build_directories(&self.snapshot.open_client(client).await?);
             let destination = self.trash.build_directories(other_client.as_ref().unwrap_or(client));
             let result =
                 sync_tree((&self.source, &source), (&self.destination, &destination), self.sync)

@@ -178,7 +178,7 @@ impl Copier {
         let mut old_encoding = None;
         if let Some(entry) = parent.find_entry(&name).await?.filter(is_owned_file) {
             ensure!(
-                Some(entry.file_id) != node.get_file_id(),
+                Some(entry.file_id) != node.get_file_id() || node.is_in_snapshot(),
                 "the source and the destination are the same file"
             );
             let old_node = Node::from_entry(&parent, entry);
@@ -242,9 +242,8 @@ impl Copier {
             || matches!(&slot, Slot::Local(path) if is_top && path.is_dir());
         let target = Box::pin(self.prepare_directory(slot, source.attributes.mode, is_top)).await?;
         let mut ancestors = ancestors.clone();
-        ancestors
-            .file_ids
-            .extend(target.get_directory().filter(|_| is_top).map(Directory::get_file_id));
+        let top_directory = target.get_directory().filter(|_| is_top && !node.is_in_snapshot());
+        ancestors.file_ids.extend(top_directory.map(Directory::get_file_id));
         let ancestors = ancestors.enter_directory(&node)?;
         // A copy that a sibling's failure cancels may still be applied.
         if target.get_directory().is_some() {

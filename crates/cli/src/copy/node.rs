@@ -149,6 +149,11 @@ impl Node {
         }
     }
 
+    /// Returns whether this node is in a snapshot, which no copy can change.
+    pub fn is_in_snapshot(&self) -> bool {
+        matches!(self, Self::Grid(layer, _) if layer.get_client().get_snapshot().is_some())
+    }
+
     pub async fn list_children(&self) -> Result<Children> {
         match self {
             Self::Local(path, _) => list_local_directory(path.clone()).await,

@@ -36,6 +36,7 @@ mod shared_bases;
 mod sharing;
 mod shell;
 mod sizes;
+mod snapshots;
 mod sparse;
 mod system_calls;
 mod tombstones;

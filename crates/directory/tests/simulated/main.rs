@@ -11,6 +11,7 @@ mod outcomes;
 mod renames;
 mod round_trips;
 mod scale;
+mod snapshots;
 mod support;
 mod transactions;
 mod trash;

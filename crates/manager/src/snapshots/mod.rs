@@ -34,7 +34,7 @@ pub enum SnapshotError {
     GridFull(usize),
     /// Too few servers answered, and nothing was proposed.
     #[error("unavailable: {0}")]
-    Unavailable(Unavailable),
+    Unavailable(#[source] Unavailable),
     /// Too few servers answered after the proposal had left.
     #[error(
         "indeterminate: the change may take effect now or with the next one; repeat the command to find out: {0}"
@@ -95,12 +95,17 @@ impl Manager {
         .await
     }
 
-    /// Sets the schedule that all managers run. It deletes no snapshot.
+    /// Sets the given counts of the schedule that all managers run. It deletes no snapshot.
     pub async fn set_snapshot_schedule(
         &self,
-        schedule: SnapshotSchedule,
+        hourly_count: Option<u8>,
+        daily_count: Option<u8>,
     ) -> Result<UnconfirmedServers, SnapshotError> {
         self.change_catalog(|grid| {
+            let schedule = SnapshotSchedule {
+                hourly_count: hourly_count.unwrap_or(grid.catalog.schedule.hourly_count),
+                daily_count: daily_count.unwrap_or(grid.catalog.schedule.daily_count),
+            };
             let next = Catalog { schedule, ..grid.catalog.build_successor() };
             next.validate()?;
             Ok((schedule != grid.catalog.schedule).then_some(next))
@@ -109,7 +114,12 @@ impl Manager {
     }
 
     /// Signs the catalog again if the roster has revoked its signer. New clients cannot write until then.
-    pub async fn renew_catalog(&self) -> Result<UnconfirmedServers, SnapshotError> {
-        self.change_catalog(|_| Ok(None)).await
+    /// The servers must have answered an earlier request of this process.
+    pub async fn renew_catalog(&self) -> Result<(), SnapshotError> {
+        let cell = self.pool.get_catalog_cell();
+        if self.has_revoked_catalog() || cell.get_revoked_serial() > cell.get_serial() {
+            self.change_catalog(|_| Ok(None)).await?;
+        }
+        Ok(())
     }
 }

@@ -27,6 +27,7 @@ use crate::errno::{Failure, Result};
 use crate::fuse::parallel_writers::ParallelWriters;
 use crate::fuse::request_runner::RequestRunner;
 use crate::fuse::size_probe::{RemovalReply, SizeProbe};
+use crate::fuse::snapshot_replies;
 use crate::interrupt::run_until_killed;
 use crate::kernel::{MAX_WRITE_BYTES, ThreadId};
 use crate::lock::table::{LockKind, LockRequest};
@@ -217,6 +218,9 @@ impl Filesystem for Dispatcher {
         // the inode's lock before their replies. `journal/mount-asynchronous-calls.md` has its gain.
         config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
         config.set_max_write(MAX_WRITE_BYTES as u32).expect("the size is within fuser's limit");
+        if self.volume.is_snapshot() {
+            snapshot_replies::configure_kernel(config)?;
+        }
         config.set_max_background(MAX_BACKGROUND_REQUESTS).expect("the count is not 0");
         Ok(())
     }
@@ -236,7 +240,12 @@ impl Filesystem for Dispatcher {
         }
         let name = name.as_bytes().to_vec();
         self.run_request(async move |volume| {
-            send_entry(reply, volume.look_up_entry(parent, &name, caller).await);
+            match volume.look_up_entry(parent, &name, caller).await {
+                result if volume.is_snapshot() => {
+                    snapshot_replies::send_entry(&volume, reply, result)
+                }
+                result => send_entry(reply, result),
+            }
         });
     }
 
@@ -260,6 +269,7 @@ impl Filesystem for Dispatcher {
         }
         self.run_request(async move |volume| {
             match volume.get_attributes(number, handle, caller).await {
+                result if volume.is_snapshot() => snapshot_replies::send_attributes(reply, result),
                 Ok(file_attr) => reply.attr(&volume.get_attribute_timeout(handle), &file_attr),
                 Err(Failure(errno)) => reply.error(errno),
             }
@@ -383,6 +393,9 @@ impl Filesystem for Dispatcher {
         let writers = self.parallel_writers.clone();
         self.run_interruptible(request, async move |volume, interrupt| {
             match volume.open_file_until(number, flags, caller, interrupt).await {
+                Ok(handle) if volume.is_snapshot() => {
+                    reply.opened(handle, snapshot_replies::FILE_FLAGS)
+                }
                 Ok(handle) => {
                     let cache_flags = volume.select_cache_flags(handle, caller);
                     let add_descriptor = || writers.add_descriptor(handle, flags);
@@ -612,6 +625,9 @@ impl Filesystem for Dispatcher {
 
     fn opendir(&self, _: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         match self.volume.open_listing(number) {
+            Ok(handle) if self.volume.is_snapshot() => {
+                reply.opened(handle, snapshot_replies::DIRECTORY_FLAGS)
+            }
             Ok(handle) => reply.opened(handle, FopenFlags::empty()),
             Err(Failure(errno)) => reply.error(errno),
         }

@@ -6,4 +6,5 @@ pub(crate) mod linux;
 mod parallel_writers;
 pub(crate) mod request_runner;
 pub(crate) mod size_probe;
+mod snapshot_replies;
 pub(crate) mod watchdog;

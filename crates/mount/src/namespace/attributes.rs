@@ -56,7 +56,7 @@ impl Volume {
     }
 
     /// Returns the attributes of a linked inode without holes.
-    pub(super) fn convert_attributes(
+    pub(crate) fn convert_attributes(
         &self,
         number: INodeNo,
         kind: FileKind,

@@ -5,11 +5,11 @@ use std::time::SystemTime;
 use fuser::{Errno, INodeNo, XattrFlags};
 use tokio::time::{Instant, sleep};
 use truckee_client::{Edit, Error, ExtendedAttributes};
-use truckee_directory::FileKind;
 
 use crate::errno::{Failure, Result};
 use crate::kernel::ThreadId;
 use crate::lock::contention::RELEASE_DELAY;
+use crate::versions::node::VersionNode;
 use crate::volume::Volume;
 use crate::write::attribute_change::AttributeChange;
 
@@ -56,8 +56,8 @@ fn convert_error(error: Error) -> Failure {
 impl Volume {
     async fn read_extended_attributes(&self, number: INodeNo) -> Result<ExtendedAttributes> {
         if let Some(node) = self.find_version_node(number) {
-            return Ok(match node.get_kind() {
-                FileKind::File => {
+            return Ok(match *node {
+                VersionNode::Contents(_) | VersionNode::Snapshot(_) => {
                     node.open_reader().await?.to_view().read_extended_attributes().await?
                 }
                 _ => ExtendedAttributes::new(),

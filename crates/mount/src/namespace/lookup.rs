@@ -11,6 +11,7 @@ use crate::inode::attributes::InodeAttributes;
 use crate::inode::directory_link::{is_directory_link, parse_target_name};
 use crate::inode::{Content, Location, Node, ShownVersions};
 use crate::kernel::ThreadId;
+use crate::versions::node::VersionNode;
 use crate::versions::table::is_version_number;
 use crate::volume::Volume;
 
@@ -255,11 +256,17 @@ impl Volume {
 
     /// Returns the target of the symbolic link `number`.
     pub async fn read_link(&self, number: INodeNo) -> Result<Bytes> {
-        let node = self.get_node(number)?;
-        if let Some(target) = node.find_virtual_target() {
-            return Ok(target.into());
+        let (virtual_target, file) = match self.find_version_node(number).as_deref() {
+            Some(VersionNode::Snapshot(node)) => (node.find_virtual_target(), node.file.clone()),
+            _ => {
+                let node = self.get_node(number)?;
+                (node.find_virtual_target().map(Bytes::from), node.file.clone())
+            }
+        };
+        if let Some(target) = virtual_target {
+            return Ok(target);
         }
-        let result = node.file.to_cached().read(0, MAX_LINK_TARGET_BYTES).await?;
+        let result = file.to_cached().read(0, MAX_LINK_TARGET_BYTES).await?;
         if result.size > MAX_LINK_TARGET_BYTES {
             return Err(Errno::ENAMETOOLONG.into());
         }

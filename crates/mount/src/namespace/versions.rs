@@ -1,27 +1,32 @@
-//! Serves lookups, attributes and listings in `.versions`.
+//! Serves lookups, attributes and listings in `.versions` and `.snapshots`.
 
 use fuser::{FileAttr, INodeNo};
 
 use super::attributes::to_file_type;
 use crate::errno::Result;
-use crate::versions::VERSIONS_NAME;
 use crate::versions::node::VersionNode;
+use crate::versions::snapshots::SnapshotList;
 use crate::versions::table::compute_version_number;
+use crate::versions::{SNAPSHOTS_NAME, VERSIONS_NAME};
 use crate::volume::Volume;
 use crate::volume::listing::ListedEntry;
 
 impl Volume {
-    /// Returns the `.versions` of `parent`, if that is `name`. `parent` has no stored entry `name`.
+    /// Returns the `.versions` or `.snapshots` of `parent`, if that is `name`. `parent` has no stored entry `name`.
     pub(super) async fn find_versions_root(
         &self,
         parent: INodeNo,
         name: &[u8],
     ) -> Result<Option<VersionNode>> {
-        if name != VERSIONS_NAME || self.options.hides_versions {
+        if !matches!(name, VERSIONS_NAME | SNAPSHOTS_NAME) || self.options.hides_versions {
             return Ok(None);
         }
         let directory = self.get_node(parent)?.get_directory()?.clone();
         directory.to_cached().check_active().await?;
+        if name == SNAPSHOTS_NAME {
+            let list = SnapshotList { directory, cache: self.snapshot_cache.clone() };
+            return Ok(Some(VersionNode::SnapshotList(list)));
+        }
         Ok(directory.is_writable().then_some(VersionNode::Root(directory)))
     }
 
@@ -44,10 +49,9 @@ impl Volume {
         after: &[u8],
     ) -> Result<(Vec<ListedEntry>, bool)> {
         let page = node.list_names(after).await?;
-        let file_type = to_file_type(page.kind);
-        let to_entry = |name: Vec<u8>| ListedEntry {
+        let to_entry = |(kind, name): (_, Vec<u8>)| ListedEntry {
             number: compute_version_number(number, &name),
-            file_type,
+            file_type: to_file_type(kind),
             name,
         };
         Ok((page.names.into_iter().map(to_entry).collect(), page.is_last))

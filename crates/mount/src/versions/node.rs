@@ -1,10 +1,11 @@
-//! The three kinds of inodes in `.versions`, and their attributes.
+//! The kinds of inodes in `.versions` and `.snapshots`, and their attributes.
 
 use fuser::Errno;
-use truckee_client::{FileId, PinnedReader};
+use truckee_client::{FileId, PinnedReader, Snapshot};
 use truckee_directory::{Directory, FileKind, MAX_LIST_ENTRIES};
 
 use super::history::{EarlierContents, History, has_history};
+use super::snapshots::{SnapshotList, SnapshotNode};
 use crate::errno::Result;
 use crate::inode::attributes::InodeAttributes;
 
@@ -17,19 +18,31 @@ pub(crate) enum VersionNode {
     /// `.versions/NAME`.
     History(History),
     Contents(EarlierContents),
+    SnapshotList(SnapshotList),
+    Snapshot(SnapshotNode),
 }
 
 /// Consecutive names of a directory in `.versions`.
 pub(crate) struct NamePage {
-    pub(crate) kind: FileKind,
-    pub(crate) names: Vec<Vec<u8>>,
+    pub(crate) names: Vec<(FileKind, Vec<u8>)>,
     pub(crate) is_last: bool,
+}
+
+impl NamePage {
+    pub(super) fn from_kind(
+        kind: FileKind,
+        names: impl IntoIterator<Item = Vec<u8>>,
+        is_last: bool,
+    ) -> Self {
+        Self { names: names.into_iter().map(|name| (kind, name)).collect(), is_last }
+    }
 }
 
 impl VersionNode {
     pub(crate) fn get_kind(&self) -> FileKind {
         match self {
-            Self::Root(_) | Self::History(_) => FileKind::Directory,
+            Self::Root(_) | Self::History(_) | Self::SnapshotList(_) => FileKind::Directory,
+            Self::Snapshot(node) => node.get_kind(),
             Self::Contents(_) => FileKind::File,
         }
     }
@@ -45,7 +58,14 @@ impl VersionNode {
                 directory.get_file_id()
             }
             Self::Contents(contents) => contents.file.get_capability().get_file_id(),
+            Self::SnapshotList(list) => list.directory.get_file_id(),
+            Self::Snapshot(node) => node.file.get_capability().get_file_id(),
         }
+    }
+
+    pub(super) fn get_snapshot(&self) -> Option<&Snapshot> {
+        let Self::Snapshot(node) = self else { return None };
+        node.directories.get_client().get_snapshot()
     }
 
     /// Returns the node of `name`. A [`Self::History`] exists only if it has attributes.
@@ -55,6 +75,8 @@ impl VersionNode {
                 Ok(Self::History(History { directory: directory.clone(), file_name: name.into() }))
             }
             Self::History(history) => history.find_contents(name).await.map(Self::Contents),
+            Self::SnapshotList(list) => list.find_child(name).await.map(Self::Snapshot),
+            Self::Snapshot(node) => node.find_child(name).await.map(Self::Snapshot),
             Self::Contents(_) => Err(Errno::ENOTDIR.into()),
         }
     }
@@ -65,6 +87,8 @@ impl VersionNode {
         let file = match self {
             Self::Root(directory) => directory.get_file().clone(),
             Self::History(history) => history.open_current_file().await?,
+            Self::SnapshotList(list) => list.directory.get_file().clone(),
+            Self::Snapshot(node) => return node.fetch_attributes().await,
             Self::Contents(contents) => contents.file.clone(),
         };
         let mut result = InodeAttributes::from(&file.to_cached().get_status().await?);
@@ -79,7 +103,7 @@ impl VersionNode {
                 (result.size, attributes.modification_time) =
                     (retained.size, retained.replaced_time);
             }
-            Self::Root(_) | Self::Contents(_) => {}
+            _ => {}
         }
         let size = if self.get_kind() == FileKind::File { result.size } else { 0 };
         Ok(InodeAttributes { size, ..result })
@@ -90,12 +114,10 @@ impl VersionNode {
         let (directory, mut after) = match self {
             Self::Root(directory) => (directory.to_cached(), after.to_vec()),
             Self::History(history) => {
-                return Ok(NamePage {
-                    kind: FileKind::File,
-                    names: history.list_names().await?,
-                    is_last: true,
-                });
+                return Ok(NamePage::from_kind(FileKind::File, history.list_names().await?, true));
             }
+            Self::SnapshotList(list) => return list.list_names().await,
+            Self::Snapshot(node) => return node.list_names(after).await,
             Self::Contents(_) => return Err(Errno::ENOTDIR.into()),
         };
         loop {
@@ -104,7 +126,7 @@ impl VersionNode {
             after = entries.last().map_or(after, |entry| entry.name.clone());
             let names: Vec<_> = entries.into_iter().filter(has_history).map(|it| it.name).collect();
             if is_last || !names.is_empty() {
-                return Ok(NamePage { kind: FileKind::Directory, names, is_last });
+                return Ok(NamePage::from_kind(FileKind::Directory, names, is_last));
             }
         }
     }
@@ -112,7 +134,8 @@ impl VersionNode {
     pub(crate) async fn open_reader(&self) -> Result<PinnedReader> {
         match self {
             Self::Contents(contents) => contents.open_reader().await,
-            Self::Root(_) | Self::History(_) => Err(Errno::EISDIR.into()),
+            Self::Snapshot(node) => Ok(node.file.pin_latest().await?),
+            Self::Root(_) | Self::History(_) | Self::SnapshotList(_) => Err(Errno::EISDIR.into()),
         }
     }
 }

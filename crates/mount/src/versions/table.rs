@@ -47,7 +47,10 @@ impl VersionNodeTable {
         node: VersionNode,
     ) -> INodeNo {
         let is_match = |it: &TableEntry| {
-            it.parent == parent && it.name == name && it.node.get_file_id() == node.get_file_id()
+            it.parent == parent
+                && it.name == name
+                && it.node.get_file_id() == node.get_file_id()
+                && it.node.get_snapshot() == node.get_snapshot()
         };
         let mut numbers = (compute_version_number(parent, name).0..).map(INodeNo);
         let number =

@@ -23,6 +23,7 @@ use crate::open_file::OpenFile;
 use crate::session::write_back::WriteBack;
 use crate::versions::node::VersionNode;
 use crate::versions::reader::VersionReader;
+use crate::versions::snapshots::{SnapshotCache, SnapshotNode};
 use crate::versions::table::{VersionNodeTable, is_version_number};
 use crate::volume::listing::Listing;
 use crate::volume::read_lease_hint::ReadLeaseHint;
@@ -89,6 +90,9 @@ pub struct Volume {
     pub(crate) nodes: Mutex<NodeTable>,
     pub(crate) open_files: HandleTable<OpenFile>,
     pub(crate) version_nodes: Mutex<VersionNodeTable>,
+    pub(crate) snapshot_cache: Arc<SnapshotCache>,
+    /// Inode 1, if the mount shows a snapshot.
+    snapshot_root: Option<Arc<VersionNode>>,
     /// `open_files` allocates their handles.
     pub(crate) version_readers: HandleTable<VersionReader>,
     pub(crate) listings: HandleTable<Listing>,
@@ -129,6 +133,8 @@ impl Volume {
             parent: INodeNo::ROOT,
             path: escape_name(mount_point.as_os_str().as_encoded_bytes()),
         };
+        let snapshot_root = (directories.get_client().get_snapshot())
+            .map(|_| Arc::new(VersionNode::Snapshot(SnapshotNode::from_root(root.clone()))));
         nodes.register_lookup(NodeKey::from_root(&root), root.into(), &location.into(), false);
         let write_back =
             WriteBack::new(options.recovery_directory.clone(), directories.clone(), kernel.clone());
@@ -138,6 +144,8 @@ impl Volume {
             open_files: HandleTable::new(),
             read_lease_hint: ReadLeaseHint::default(),
             version_nodes: Mutex::default(),
+            snapshot_cache: Arc::default(),
+            snapshot_root,
             version_readers: HandleTable::new(),
             listings: HandleTable::new(),
             backup_renames: Mutex::new(LruCache::new(MAX_PENDING_SAVE_COUNT)),
@@ -168,7 +176,15 @@ impl Volume {
         }
     }
 
+    /// Returns whether the mount shows a snapshot, so that no name, attribute or byte ever changes.
+    pub(crate) fn is_snapshot(&self) -> bool {
+        self.snapshot_root.is_some()
+    }
+
     pub(crate) fn find_version_node(&self, number: INodeNo) -> Option<Arc<VersionNode>> {
+        if number == INodeNo::ROOT {
+            return self.snapshot_root.clone();
+        }
         is_version_number(number).then(|| self.version_nodes.lock().find_node(number))?
     }
 

@@ -235,6 +235,7 @@ async fn revoke_key(
     }
     session.commit_roster(base, changed)?;
     let report = session.push_roster().await?;
+    let renewal = session.manager.renew_catalog().await;
     // A stolen key may have signed anything since the re-signing.
     let restoration =
         if may_be_manager && !is_forced { restore_placements(session, key).await } else { Ok(()) };
@@ -242,5 +243,9 @@ async fn revoke_key(
         .require_majority()
         .context("the revocation is signed, but too few servers have saved it; run this again")?;
     report.warn_of_missing_servers();
+    renewal.context(
+        "the key is revoked, but new clients cannot write until a manager signs the snapshot catalog; \
+         run this again",
+    )?;
     restoration.context("the key is revoked, but some files are not restored")
 }

@@ -99,18 +99,18 @@ pub async fn sync_tree(
     options: SyncOptions,
 ) -> Result<()> {
     let (source_root, name) = Node::open_argument(source.0, source.1).await?;
-    let is_tree = source_root.is_directory();
+    let (is_tree, may_overlap) = (source_root.is_directory(), !source_root.is_in_snapshot());
     let build_error = |message: &str| UsageError(message.into());
     ensure!(is_tree || !options.delete, build_error("--delete needs a directory as the source"));
     ensure!(is_tree || name.is_some(), build_error("the source is a file without a name; use cp"));
     ensure!(
-        !is_path_through(destination, &source_root).await?,
+        !may_overlap || !is_path_through(destination, &source_root).await?,
         build_error("the destination is the source, or is inside it")
     );
     let description = source_root.fetch_description().await?;
     let source_mode = is_tree.then_some(description.attributes.mode);
     let root = DestinationDirectory::open_root(destination, source_mode, options.dry_run).await?;
-    if let Some(root_node) = root.to_node()?.filter(|_| is_tree) {
+    if let Some(root_node) = root.to_node()?.filter(|_| is_tree && may_overlap) {
         let is_inside = is_path_through(source, &root_node).await?;
         ensure!(!is_inside, build_error("the source is inside the destination"));
     }
@@ -133,7 +133,8 @@ pub async fn sync_tree(
             synchronizer.visit_file(root, pair).await?;
             return root.flush_directory().await;
         }
-        let file_ids = Vec::from_iter(root.to_node()?.and_then(|node| node.get_file_id()));
+        let root_id = root.to_node()?.and_then(|node| node.get_file_id());
+        let file_ids = Vec::from_iter(root_id.filter(|_| may_overlap));
         let (ancestors, children) =
             (Ancestors { depth: 0, file_ids }, source_root.list_children().await?);
         let ancestors = ancestors.enter_directory(&source_root)?;

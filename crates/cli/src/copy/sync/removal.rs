@@ -20,8 +20,8 @@ use crate::transfer::mode::PERMISSION_BITS;
 impl Synchronizer {
     /// Fails if the destination's `node` is the root of the source, which another alias can hide.
     pub(super) fn check_not_source(&self, node: &Node) -> Result<()> {
-        let is_source =
-            node.get_file_id().is_some_and(|id| Some(id) == self.source_root.get_file_id());
+        let is_source = !self.source_root.is_in_snapshot()
+            && node.get_file_id().is_some_and(|id| Some(id) == self.source_root.get_file_id());
         ensure!(!is_source || node.is_link(), "the destination's directory contains the source");
         Ok(())
     }

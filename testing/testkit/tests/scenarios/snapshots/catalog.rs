@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use futures::future::join_all;
 use tokio::time::sleep;
 use truckee_manager::SnapshotError;
-use truckee_protocol::{CatalogRequest, Refusal, Request, SnapshotSchedule};
+use truckee_protocol::{CatalogRequest, Refusal, Request};
 use truckee_testkit::{DiskSnapshot, PowerLoss, Process, WallClock, run_simulation};
 use truckee_transport::Lane;
 
@@ -118,8 +118,7 @@ fn two_managers_run_one_schedule() {
     run_simulation(async {
         let grid = start_grid(10, 0);
         create_snapshot(&grid, "manual").await;
-        let schedule = SnapshotSchedule { hourly_count: 2, daily_count: 1 };
-        create_manager(&grid).0.set_snapshot_schedule(schedule).await.unwrap();
+        create_manager(&grid).0.set_snapshot_schedule(Some(2), Some(1)).await.unwrap();
         // 2027-01-15T22:59:30Z.
         let (clock, first_time) =
             (grid.get_wall_clock(), UNIX_EPOCH + Duration::from_secs(1_800_053_970));

@@ -6,18 +6,15 @@ use std::time::Duration;
 use tokio::time::Instant;
 use truckee_client::{File, Result};
 use truckee_manager::{Manager, ManagerOptions};
-use truckee_protocol::Role;
 use truckee_testkit::{Process, SimulatedClient, SimulatedGrid};
 
 use crate::support::assert_contents;
 
 pub fn create_manager(grid: &SimulatedGrid) -> (Arc<Manager>, SimulatedClient) {
-    let client = grid.create_client_with_role(Role::Manager);
-    let (pool, entropy) = (client.get_pool().clone(), client.get_entropy().clone());
-    let options = ManagerOptions { repair_delay: Duration::from_secs(4), ..Default::default() };
-    let manager =
-        Manager::new(pool, client.key.clone(), client.credential.clone(), entropy, options);
-    (manager.unwrap(), client)
+    grid.create_custom_manager(ManagerOptions {
+        repair_delay: Duration::from_secs(4),
+        ..Default::default()
+    })
 }
 
 pub fn start_manager(grid: &SimulatedGrid) -> Process {
