@@ -132,7 +132,7 @@ impl PrefetchPolicy {
         if distance < MIN_DISTANCE_BYTES.max(4 * self.segment_bytes) {
             return None;
         }
-        let step_bytes = MAX_CHUNK_BYTES.min(1 << (distance / 2).ilog2());
+        let step_bytes = MAX_CHUNK_BYTES.min(1 << (distance / 4 * 3).ilog2());
         let start = run.bytes.end / self.segment_bytes * self.segment_bytes;
         Some(start..start.saturating_add(distance) / step_bytes * step_bytes)
     }

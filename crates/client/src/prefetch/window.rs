@@ -76,7 +76,19 @@ impl Window {
         if bytes.is_empty() || !self.check_stability(status.content_id, bytes.end - bytes.start) {
             return None;
         }
-        if self.chunks.find_gap(bytes).is_some() && self.policy.expands_miss(bytes) {
+        if self.chunks.find_gap(bytes).is_some() {
+            self.fetch_miss(view, bytes);
+        }
+        if self.chunks.find_gap(bytes).is_some() {
+            return None;
+        }
+        self.policy.record_hit(bytes.end - bytes.start);
+        Some(self.chunks.list_chunks(bytes).cloned().collect())
+    }
+
+    /// Starts the fetches for `bytes`, which the chunks do not cover.
+    fn fetch_miss(&mut self, view: &VersionView, bytes: &Range<u64>) {
+        if self.policy.expands_miss(bytes) {
             let (blocks, region) = self.policy.expand_miss(bytes);
             self.fetch_range(view, Some(blocks), Lane::Interactive);
             self.fetch_range(view, region, Lane::Bulk);
@@ -84,12 +96,7 @@ impl Window {
             let segments = align_range(bytes, view.file.get_encoding().segment_bytes() as u64);
             self.fetch_range(view, Some(segments), Lane::Interactive);
         }
-        if self.chunks.find_gap(bytes).is_some() {
-            self.fetch_ahead(view);
-            return None;
-        }
-        self.policy.record_hit(bytes.end - bytes.start);
-        Some(self.chunks.list_chunks(bytes).cloned().collect())
+        self.fetch_ahead(view);
     }
 
     /// Starts to fetch ahead of the last request, if `view` has the contents of the chunks.
