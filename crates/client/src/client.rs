@@ -69,6 +69,7 @@ pub(crate) struct ClientState {
     pub(crate) bypassed_servers: Mutex<BTreeSet<ServerId>>,
     /// It has one receiver for each creation that still has requests to its last servers.
     pub(crate) unfinished_creations: tokio::sync::watch::Sender<()>,
+    pub(crate) submission_limit: crate::relay::SubmissionLimit,
     /// The quarantined servers that each server named at its last probe.
     pub(crate) reported_quarantines: Mutex<BTreeMap<ServerId, Vec<ServerId>>>,
 }
@@ -148,6 +149,7 @@ impl Client {
             cache,
             bypassed_servers: Mutex::default(),
             unfinished_creations: Default::default(),
+            submission_limit: Default::default(),
             asks_spare_share: Arc::default(),
             reported_quarantines: Mutex::default(),
             server_statuses,

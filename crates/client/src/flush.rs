@@ -34,6 +34,9 @@ impl Client {
     /// An acknowledged write is durable without it. But if its root is never sent, the servers must
     /// recover it, which delays the file's next read by up to about a second.
     pub async fn flush_requests(&self) {
+        // An exit within a commit for other writers would leave its proposal unfinished.
+        let _drain =
+            timeout(MAX_STRAGGLER_TIMEOUT, self.0.submission_limit.drain_submissions()).await;
         self.publish_roots();
         self.release_cache_leases();
         let (pool, roster) = (self.get_pool(), self.get_pool().get_roster());

@@ -48,6 +48,7 @@ mod observer;
 mod prefetch;
 mod range_reader;
 mod read;
+pub mod relay;
 mod resolve;
 mod salvage;
 mod server_status;

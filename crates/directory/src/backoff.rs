@@ -10,7 +10,7 @@ use crate::{Error, Result};
 /// How long a change retries while other clients win.
 pub(crate) const CONTENTION_TIMEOUT: Duration = Duration::from_secs(600);
 /// A change that has lost for this long asks the other clients to wait.
-const STARVATION_DURATION: Duration = Duration::from_secs(2);
+pub(crate) const STARVATION_DURATION: Duration = Duration::from_secs(2);
 const MIN_WINDOW: Duration = Duration::from_millis(1);
 const MAX_WINDOW: Duration = Duration::from_secs(20);
 
@@ -34,6 +34,10 @@ impl Backoff {
             attempt_count: 0,
             shortest_attempt: MAX_WINDOW,
         }
+    }
+
+    pub(crate) fn has_retried(&self) -> bool {
+        self.attempt_count > 0
     }
 
     /// Returns whether the change has lost repeatedly for [`STARVATION_DURATION`].

@@ -226,7 +226,7 @@ impl Directories {
         // A read capability with the right identifier and a wrong key must not get the cached key.
         let shared = match cache.get_value(&key) {
             Some(shared) if shared.store.file.get_capability() == capability => shared,
-            _ => cache.insert_value(key, SharedDirectory::new(file, self.0.client.get_entropy())),
+            _ => cache.insert_value(key, SharedDirectory::new(file, &self.0.client)),
         };
         Directory {
             directories: self.clone(),

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use truckee_client::{Capability, File, FileId, Version};
+use truckee_client::{Capability, Client, File, FileId, Version};
 use truckee_format::Entropy;
 
 use crate::entry::{KeySpace, Sealer, StoredEntry};
@@ -37,11 +37,11 @@ pub(crate) struct SharedDirectory {
 }
 
 impl SharedDirectory {
-    pub(crate) fn new(file: File, entropy: &Entropy) -> Arc<Self> {
+    pub(crate) fn new(file: File, client: &Client) -> Arc<Self> {
         let write_key = file.get_capability().get_write_key();
-        let sealer = write_key.map(|key| Sealer::new(key, entropy.clone()));
+        let sealer = write_key.map(|key| Sealer::new(key, client.get_entropy().clone()));
         let (location, scheduled_purge_ms, scheduled_reclamation_ms) = Default::default();
-        let store = PageStore::new(file, entropy.clone());
+        let store = PageStore::new(file, client);
         Arc::new(Self { store, sealer, location, scheduled_purge_ms, scheduled_reclamation_ms })
     }
 

@@ -22,6 +22,7 @@ pub(crate) enum KeySpace {
     State = 5,
     LastArrival = 6,
     PurgeProgress = 7,
+    Receipt = 8,
 }
 
 impl KeySpace {

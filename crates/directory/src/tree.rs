@@ -1,7 +1,9 @@
 //! A B+tree over one version's pages. It does no I/O: an operation that needs a page that is not
 //! loaded stops with its index, and the caller loads it and runs the operation again.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,6 +17,8 @@ use crate::page::{DirectoryState, MAX_RECORD_BYTES, PAGE_BYTES, Page, PageIndex,
 const RECORDS_PER_LEAF: usize = 12;
 
 pub(crate) type Pages = BTreeMap<PageIndex, Arc<Page>>;
+
+type Keys = BTreeSet<Vec<u8>>;
 
 /// Why an operation on a [`Tree`] stopped.
 #[derive(Debug)]
@@ -39,11 +43,15 @@ pub(crate) struct Tree<'a> {
     loaded_pages: &'a Pages,
     /// The version of the loaded pages.
     version: Version,
+    loaded_page_count: PageIndex,
     pub(crate) context: IntentContext,
     pub(crate) changed_pages: Pages,
     pub(crate) page_count: PageIndex,
     /// Whether a change affects the listing, and so the modification time.
     pub(crate) has_changed_names: bool,
+    /// If set, the keys that the tree and its clones have read or written. A scan or a read of the
+    /// version replaces them with `None`.
+    access_log: Option<Rc<RefCell<Option<Keys>>>>,
 }
 
 fn find_child_position(page: &Page, key: &[u8]) -> usize {
@@ -74,13 +82,47 @@ fn split_page(page: &mut Page) -> (Bytes, Page) {
 
 impl<'a> Tree<'a> {
     pub(crate) fn new(loaded_pages: &'a Pages, page_count: PageIndex, version: Version) -> Self {
-        let (context, changed_pages, has_changed_names) = Default::default();
-        Self { loaded_pages, version, context, changed_pages, page_count, has_changed_names }
+        let (context, changed_pages, has_changed_names, access_log) = Default::default();
+        Self {
+            loaded_pages,
+            version,
+            loaded_page_count: page_count,
+            context,
+            changed_pages,
+            page_count,
+            has_changed_names,
+            access_log,
+        }
+    }
+
+    /// Returns the tree of the loaded pages.
+    pub(crate) fn to_unchanged(&self) -> Self {
+        Self::new(self.loaded_pages, self.loaded_page_count, self.version)
+    }
+
+    /// Makes the tree record its accesses, for [`Self::take_accessed_keys`].
+    pub(crate) fn with_access_log(self) -> Self {
+        Self { access_log: Some(Rc::new(Some(Keys::new()).into())), ..self }
+    }
+
+    /// Returns the recorded keys, unless an operation has depended on more than them and the state.
+    pub(crate) fn take_accessed_keys(&self) -> Option<Keys> {
+        self.access_log.as_ref()?.take()
+    }
+
+    fn invalidate_access_log(&self) {
+        self.take_accessed_keys();
+    }
+
+    /// Returns the version of the loaded pages.
+    pub(crate) fn get_version(&self) -> Version {
+        self.invalidate_access_log();
+        self.version
     }
 
     /// Returns whether the tree is that of `version`, with no change on top.
     pub(crate) fn is_at_version(&self, version: Version) -> bool {
-        self.version == version && self.changed_pages.is_empty()
+        self.get_version() == version && self.changed_pages.is_empty()
     }
 
     /// Rewrites the root page of a changed tree in the current format, so that a client of an older
@@ -115,6 +157,9 @@ impl<'a> Tree<'a> {
 
     /// Returns the branches above the leaf for `key`, each with its child's position, and the leaf.
     fn find_leaf(&self, key: &[u8]) -> TreeResult<(Vec<(PageIndex, usize)>, PageIndex)> {
+        if let Some(log) = &self.access_log {
+            log.borrow_mut().iter_mut().for_each(|keys| _ = keys.insert(key.to_vec()));
+        }
         let (mut path, mut index, mut page) = (Vec::new(), 0, self.get_page(0)?);
         while page.level > 0 {
             let position = find_child_position(page, key);
@@ -123,6 +168,25 @@ impl<'a> Tree<'a> {
             page = self.get_child_page(page, position)?;
         }
         Ok((path, index))
+    }
+
+    /// Stops with the next missing page of each of `keys`, so that they are loaded together.
+    pub(crate) fn require_leaves<'k>(
+        &self,
+        keys: impl IntoIterator<Item = &'k [u8]>,
+    ) -> TreeResult<()> {
+        let mut missing_pages = BTreeSet::new();
+        for key in keys {
+            match self.find_leaf(key) {
+                Err(Interruption::MissingPages(indexes)) => missing_pages.extend(indexes),
+                result => drop(result?),
+            }
+        }
+        if missing_pages.is_empty() {
+            Ok(())
+        } else {
+            Err(Interruption::MissingPages(missing_pages))
+        }
     }
 
     pub(crate) fn get_header_state(&self) -> TreeResult<DirectoryState> {
@@ -143,6 +207,7 @@ impl<'a> Tree<'a> {
 
     /// Returns the first `limit` records after the key `after` that share its first byte.
     pub(crate) fn scan_records(&self, after: &[u8], limit: usize) -> TreeResult<Vec<Record>> {
+        self.invalidate_access_log();
         let mut records = Vec::new();
         self.scan_page(self.get_page(0)?, after, limit, true, &mut records)?;
         Ok(records)

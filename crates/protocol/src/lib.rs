@@ -29,6 +29,7 @@ mod probe_padding;
 mod quorums;
 mod refusal;
 mod register;
+mod relay;
 mod request_cost;
 mod retention;
 mod roster;
@@ -77,6 +78,7 @@ pub use register::{
     ManagerBallot, PlacementProposal, PlacementRegister, SignedManagerBallot,
     SignedPlacementProposal,
 };
+pub use relay::{COMMITTER_TERM, MAX_RELAYED_BYTES, RelayNotice, RelayRequest};
 pub use request_cost::DiskAccess;
 pub use retention::{CopyState, RetentionReport};
 pub use roster::{

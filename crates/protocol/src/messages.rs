@@ -14,9 +14,9 @@ use truckee_format::{
 use crate::{
     AcceptorReport, DurablePosition, Epoch, HeadReply, HeadRequest, HealthReport, Incarnation,
     LeaseClaim, LeaseRequest, Omissions, Placement, PlacementRegister, RecoveryRequest, Refusal,
-    RelayedAnnouncement, ServerId, SignedAnnouncement, SignedManagerBallot, SignedPlacement,
-    SignedPlacementProposal, SignedPosition, SignedTombstone, SyncState, SyncStatus, VersionVotes,
-    VoteSubject,
+    RelayRequest, RelayedAnnouncement, ServerId, SignedAnnouncement, SignedManagerBallot,
+    SignedPlacement, SignedPlacementProposal, SignedPosition, SignedTombstone, SyncState,
+    SyncStatus, VersionVotes, VoteSubject,
 };
 
 /// The largest encoded request or reply.
@@ -99,6 +99,10 @@ impl Request {
         !matches!(
             self,
             Self::File(_, FileRequest::PublishRoot { .. } | FileRequest::PublishFinality(_))
+                | Self::File(
+                    _,
+                    FileRequest::Relay(RelayRequest::Answer(..) | RelayRequest::Announce)
+                )
                 | Self::ReleaseCacheLease(..)
         )
     }
@@ -290,6 +294,8 @@ pub enum FileRequest {
     ListUploads,
     /// Records the writer's statement that a version is final. It gets no reply. Needs the file's key.
     PublishFinality(Arc<Signed<crate::FinalVersion>>),
+    /// Reaches another writer of the file. Needs the file's key.
+    Relay(RelayRequest),
 }
 
 /// One step in the life of a staging.
@@ -418,6 +424,11 @@ pub enum Reply {
     Final(crate::Finality),
     /// The server's durable votes on the snapshot catalog.
     Catalog(crate::CatalogReply),
+    /// Answers [`RelayRequest::Submit`].
+    Submitted {
+        /// Whether the caller is the committer, so that its message was not forwarded.
+        is_committer: bool,
+    },
 }
 
 /// The hashes that turn a parent's tree root into that of its child.

@@ -2,14 +2,26 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::CacheLeaseId;
+use crate::{CacheLeaseId, RelayNotice};
 
 /// Names one incoming connection of a server process.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
 pub struct ConnectionId(pub u64);
 
 /// A server's message about one file. One that is lost or false only costs time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Notice {
     /// The lease for which the client waits is available.
     LeaseAvailable,
@@ -17,4 +29,18 @@ pub enum Notice {
     CacheLeaseRecalled(CacheLeaseId),
     /// Another client uses the file whose last proposal this one sent, and needs each root at once.
     RootsRequested,
+    /// A message for a writer about the file's committer, or from another writer.
+    Relay(RelayNotice),
+}
+
+impl Notice {
+    /// Returns the length of the relayed message in the notice, or 0.
+    pub fn count_relayed_bytes(&self) -> usize {
+        match self {
+            Self::Relay(
+                RelayNotice::Submitted(.., message) | RelayNotice::Answered(_, message),
+            ) => message.len(),
+            _ => 0,
+        }
+    }
 }

@@ -84,6 +84,7 @@ impl FileRequest {
             | Self::GetRetainedList(_)
             | Self::GetRetainedRoot(_)
             | Self::ListUploads
+            | Self::Relay(_)
             | Self::Lease { .. } => DiskAccess::None,
             // A request that waits for a root must not hold a turn at the disk meanwhile.
             Self::ReadHead(request)
@@ -173,6 +174,7 @@ impl FileRequest {
             | Self::GetRetainedList(_)
             | Self::GetRetainedRoot(_)
             | Self::ListUploads
+            | Self::Relay(_)
             | Self::Lease { .. } => 0,
         }
     }

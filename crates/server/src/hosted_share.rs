@@ -44,6 +44,7 @@ pub(crate) struct State {
     pub(crate) backlog: Backlog,
     pub(crate) recovery: RecoveryState,
     pub(crate) root_demand: RootDemand,
+    pub(crate) relay: crate::requests::RelayState,
     /// The subtrees to fetch again although their hashes match.
     pub(crate) damaged_nodes: Vec<NodeId>,
     pub(crate) retention: RetentionState,
@@ -86,6 +87,7 @@ impl HostedShare {
             backlog: Backlog::default(),
             recovery: RecoveryState::default(),
             root_demand: RootDemand::default(),
+            relay: Default::default(),
             damaged_nodes: Vec::new(),
             retention: RetentionState::default(),
             space_shortage: None,

@@ -120,7 +120,8 @@ impl<'a> Batch<'a> {
         self.result
     }
 
-    /// Returns the head of the session, after replacing a session that is known to be useless.
+    /// Returns the head of the session, after replacing a session that is known to be useless. Without a
+    /// session, it returns a root that has replaced the base version of a conditional edit.
     async fn prepare_head(&mut self) -> Result<Option<Arc<SignedRoot>>> {
         let (WriteContext { remote, identity, .. }, machine) =
             (&*self.context, &self.driver.machine);
@@ -153,7 +154,11 @@ impl<'a> Batch<'a> {
             Event::Prepare(get_policy())
         };
         let is_truncation = self.edits.last().is_some_and(|queued| queued.edit.ends_at_size_zero());
-        match Box::pin(self.driver.prepare_session(event)).await {
+        self.driver.host.contention.required_version = self.edits[0].edit.base_version;
+        let result = Box::pin(self.driver.prepare_session(event)).await;
+        self.driver.host.contention.required_version = None;
+        match result {
+            Err(Error::Conflict { .. }) => Ok(remote.get_highest_root()),
             Err(Error::DiskFull { .. }) if is_truncation && !is_deletion => {
                 Box::pin(self.driver.prepare_session(Event::PrepareDeletion(get_policy()))).await
             }

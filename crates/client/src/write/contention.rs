@@ -46,6 +46,8 @@ pub(super) struct Contention {
     longest_attempts: [Duration; 2],
     /// The priority of a rival for which the next backoff waits.
     rival_priority: Option<Priority>,
+    /// The version that a conditional edit requires, while it waits for a ballot.
+    pub(super) required_version: Option<Version>,
 }
 
 impl Contention {

@@ -1,6 +1,7 @@
 //! Directories on a simulated grid.
 
 mod clocks;
+mod committers;
 mod creations;
 mod distant_writer;
 mod entries;

@@ -14,6 +14,7 @@ mod positions;
 mod queue;
 mod reads;
 mod recovery_votes;
+mod relay;
 mod reserve;
 mod retained;
 mod root_demand;
@@ -29,6 +30,7 @@ pub(crate) use delay_budget::DelayBudget;
 use futures::FutureExt;
 pub(crate) use leases::Leases;
 pub(crate) use queue::RequestQueues;
+pub(crate) use relay::RelayState;
 pub(crate) use root_demand::RootDemand;
 use tokio::time::Instant;
 use truckee_format::{FileId, SignedRoot, View};
@@ -56,6 +58,7 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
         | FileRequest::Propose { .. }
         | FileRequest::ProposeHashes { .. }
         | FileRequest::CatchUpInReserve
+        | FileRequest::Relay(_)
         | FileRequest::Stage { .. } => caller.is_writer,
         // A server knows file identifiers, and must not block their writers.
         FileRequest::Lease { request, .. } => {
@@ -282,6 +285,7 @@ impl Server {
                 uses_reserve,
                 ..
             } => {
+                share.state.relay.record_proposer(caller);
                 share.receive_root(caller, parent.as_ref())?;
                 share.check_reserve(epoch, &proposal.body, &payload, uses_reserve)?;
                 share.accept_after_recalls((epoch, cache_lease), proposal, payload, proof_subtrees)
@@ -304,11 +308,13 @@ impl Server {
             FileRequest::PublishRoot { root, .. } => {
                 share.receive_root(caller, Some(&root)).map(|()| Reply::Done.into())
             }
+            FileRequest::Relay(request) => share.answer_relay_request(caller, request),
             FileRequest::Confirm(subject) => share.confirm_proposal(subject),
             FileRequest::ReadHead(request) => {
                 // A read never waits for the log. The next proposal repeats a root that is dropped.
                 let root = request.carried_root.as_ref().filter(|_| self.store.has_log_space());
                 share.receive_root(caller, root.map(|(root, _)| root))?;
+                share.report_committer(caller);
                 share.answer_head_request(caller, request)
             }
             FileRequest::Recover(request) => {

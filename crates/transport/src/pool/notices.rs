@@ -48,7 +48,12 @@ impl Pool {
 impl Peer {
     pub(super) fn deliver_notice(self: &Arc<Self>, file_id: FileId, notice: Notice) {
         let keys = (file_id, 0)..=(file_id, u64::MAX);
-        self.shared.subscribers.read().callbacks.range(keys).for_each(|(_, call)| call(notice));
+        self.shared
+            .subscribers
+            .read()
+            .callbacks
+            .range(keys)
+            .for_each(|(_, call)| call(notice.clone()));
         // Any holder of the lease is a subscriber, and has now dropped it.
         if let Notice::CacheLeaseRecalled(id) = notice {
             let (call, _) = Call::new(None);

@@ -10,10 +10,13 @@ use truckee_protocol::{ConnectionId, Notice};
 
 /// The most unsent notices of one connection. Further ones are dropped.
 const MAX_QUEUED_NOTICES: usize = 1024;
+/// The most relayed bytes in them.
+const MAX_QUEUED_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 struct Queue {
     notices: Vec<(FileId, Notice)>,
+    relayed_bytes: usize,
     waker: Option<Waker>,
 }
 
@@ -32,11 +35,18 @@ impl NoticeSender {
     pub fn send_notice(&self, connection_id: ConnectionId, file_id: FileId, notice: Notice) {
         if let Some(queue) = self.0.lock().queues.get(&connection_id) {
             let mut queue = queue.lock();
-            if queue.notices.len() < MAX_QUEUED_NOTICES {
+            let relayed_bytes = queue.relayed_bytes + notice.count_relayed_bytes();
+            if queue.notices.len() < MAX_QUEUED_NOTICES && relayed_bytes <= MAX_QUEUED_BYTES {
+                queue.relayed_bytes = relayed_bytes;
                 queue.notices.push((file_id, notice));
                 queue.waker.take().into_iter().for_each(Waker::wake);
             }
         }
+    }
+
+    /// Returns whether the connection is open.
+    pub fn is_connected(&self, connection_id: ConnectionId) -> bool {
+        self.0.lock().queues.contains_key(&connection_id)
     }
 
     pub(super) fn add_connection(self) -> NoticeReceiver {
@@ -61,6 +71,7 @@ impl NoticeReceiver {
     pub(super) fn take_notices(&self, context: &Context<'_>) -> Vec<(FileId, Notice)> {
         let mut queue = self.queue.lock();
         queue.waker.get_or_insert_with(|| context.waker().clone()).clone_from(context.waker());
+        queue.relayed_bytes = 0;
         std::mem::take(&mut queue.notices)
     }
 }

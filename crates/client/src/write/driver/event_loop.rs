@@ -347,6 +347,15 @@ impl Driver {
         operation.job = None;
         operation.exchange.iter_mut().for_each(|exchange| exchange.round.resume_polling());
         let event = match result {
+            // A ballot would only preempt the rival that has won.
+            Ok(JobOutput::BackoffEnded(_))
+                if let current = context.remote.get_highest_version()
+                    && let Some(base) =
+                        self.host.contention.required_version.filter(|base| *base < current) =>
+            {
+                operation.fatal_error = Some(crate::Error::Conflict { base, current });
+                Event::Abort
+            }
             Ok(JobOutput::BackoffEnded(extension)) => {
                 operation.deadline += extension;
                 let placement = context.remote.get_placement();
