@@ -26,11 +26,14 @@ use crate::progress::Progress;
 /// A file over [`MAX_SMALL_FILE_BYTES`] buffers tens of MiB, so fewer are copied at once.
 const MAX_CONCURRENT_LARGE_FILES: usize = 2;
 const MAX_SMALL_FILE_BYTES: u64 = 1 << 20;
+/// The total size of the smaller files that are copied at once.
+const MAX_CONCURRENT_SMALL_BYTES: usize = 64 << 20;
 
 /// What the transfers of one command share.
 struct Engine {
     walk: Walk,
     large_file_permits: Semaphore,
+    small_byte_permits: Semaphore,
     omissions: Omissions,
     progress: Progress,
     /// Overrides the encodings of sources and of replaced files.
@@ -40,11 +43,22 @@ struct Engine {
 impl Engine {
     fn new(progress: Progress, omissions: Omissions, profile: Option<Profile>) -> Self {
         let large_file_permits = Semaphore::new(MAX_CONCURRENT_LARGE_FILES);
-        Self { walk: Walk::default(), large_file_permits, omissions, progress, profile }
+        let small_byte_permits = Semaphore::new(MAX_CONCURRENT_SMALL_BYTES);
+        Self {
+            walk: Walk::default(),
+            large_file_permits,
+            small_byte_permits,
+            omissions,
+            progress,
+            profile,
+        }
     }
 
     /// Waits until a file of `size` bytes may be transferred.
     async fn acquire_transfer_permit(&self, size: u64) -> Result<SemaphorePermit<'_>> {
-        Ok(self.large_file_permits.acquire_many((size > MAX_SMALL_FILE_BYTES).into()).await?)
+        Ok(match size > MAX_SMALL_FILE_BYTES {
+            true => self.large_file_permits.acquire().await?,
+            false => self.small_byte_permits.acquire_many(size as u32).await?,
+        })
     }
 }

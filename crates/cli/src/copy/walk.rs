@@ -11,7 +11,7 @@ use truckee_client::FileId;
 use super::Node;
 
 /// The files that are visited at once, in all directories together.
-const MAX_CONCURRENT_FILES: usize = 64;
+const MAX_CONCURRENT_FILES: usize = 256;
 /// The subdirectories that are visited at once, besides one for each directory in progress.
 const MAX_EXTRA_DIRECTORIES: usize = 32;
 /// Bounds the recursion, which a directory that another user wrote could make endless.
