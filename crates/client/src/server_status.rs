@@ -11,7 +11,7 @@ use truckee_protocol::{
 };
 use truckee_transport::{CallError, Lane, Transfer};
 
-use crate::Client;
+use crate::{Client, File};
 
 /// How long a server's answer about its capacity, or its silence, is trusted.
 const STATUS_LIFETIME: Duration = Duration::from_secs(5);
@@ -160,6 +160,13 @@ impl Client {
     pub(crate) fn has_room(&self, server: &ServerId) -> bool {
         let status = self.0.server_statuses.lock().get(server).and_then(|(_, status)| *status);
         status.is_some_and(|status| status.accepts_new_shares)
+    }
+}
+
+impl File {
+    /// Returns whether over f of the file's servers have just said that requests wait for their disks.
+    pub fn are_servers_busy(&self) -> bool {
+        self.shared.remote.are_servers_busy()
     }
 }
 

@@ -15,6 +15,8 @@ const URGENT_FILL: f64 = 0.7;
 /// The fractions of a limit at which the fill is [`CHECKPOINT_FILL`], and 1.
 const CHECKPOINT_FRACTION: f64 = 0.35;
 const FULL_FRACTION: f64 = 0.5;
+/// A running checkpoint counts as at most this fraction of a limit, at which small writes still start.
+const MAX_COUNTED_FRACTION: f64 = 0.47;
 /// The part of the ring that counts as its limit. The rest takes admitted mutations.
 const USABLE_LOG_FRACTION: f64 = 0.9;
 /// A run of records costs a checkpoint about one write, so the log takes at most one for each this many
@@ -33,45 +35,69 @@ pub(crate) struct CheckpointProgress {
     pub written_fraction: f64,
 }
 
-/// Returns the fill of one limit, of which the running checkpoint has written `written_amount`.
-fn compute_fill(used_amount: u64, written_amount: f64, limit: f64) -> f64 {
-    let used_fraction = used_amount as f64 / limit;
-    let fraction = (used_fraction - written_amount / limit).max(0.0);
-    let fill = match fraction - CHECKPOINT_FRACTION {
-        ..0.0 => CHECKPOINT_FILL * fraction / CHECKPOINT_FRACTION,
+/// Converts the used `fraction` of a limit to a fill.
+fn convert_to_fill(fraction: f64) -> f64 {
+    match fraction - CHECKPOINT_FRACTION {
+        ..0.0 => CHECKPOINT_FILL * fraction.max(0.0) / CHECKPOINT_FRACTION,
         excess => {
             CHECKPOINT_FILL
                 + (1.0 - CHECKPOINT_FILL) * excess / (FULL_FRACTION - CHECKPOINT_FRACTION)
         }
-    };
-    if used_fraction > 1.0 { fill.max(used_fraction) } else { fill }
+    }
+}
+
+impl CheckpointProgress {
+    /// Returns the fill of `limit_bytes`. The checkpoint will free `freed_bytes` of `used_bytes`.
+    fn compute_space_fill(&self, used_bytes: u64, freed_bytes: u64, limit_bytes: f64) -> f64 {
+        let [used, freed] = [used_bytes, freed_bytes].map(|bytes| bytes as f64 / limit_bytes);
+        // Writers get the room that a large checkpoint leaves evenly, so that it lasts until its end.
+        let room = freed.min(2.0 * MAX_COUNTED_FRACTION - freed).max(0.0);
+        let fill = convert_to_fill(
+            used - freed + freed.min(MAX_COUNTED_FRACTION) - room * self.written_fraction,
+        );
+        if used > 1.0 { fill.max(used) } else { fill }
+    }
+
+    /// Returns the fill of `run_limit`, which mutations may exceed.
+    fn compute_run_fill(&self, run_count: u64, run_limit: f64) -> f64 {
+        let [used, freed] = [run_count, self.dirty_run_count].map(|count| count as f64 / run_limit);
+        convert_to_fill(
+            used - freed + freed.min(MAX_COUNTED_FRACTION) * (1.0 - self.written_fraction),
+        )
+    }
 }
 
 impl Context {
-    fn compute_log_fill(&self, progress: CheckpointProgress) -> f64 {
+    /// Returns the fill of the log's bytes, and that of its runs.
+    fn compute_log_fills(&self, progress: CheckpointProgress) -> (f64, f64) {
         let limit = self.log.get_capacity_bytes() as f64 * USABLE_LOG_FRACTION;
-        let written_bytes = progress.log_bytes as f64 * progress.written_fraction;
-        let written_count = progress.dirty_run_count as f64 * progress.written_fraction;
         let run_limit = MIN_RUN_LIMIT.max(limit / LOG_BYTES_PER_RUN);
-        compute_fill(self.log.get_used_bytes(), written_bytes, limit).max(compute_fill(
-            self.dirty_run_count.get_total(),
-            written_count,
-            run_limit,
-        ))
+        (
+            progress.compute_space_fill(self.log.get_used_bytes(), progress.log_bytes, limit),
+            progress.compute_run_fill(self.dirty_run_count.get_total(), run_limit),
+        )
     }
 
-    /// Returns the fill of the log, of the overlay or of the space for rewrites, whichever is highest.
+    /// Returns the highest fill among the log, the overlay and the space for rewrites, and that of the runs.
+    pub fn get_fills(&self) -> (f64, f64) {
+        let (progress, limit) =
+            (*self.checkpoint_progress.lock(), self.options.overlay_bytes as f64);
+        let overlay_fill =
+            progress.compute_space_fill(self.get_overlay_bytes(), progress.dirty_bytes, limit);
+        let (log_fill, run_fill) = self.compute_log_fills(progress);
+        (overlay_fill.max(log_fill).max(self.compute_rewrite_fill()), run_fill)
+    }
+
+    /// Returns the higher of [`Self::get_fills`].
     pub fn get_fill(&self) -> f64 {
-        let progress = *self.checkpoint_progress.lock();
-        let written_bytes = progress.dirty_bytes as f64 * progress.written_fraction;
-        compute_fill(self.get_overlay_bytes(), written_bytes, self.options.overlay_bytes as f64)
-            .max(self.compute_log_fill(progress))
-            .max(self.compute_rewrite_fill())
+        let (space_fill, run_fill) = self.get_fills();
+        space_fill.max(run_fill)
     }
 
     /// Returns whether the log alone requires a checkpoint.
     pub fn is_log_short(&self) -> bool {
-        self.compute_log_fill(CheckpointProgress::default()) > CHECKPOINT_FILL
+        let (log_fill, run_fill) = self.compute_log_fills(CheckpointProgress::default());
+        log_fill.max(run_fill) > CHECKPOINT_FILL
     }
 
     /// Returns whether checkpoints must run now, even at the expense of retention.
@@ -95,6 +121,6 @@ impl Context {
 
     /// Returns whether new mutations must wait for a checkpoint.
     pub fn is_overlay_full(&self) -> bool {
-        self.get_fill() > 1.0
+        self.get_fills().0 > 1.0
     }
 }

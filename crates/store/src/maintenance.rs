@@ -54,6 +54,7 @@ pub(crate) struct Maintenance {
     pub checkpoint_finished: Notify,
     /// Wakes all waiters when a checkpoint's writes lower the fill.
     pub checkpoint_advanced: Notify,
+    pub checkpoint_progress_time: Mutex<Option<Instant>>,
     /// Wakes the loop that extends the log.
     log_filled: Notify,
     /// Whether a checkpoint needs the space of the reserve file.
@@ -74,6 +75,7 @@ impl Maintenance {
             flush_count: Counter::default(),
             checkpoint_finished: Notify::new(),
             checkpoint_advanced: Notify::new(),
+            checkpoint_progress_time: Mutex::default(),
             log_filled: Notify::new(),
             is_reserve_released: AtomicBool::new(false),
             checkpoint_lock: Default::default(),
@@ -193,6 +195,7 @@ impl Maintenance {
         };
         let report_progress = |written_fraction| {
             context.checkpoint_progress.lock().written_fraction = written_fraction;
+            *self.checkpoint_progress_time.lock() = Some(Instant::now());
             self.checkpoint_advanced.notify_waiters();
         };
         // The mutations arrived in `age`, so the fill falls during this window.

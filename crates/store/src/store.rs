@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tokio::time::Instant;
 use truckee_format::{Blob, Encoding, FileId, ShareIndex};
 
 use crate::checkpoint::restore_checkpoint;
@@ -161,9 +162,20 @@ impl Store {
     }
 
     /// Returns how far mutations are ahead of checkpoints. A checkpoint starts at 0.5 and runs unpaced
-    /// from 0.7, and mutations must wait above 1. It falls steadily while a checkpoint writes.
+    /// from 0.7, and flow control keeps it below 1. It falls steadily while a checkpoint writes.
     pub fn get_fill(&self) -> f64 {
         self.get_context().get_fill()
+    }
+
+    /// Like [`Store::get_fill`], for space and memory alone and not for the number of writes that a
+    /// checkpoint needs. Mutations must wait above 1.
+    pub fn get_space_fill(&self) -> f64 {
+        self.get_context().get_fills().0
+    }
+
+    /// Returns when a checkpoint last made progress.
+    pub fn get_checkpoint_progress_time(&self) -> Option<Instant> {
+        *self.0.checkpoint_progress_time.lock()
     }
 
     /// Returns whether [`Store::wait_for_log_space`] would return at once.

@@ -80,6 +80,10 @@ impl Disk for Fenced<dyn Disk> {
         self.process.guard_future(self.inner.submit_read(file, offset, length, priority)).boxed()
     }
 
+    fn wait_for_write_capacity(&self, write_count: usize) -> BoxFuture<'static, ()> {
+        self.inner.wait_for_write_capacity(write_count)
+    }
+
     fn run_cached(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
         self.process.guard_future(self.inner.run_cached(job)).boxed()
     }

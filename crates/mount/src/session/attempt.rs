@@ -72,6 +72,7 @@ pub(super) struct Attempt {
     pub(super) pending: Option<PendingAttempt>,
     pub(super) protection: Option<Protection>,
     pub(super) has_verified_locks: bool,
+    pub(super) start_time: Instant,
 }
 
 pub(super) fn to_source_error(error: io::Error) -> Error {
@@ -112,6 +113,7 @@ impl Attempt {
                 .find_protection(&batch.pids)
                 .filter(|_| batch.kind != BatchKind::Attributes),
             has_verified_locks: false,
+            start_time: Instant::now(),
             is_conditional: batch.kind != BatchKind::Attributes
                 && (state.queue.is_positional() || state.exclusive_lease.is_some()),
         }

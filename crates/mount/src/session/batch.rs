@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicBool;
 use fuser::FileHandle;
 use tokio::sync::OwnedSemaphorePermit;
 
+use super::batch_limit::BatchLimit;
 use super::event::Reply;
 use super::rewrite::RewriteState;
 use super::split_calls::PartialWrite;
@@ -79,8 +80,12 @@ impl Batch {
         self.rewrite.is_none() && self.partial_write.is_some()
     }
 
-    fn can_grow(&self) -> bool {
-        self.is_incomplete() || !(self.is_sealed || self.changes.is_full())
+    fn is_full(&self, limit: BatchLimit) -> bool {
+        self.changes.is_full() || self.changes.get_fill() >= limit.0
+    }
+
+    fn can_grow(&self, limit: BatchLimit) -> bool {
+        self.is_incomplete() || !(self.is_sealed || self.is_full(limit))
     }
 
     pub(super) fn edit_changes(&mut self) -> &mut ChangeSet {
@@ -144,6 +149,7 @@ pub(super) struct BatchQueue {
     pub(super) batches: VecDeque<Batch>,
     /// How often batches have left the queue without a commit.
     pub(super) drop_count: u64,
+    pub(super) limit: BatchLimit,
 }
 
 impl BatchQueue {
@@ -175,13 +181,15 @@ impl BatchQueue {
     /// Returns whether a write may be buffered without waiting for a commit.
     pub(super) fn has_room(&self) -> bool {
         let mut ready = self.batches.iter().filter(|batch| !batch.is_incomplete());
-        ready.nth(MAX_READY_COUNT - 1).is_none_or(|last| last.can_grow() && ready.next().is_none())
+        ready
+            .nth(MAX_READY_COUNT - 1)
+            .is_none_or(|last| last.can_grow(self.limit) && ready.next().is_none())
     }
 
     /// Returns whether the first batch should be committed without the usual delay.
     pub(super) fn is_commit_due(&self) -> bool {
         let is_due = |batch: &Batch| {
-            batch.changes.get_byte_count() >= COMMIT_THRESHOLD_BYTES || batch.changes.is_full()
+            batch.changes.get_byte_count() >= COMMIT_THRESHOLD_BYTES || batch.is_full(self.limit)
         };
         let mut unsealed = self.batches.iter().filter(|batch| !batch.is_sealed);
         !self.has_room() || unsealed.any(|batch| !batch.is_incomplete() && is_due(batch))
@@ -191,7 +199,9 @@ impl BatchQueue {
     /// the last is incomplete. `base_size` is the size before the first batch.
     pub(super) fn open_batch(&mut self, base_size: u64, needs_own_batch: bool) -> &mut Batch {
         let last = self.batches.back();
-        if !last.is_some_and(|last| last.is_incomplete() || (last.can_grow() && !needs_own_batch)) {
+        if !last.is_some_and(|last| {
+            last.is_incomplete() || (last.can_grow(self.limit) && !needs_own_batch)
+        }) {
             let size = last.map_or(base_size, |last| last.changes.get_size());
             self.batches.push_back(Batch::from_changes(ChangeSet::new(size)));
         }
@@ -201,7 +211,7 @@ impl BatchQueue {
     /// Returns whether [`Self::end_partial_write`] may join two batches.
     pub(super) fn may_merge(&self) -> bool {
         let mut batches = self.batches.iter().rev();
-        batches.next().is_some_and(Batch::can_grow)
+        batches.next().is_some_and(|last| last.can_grow(self.limit))
             && batches.next().is_some_and(|previous| !previous.is_sealed)
     }
 
@@ -224,6 +234,7 @@ impl BatchQueue {
                 if last.kind != BatchKind::Replacement
                     && !last.pattern.has_upload()
                     && !previous.is_sealed
+                    && !previous.is_full(self.limit)
                     && previous.changes.can_merge(&last.changes) =>
             {
                 previous.merge_batch(last);

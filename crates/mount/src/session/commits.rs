@@ -170,6 +170,8 @@ impl State {
     fn record_commit(&mut self, attempt: &Attempt, commit: Commit) {
         let Commit { status, parent, has_full_servers } = commit;
         let mut batch = self.queue.batches.pop_front().expect("an attempt keeps its batch");
+        let (fill, duration) = (batch.changes.get_fill(), attempt.start_time.elapsed());
+        self.queue.limit.record_commit(fill, duration, self.file.are_servers_busy());
         let file_id = self.get_file_id();
         if let Some(parent) = parent {
             self.write_back.bases.lock().record_commit(parent, Contents::new(file_id, &status));

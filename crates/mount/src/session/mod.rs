@@ -11,6 +11,7 @@ mod admission;
 mod attempt;
 pub(crate) mod barriers;
 mod batch;
+mod batch_limit;
 mod commits;
 mod descriptor;
 mod drops;

@@ -147,6 +147,12 @@ impl ChangeSet {
         self.spill_file.is_some() || self.byte_count > MAX_EDIT_BYTES
     }
 
+    /// Returns the fraction of its limit on bytes or on nodes that the set takes, whichever is larger.
+    pub(crate) fn get_fill(&self) -> f64 {
+        let node_fill = f64::from(self.node_count) / f64::from(MAX_NODE_COUNT);
+        node_fill.max(self.byte_count as f64 / MAX_BYTES as f64)
+    }
+
     /// Returns whether one more change could exceed the limits of an [`Edit`].
     pub(crate) fn is_full(&self) -> bool {
         !self.can_merge(&Self::default())

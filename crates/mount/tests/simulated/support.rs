@@ -62,10 +62,14 @@ fn connect_client(grid: &SimulatedGrid) -> Directories {
 
 impl Fixture {
     pub async fn start() -> Self {
+        Self::start_with_options(GridOptions::from_rack_count(10)).await
+    }
+
+    pub async fn start_with_options(options: GridOptions) -> Self {
         let grid = SimulatedGrid::start(GridOptions {
             latency: Latency { base: ROUND_TRIP / 2, jitter: Duration::ZERO },
             max_disk_delay: Duration::ZERO,
-            ..GridOptions::from_rack_count(10)
+            ..options
         });
         let root = connect_client(&grid).create_root(Attributes::new(FileKind::Directory)).await;
         let root = root.unwrap().get_capability().clone();

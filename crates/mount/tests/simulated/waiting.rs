@@ -6,8 +6,8 @@ use bytes::Bytes;
 use fuser::{Errno, LockType};
 use libc::{O_APPEND, O_RDWR, O_TRUNC};
 use tokio::join;
-use tokio::time::sleep;
-use truckee_testkit::run_simulation;
+use tokio::time::{Instant, sleep};
+use truckee_testkit::{GridOptions, run_simulation};
 
 use crate::support::{Descriptor, Fixture};
 
@@ -36,6 +36,43 @@ fn writes_wait_through_a_short_outage_and_fail_in_a_long_one() {
         let file = Descriptor::open_file(&observer, "short", O_RDWR).await;
         for index in (0..WRITE_COUNT).rev().step_by(101) {
             assert_eq!(file.read_bytes(index * 8192, 1).await[..], [1]);
+        }
+    });
+}
+
+#[test]
+fn saturated_disks_slow_scattered_overwrites_without_a_stall() {
+    const BLOCK_COUNT: u64 = 4099;
+    run_simulation(async {
+        let mut options = GridOptions::from_rack_count(10);
+        (options.server.store.log_bytes, options.server.store.overlay_bytes) =
+            (32 << 20, 192 << 20);
+        let fixture = Fixture::start_with_options(options).await;
+        let volume = fixture.start_volume().await;
+        let file = Descriptor::create_file(&volume, "image", O_RDWR).await;
+        for index in 0..BLOCK_COUNT {
+            file.write_bytes(index * 8192, vec![1; 8192]).await.unwrap();
+        }
+        file.sync_file().await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        for server in fixture.grid.list_servers() {
+            fixture.grid.get_disk(server).set_write_interval(Duration::from_millis(50));
+        }
+        let (start_time, mut max_latency) = (Instant::now(), Duration::ZERO);
+        for step in 0..3 * BLOCK_COUNT {
+            let (offset, call_time) = (step * 1237 % BLOCK_COUNT * 8192, Instant::now());
+            file.write_bytes(offset, vec![2 + (step / BLOCK_COUNT) as u8; 4096]).await.unwrap();
+            max_latency = max_latency.max(call_time.elapsed());
+        }
+        file.sync_file().await.unwrap();
+        let duration = start_time.elapsed();
+        println!("duration={duration:?} max_latency={max_latency:?}");
+        assert!(duration > Duration::from_secs(100), "the disks were not saturated");
+        assert!(max_latency < Duration::from_secs(2));
+        let observer = fixture.start_volume().await;
+        let file = Descriptor::open_file(&observer, "image", O_RDWR).await;
+        for index in (0..BLOCK_COUNT).step_by(101) {
+            assert_eq!(file.read_bytes(index * 8192 + 4095, 2).await[..], [4, 1]);
         }
     });
 }

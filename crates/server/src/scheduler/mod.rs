@@ -81,9 +81,15 @@ impl Scheduler {
     /// While checkpoints fail, waiting for them is useless, and the work itself reports the error.
     fn get_fill(&self, class: WorkClass) -> f64 {
         let fill = if class.writes_records() { self.0.store.get_fill() } else { 0.0 };
-        let is_stuck =
-            fill >= class::MAX_BULK_FILL && self.0.store.get_checkpoint_error().is_some();
-        if is_stuck { 0.0 } else { fill }
+        if fill < class::MAX_BULK_FILL {
+            fill
+        } else if self.0.store.get_checkpoint_error().is_some() {
+            0.0
+        } else if self.0.queues.lock().is_stalled(class, Instant::now()) {
+            self.0.store.get_space_fill()
+        } else {
+            fill
+        }
     }
 
     /// Returns a permit if `work` may start now, and otherwise queues it.
@@ -156,9 +162,10 @@ impl Scheduler {
 
     /// Returns how long some kind of work has been waiting without any of it finishing.
     pub(crate) fn get_stall_duration(&self) -> Duration {
+        let checkpoint_time = self.0.store.get_checkpoint_progress_time();
         let progress_times = [
-            self.0.queues.lock().get_progress_time(),
-            self.0.log_space_timer.get_progress_time(),
+            self.0.queues.lock().get_progress_time(checkpoint_time),
+            self.0.log_space_timer.get_progress_time().and_then(|it| checkpoint_time.max(Some(it))),
             self.0.sync_timer.get_progress_time(),
         ];
         progress_times.into_iter().flatten().min().map_or(Duration::ZERO, |time| time.elapsed())

@@ -22,6 +22,8 @@ pub(super) const BUSY_WAIT_TIME: Duration = Duration::from_millis(250);
 const BUSY_DURATION: Duration = Duration::from_secs(2);
 /// A class that has started nothing for this long is behind its share.
 const STARVATION_TIME: Duration = Duration::from_millis(250);
+/// The longest that a whole class waits for a checkpoint's backlog of writes, if the store has space.
+const MAX_STALL_TIME: Duration = Duration::from_secs(1);
 /// The accounts that may be added before those without a connection or a recent load are dropped.
 const ACCOUNTS_PER_EVICTION: usize = 1024;
 const CLASS_COUNT: usize = WorkClass::ALL.len();
@@ -151,9 +153,21 @@ impl<T> FairQueues<T> {
         self.busy_until = Some(now + BUSY_DURATION);
     }
 
-    /// Returns the earliest time since which a class has had work and finished none.
-    pub(super) fn get_progress_time(&self) -> Option<Instant> {
-        self.classes.iter().filter_map(|queue| queue.progress_time).min()
+    /// Returns the earliest time since which a class has had work and finished none. Queued writes also
+    /// advance with a checkpoint, which last did so at `checkpoint_time`.
+    pub(super) fn get_progress_time(&self, checkpoint_time: Option<Instant>) -> Option<Instant> {
+        let get_time = |(class, queue): (WorkClass, &ClassQueue)| {
+            let is_queued = class.writes_records() && queue.active_cost == 0;
+            Some(queue.progress_time?).max(checkpoint_time.filter(|_| is_queued))
+        };
+        WorkClass::ALL.into_iter().zip(&self.classes).filter_map(get_time).min()
+    }
+
+    /// Returns whether callers have waited for [`MAX_STALL_TIME`] while no work of `class` was in progress.
+    pub(super) fn is_stalled(&self, class: WorkClass, now: Instant) -> bool {
+        let queue = &self.classes[class as usize];
+        queue.active_cost == 0
+            && queue.progress_time.is_some_and(|time| now >= time + MAX_STALL_TIME)
     }
 
     pub(super) fn is_busy(&self, now: Instant) -> bool {

@@ -10,6 +10,9 @@ use crate::reader::IoMode;
 /// The writes in one batch of a paced checkpoint, and of an urgent one.
 const PACED_BATCH_LENGTH: usize = 32;
 const URGENT_BATCH_LENGTH: usize = 64;
+/// Writers advance only between batches, so a slow disk gets as many writes as take it this long.
+const MAX_BATCH_DURATION: Duration = Duration::from_millis(100);
+const MIN_BATCH_LENGTH: usize = 4;
 /// A batch takes no further write once it has this many bytes.
 const BATCH_BYTES: usize = 1 << 20;
 /// The longest mean interval between two paced writes.
@@ -61,11 +64,24 @@ pub(super) struct Pacer<'a> {
     taken_count: usize,
     /// When the next batch is due.
     next_time: Instant,
+    /// When the last batch was taken, and its length.
+    last_batch: (Instant, usize),
+    /// The writes that the disk makes in [`MAX_BATCH_DURATION`].
+    max_length: usize,
 }
 
 impl<'a> Pacer<'a> {
     pub fn new(pacing: &'a Pacing<'a>, mode: IoMode, write_count: usize) -> Self {
-        Self { pacing, mode, write_count, taken_count: 0, next_time: Instant::now() }
+        let (next_time, max_length) = (Instant::now(), PACED_BATCH_LENGTH);
+        Self {
+            pacing,
+            mode,
+            write_count,
+            taken_count: 0,
+            next_time,
+            last_batch: (next_time, 0),
+            max_length,
+        }
     }
 
     /// Returns the next batch of `writes` and its mode, unless none is left.
@@ -77,7 +93,7 @@ impl<'a> Pacer<'a> {
         let is_urgent = self.mode == IoMode::Blocking || (self.pacing.is_urgent)();
         let max_length = if is_urgent { URGENT_BATCH_LENGTH } else { PACED_BATCH_LENGTH };
         let (mut batch, mut byte_count) = (Vec::with_capacity(max_length), 0);
-        while batch.len() < max_length
+        while batch.len() < max_length.min(self.max_length)
             && byte_count < BATCH_BYTES
             && let Some(write) = writes.next()
         {
@@ -88,6 +104,7 @@ impl<'a> Pacer<'a> {
             return None;
         }
         self.taken_count += batch.len();
+        self.last_batch = (Instant::now(), batch.len());
         let interval = (self.pacing.window / self.write_count as u32).min(MAX_WRITE_INTERVAL);
         self.next_time =
             if is_urgent { Instant::now() } else { self.next_time + interval * batch.len() as u32 };
@@ -97,7 +114,10 @@ impl<'a> Pacer<'a> {
     }
 
     /// Reports the last batch as written, and waits until the next is due.
-    pub async fn finish_batch(&self) {
+    pub async fn finish_batch(&mut self) {
+        let (start_time, length) = self.last_batch;
+        let speed_factor = MAX_BATCH_DURATION.div_duration_f64(start_time.elapsed());
+        self.max_length = MIN_BATCH_LENGTH.max((length as f64 * speed_factor) as usize);
         self.pacing.report_phase(Phase::Writing(self.taken_count as f64 / self.write_count as f64));
         if self.taken_count < self.write_count && Instant::now() < self.next_time {
             tokio::time::sleep_until(self.next_time).await;

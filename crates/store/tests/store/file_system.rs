@@ -1,7 +1,9 @@
 //! The store on a real file system, where checkpoints run concurrently with requests.
 
-use std::io::ErrorKind;
+use std::fs::File;
+use std::io::{ErrorKind, Write};
 use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -107,4 +109,37 @@ async fn truncation_frees_space_and_the_last_segment_fits() {
     running.checkpoint_all().await;
     assert!(running.store.get_usage().used_bytes < used_bytes - 2_900_000);
     content.verify_version(&share).unwrap();
+}
+
+struct MountGuard<'a>(&'a Path);
+
+impl Drop for MountGuard<'_> {
+    fn drop(&mut self) {
+        drop(Command::new("umount").arg("--lazy").arg(self.0).status());
+    }
+}
+
+#[tokio::test]
+async fn store_commits_and_restarts_on_a_full_btrfs() {
+    let directory = tempfile::tempdir().unwrap();
+    let script =
+        "truncate -s 128M image && mkfs.btrfs -q image && mkdir disk && mount -o loop image disk";
+    let status = Command::new("sh").args(["-c", script]).current_dir(&directory).status();
+    if !status.unwrap().success() {
+        return eprintln!("skipped: this user or kernel cannot mount btrfs");
+    }
+    let mount_point = directory.path().join("disk");
+    let (_guard, data_directory) = (MountGuard(&mount_point), mount_point.join("data"));
+    let mut running = open_store(&data_directory).await;
+    running.create_share(FILE_ID);
+    let mut filler = File::create(mount_point.join("filler")).unwrap();
+    for number in 0..3 {
+        while filler.write_all(&[1; 64 << 10]).is_ok() {}
+        while filler.write_all(&[1; 4096]).and_then(|()| filler.sync_all()).is_ok() {}
+        running.get_share().lock().set_control(vec![number].into()).unwrap();
+        running.sync_share(&running.get_share()).await;
+        running.kill_process().await;
+        running = open_store(&data_directory).await;
+        assert_eq!(running.get_share().lock().get_control()[..], [number]);
+    }
 }

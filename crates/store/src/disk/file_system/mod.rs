@@ -22,7 +22,7 @@ use engine::Engine;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use ring_driver::RingDriver;
-use rustix::fs::fstatvfs;
+use rustix::fs::{IFlags, fstatvfs, ioctl_getflags, ioctl_setflags};
 use sector_file::{FileRole, SectorFile};
 use tokio::task::JoinHandle;
 use truckee_format::Entropy;
@@ -61,6 +61,10 @@ impl FileSystemDisk {
             File::open(parent)?.sync_all()?;
         }
         let locked_directory = File::open(&root)?;
+        // Otherwise btrfs needs free space to overwrite the log. New files inherit the flag, and file
+        // systems that overwrite in place reject it.
+        _ = ioctl_getflags(&locked_directory)
+            .and_then(|flags| ioctl_setflags(&locked_directory, flags | IFlags::NOCOW));
         match locked_directory.try_lock() {
             Ok(()) => Ok(Self {
                 root,
