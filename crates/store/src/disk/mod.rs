@@ -142,7 +142,7 @@ pub(crate) fn write_ranges(file: &dyn DiskFile, writes: &[(u64, Bytes)]) -> io::
     writes.iter().try_for_each(|(offset, bytes)| file.write_at(*offset, bytes))
 }
 
-fn submit_job<T: Send + 'static>(
+pub(crate) fn submit_job<T: Send + 'static>(
     disk: &(impl Disk + ?Sized),
     job: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> BoxFuture<'static, io::Result<T>> {

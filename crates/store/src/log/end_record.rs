@@ -18,7 +18,9 @@ use tokio::time::sleep;
 use super::Log;
 use super::write_stamp::{WriteStamp, read_stamp_time};
 use crate::checksum::{decode_frame, encode_frame};
-use crate::disk::{Disk, DiskFile, SECTOR_BYTES, run_job, submit_cached_job};
+use crate::disk::{
+    Disk, DiskFile, PAGE_BYTES, SECTOR_BYTES, run_job, submit_cached_job, submit_job,
+};
 use crate::error::is_data_loss;
 use crate::reader::IoMode;
 use crate::{Result, StoreError};
@@ -111,7 +113,7 @@ impl EndRecord {
             let stamp = Mutex::new(WriteStamp::new(disk.clone(), &*file));
             let (written_offset, synced_offset, sync_requested) = Default::default();
             let record = Self { file, salt, stamp, written_offset, synced_offset, sync_requested };
-            record.write_offset(end_offset).map(|()| record)
+            record.write_offset(end_offset, None).map(|()| record)
         };
         if let RecordedEnd::Offset(offset) = recorded {
             let record = write_file(disk.open_file(RECORD_PATH)?)?;
@@ -121,7 +123,10 @@ impl EndRecord {
             return Ok(Some(record));
         }
         let create_record = || -> Result<Self> {
-            let record = write_file(disk.create_file(NEW_RECORD_PATH)?)?;
+            let file = disk.create_file(NEW_RECORD_PATH)?;
+            // btrfs stores a shorter file in its inode, and then needs free space to overwrite it.
+            file.resize_allocation(PAGE_BYTES as u64)?;
+            let record = write_file(file)?;
             record.sync_file()?;
             disk.rename_file(NEW_RECORD_PATH, RECORD_PATH)?;
             Ok(record)
@@ -138,8 +143,9 @@ impl EndRecord {
         Ok(record)
     }
 
-    fn write_offset(&self, end_offset: u64) -> io::Result<()> {
-        let stamp_nanoseconds = self.stamp.lock().refresh_stamp();
+    /// Without `recent_stamp`, it replaces the stamp, and so blocks.
+    fn write_offset(&self, end_offset: u64, recent_stamp: Option<u128>) -> io::Result<()> {
+        let stamp_nanoseconds = recent_stamp.unwrap_or_else(|| self.stamp.lock().refresh_stamp());
         let content = Content { salt: self.salt, end_offset, stamp_nanoseconds };
         self.file.write_at(0, &encode_frame(&content, 0))?;
         self.written_offset.store(end_offset, Ordering::Release);
@@ -160,16 +166,18 @@ impl EndRecord {
         end_offset: u64,
         mode: IoMode,
     ) -> io::Result<()> {
-        let record = self.clone();
+        let (record, recent_stamp) = (self.clone(), self.stamp.lock().get_recent_stamp());
+        let needs_sync =
+            end_offset > self.synced_offset.load(Ordering::Relaxed) + MAX_UNSYNCED_BYTES;
         let job = move || {
-            record.write_offset(end_offset)?;
-            if end_offset > record.synced_offset.load(Ordering::Relaxed) + MAX_UNSYNCED_BYTES {
-                return record.sync_file();
-            }
-            Ok(())
+            record.write_offset(end_offset, recent_stamp)?;
+            if needs_sync { record.sync_file() } else { Ok(()) }
         };
-        let result =
-            if mode == IoMode::Blocking { job() } else { submit_cached_job(disk, job).await };
+        let result = match mode {
+            IoMode::Blocking => job(),
+            _ if needs_sync || recent_stamp.is_none() => submit_job(disk, job).await,
+            _ => submit_cached_job(disk, job).await,
+        };
         self.sync_requested.notify_one();
         result
     }

@@ -33,7 +33,13 @@ impl WriteStamp {
         Self { disk: get_creation_nanoseconds(file).map(|_| disk), latest: None }
     }
 
-    /// Replaces a stamp that is older than `MAX_STAMP_AGE`. Returns its creation time in nanoseconds,
+    /// Returns the stamp's creation time in nanoseconds, unless it must be replaced.
+    pub fn get_recent_stamp(&self) -> Option<u128> {
+        let recent = self.latest.filter(|(time, _)| time.elapsed() < MAX_STAMP_AGE);
+        if self.disk.is_some() { recent.map(|(_, nanoseconds)| nanoseconds) } else { Some(0) }
+    }
+
+    /// Replaces the stamp. Returns its creation time in nanoseconds,
     /// or 0 after removing one that cannot be replaced, which a backup may have. Blocks.
     pub fn refresh_stamp(&mut self) -> u128 {
         let Some(disk) = &self.disk else { return 0 };
@@ -45,9 +51,7 @@ impl WriteStamp {
             drop(disk.remove_file(STAMP_PATH));
             0
         };
-        let recent = self.latest.filter(|(time, _)| time.elapsed() < MAX_STAMP_AGE);
-        let latest = recent
-            .unwrap_or_else(|| (Instant::now(), replace_stamp().unwrap_or_else(remove_stamp)));
+        let latest = (Instant::now(), replace_stamp().unwrap_or_else(remove_stamp));
         self.latest.insert(latest).1
     }
 }

@@ -1,6 +1,7 @@
 //! The production disk: a locked directory on a Linux file system.
 
 mod engine;
+mod inline_jobs;
 mod kernel;
 mod plain_file;
 mod ring_driver;
@@ -20,6 +21,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use engine::Engine;
 use futures::future::BoxFuture;
+use inline_jobs::InlineJobs;
 use parking_lot::Mutex;
 use ring_driver::RingDriver;
 use rustix::fs::{IFlags, fstatvfs, ioctl_getflags, ioctl_setflags};
@@ -45,6 +47,7 @@ pub struct FileSystemDisk {
     locked_directory: Arc<File>,
     space_sample: Mutex<Option<(Instant, DiskSpace)>>,
     engine: Arc<Engine>,
+    inline_jobs: InlineJobs,
     /// The inodes of the files that `lock_file` has locked.
     locked_inodes: Mutex<BTreeSet<u64>>,
 }
@@ -71,6 +74,7 @@ impl FileSystemDisk {
                 locked_directory: Arc::new(locked_directory),
                 space_sample: Mutex::default(),
                 engine: Engine::new(None),
+                inline_jobs: InlineJobs::default(),
                 locked_inodes: Mutex::default(),
             }),
             Err(TryLockError::Error(error)) => Err(error),
@@ -192,6 +196,13 @@ impl Disk for FileSystemDisk {
     fn run_blocking(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
         // A job that panics or is cancelled drops its result channel, which the caller reports.
         Box::pin(async move { drop(tokio::task::spawn_blocking(job).await) })
+    }
+
+    fn run_cached(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
+        match self.inline_jobs.try_run_job(job) {
+            Ok(()) => Box::pin(async {}),
+            Err(job) => self.run_blocking(job),
+        }
     }
 
     fn run_concurrently(&self, job_count: usize, job: &(dyn Fn(usize) + Sync)) {
