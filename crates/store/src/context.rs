@@ -68,6 +68,7 @@ pub(crate) struct Context {
     pub open_time: Instant,
     pub share_count: Counter,
     pub staging_count: Counter,
+    pub reader_pin_count: Counter,
     /// The disk space that checkpoints of logged records will need.
     pub reserved_bytes: Counter,
     /// The disk space that the next checkpoint needs for what it writes anew, apart from records.
@@ -133,6 +134,7 @@ impl Context {
             open_time: Instant::now(),
             share_count: Counter::default(),
             staging_count: Counter::default(),
+            reader_pin_count: Counter::default(),
             reserved_bytes: Counter::default(),
             rewrite_bytes: Counter::default(),
             accepted_rewrite_bytes: Counter::default(),

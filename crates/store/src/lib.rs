@@ -43,7 +43,7 @@ pub use log::{LOG_PATH, LogPosition, is_log_end_current};
 pub use migration::OLD_LOG_PATH;
 pub use options::{
     MAX_CONTROL_BYTES, MAX_HISTORIC_ROOT_COUNT, MAX_INLINE_BYTES, MAX_NODE_COUNT, MAX_PIN_COUNT,
-    MAX_READ_BYTES, MAX_READ_SEGMENTS, MAX_SHARE_STAGING_COUNT, StoreOptions,
+    MAX_READ_BYTES, MAX_READ_SEGMENTS, MAX_READER_PIN_COUNT, MAX_SHARE_STAGING_COUNT, StoreOptions,
 };
 pub use share::{RetainedState, Share, ShareGuard, StagingBase};
 pub use store::{Store, StoreUsage};

@@ -20,6 +20,8 @@ pub const MAX_NODE_COUNT: usize = 8192;
 pub const MAX_HISTORIC_ROOT_COUNT: usize = 4096;
 /// The most pins on one share.
 pub const MAX_PIN_COUNT: usize = 1024;
+/// The most readers' pins on one share.
+pub const MAX_READER_PIN_COUNT: usize = 32_768;
 /// The most stagings on one share.
 pub const MAX_SHARE_STAGING_COUNT: usize = 13;
 

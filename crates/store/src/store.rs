@@ -224,6 +224,7 @@ impl Store {
     /// needs no batch of the log. Durability never requires this.
     pub async fn prepare_shutdown(&self) -> Result<()> {
         let (context, request) = (self.get_context(), self.0.flush_count.charge_amount(1));
+        self.0.registry.list_active().iter().for_each(|share| share.lock().log_reader_pin());
         let position = context.log.get_last_position();
         let is_done =
             || context.is_checkpointed() || *self.0.checkpointed_position.lock() >= position;

@@ -85,6 +85,7 @@ impl Entry {
                 | Self::CreateStaging(..)
                 | Self::StageHash(..)
                 | Self::DiscardStaging(_)
+                | Self::Pin { .. }
                 | Self::Unpin(_)
                 | Self::OfferRetainedList(_)
                 | Self::SetRetainedSpace(_)

@@ -173,6 +173,7 @@ impl ShareGuard<'_> {
     /// the root was recorded, and the proposal could not be applied.
     pub fn record_root(&mut self, root: Arc<SignedRoot>) -> Result<()> {
         self.check_root(&root)?;
+        self.log_reader_pin();
         let entry = Entry::RecordRoot(root.clone());
         let offered = self.core.offered_hashes.take_if(|offered| offered.0 == root.proposal_digest);
         if let Some((_, hashes)) = offered {

@@ -5,6 +5,7 @@ mod guard;
 mod header;
 mod history;
 mod pins;
+mod reader_pins;
 mod reads;
 mod replay_prefetch;
 mod retained;
@@ -198,6 +199,7 @@ impl ShareGuard<'_> {
         let (now, retention) = (Instant::now(), self.share.context.options.retention);
         self.core.replaced_trees.retain(|_, tree| now < tree.replaced_time + retention);
         self.expire_pins(now, is_disk_full);
+        self.expire_reader_pins(now);
         self.expire_stagings(now);
         self.deactivate_if_idle(checkpointed_position);
     }
@@ -208,6 +210,7 @@ impl ShareGuard<'_> {
         if state.position <= checkpointed_position
             && state.stagings.is_empty()
             && state.pins.is_empty()
+            && self.core.reader_pins.is_empty()
             && self.core.replaced_trees.is_empty()
             && let Some(active_shares) = self.share.active_shares.upgrade()
         {

@@ -32,6 +32,8 @@ pub(super) struct PinLease {
     deadline: Instant,
     /// The share's count of replaced records when the pin was made.
     initial_replaced_count: u64,
+    /// Whether the pin was made before the store was opened.
+    is_restored: bool,
 }
 
 impl Core {
@@ -57,6 +59,7 @@ impl ShareGuard<'_> {
         let (ttl, pins) = (ttl.min(MAX_PIN_TTL), &self.core.state.pins);
         let lease = self.core.pin_leases.get(&pin_id);
         let mut initial_replaced_count = lease.map_or(0, |lease| lease.initial_replaced_count);
+        let mut is_restored = lease.is_none_or(|lease| lease.is_restored);
         if pins.get(&pin_id).is_none_or(|pin| pin.version != version) {
             if self.core.find_tree(version).is_none() {
                 let applied = self.get_applied_version();
@@ -66,9 +69,10 @@ impl ShareGuard<'_> {
                 return Err(StoreError::Busy("pins"));
             }
             self.submit_entry(Entry::Pin { pin_id, version, ttl_ms: ttl.as_millis() as u32 })?;
-            initial_replaced_count = self.core.replaced_record_count;
+            (initial_replaced_count, is_restored) = (self.core.replaced_record_count, false);
         }
-        let lease = PinLease { deadline: Instant::now() + ttl, initial_replaced_count };
+        let lease =
+            PinLease { deadline: Instant::now() + ttl, initial_replaced_count, is_restored };
         self.core.pin_leases.insert(pin_id, lease);
         Ok(())
     }
@@ -79,6 +83,13 @@ impl ShareGuard<'_> {
         if pin_id != PERMANENT_PIN_ID && self.core.state.pins.contains_key(&pin_id) {
             // Only a store that has stopped refuses the entry.
             drop(self.submit_entry(Entry::Unpin(pin_id)));
+        }
+    }
+
+    /// Like [`Self::unpin`], but a pin from before a restart keeps the time that the restart gave it.
+    pub(super) fn end_pin_renewal(&mut self, pin_id: u128) {
+        if self.core.pin_leases.remove(&pin_id).is_some_and(|lease| !lease.is_restored) {
+            self.unpin(pin_id);
         }
     }
 
@@ -116,6 +127,7 @@ impl ShareGuard<'_> {
             let lease = self.core.pin_leases.get(pin_id).copied().unwrap_or(PinLease {
                 deadline: context.open_time + Duration::from_millis(pin.ttl_ms.into()),
                 initial_replaced_count: 0,
+                is_restored: true,
             });
             let replaced_count = self.core.replaced_record_count - lease.initial_replaced_count;
             let cost_bytes = replaced_count.min(pin.tree.count_records()) * slot_bytes as u64;

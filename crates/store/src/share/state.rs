@@ -9,6 +9,7 @@ use truckee_format::{Blob, Hash, RetainedList, SignedProposal, SignedRoot, Stagi
 
 use super::history::HistoryBlocks;
 use super::pins::{Pin, PinLease};
+use super::reader_pins::ReaderPins;
 use super::retained::RetainedVersions;
 use super::retained_space::RetainedSpace;
 use super::staging::Staging;
@@ -152,6 +153,7 @@ pub(super) struct Core {
     pub staging_uses: BTreeMap<StagingId, (Instant, Charge)>,
     /// The pins that were made or renewed since the store was opened.
     pub pin_leases: BTreeMap<u128, PinLease>,
+    pub reader_pins: ReaderPins,
     /// The records that new versions have replaced since the share was loaded.
     pub replaced_record_count: u64,
     /// Whether the share is in the store's set of active shares.

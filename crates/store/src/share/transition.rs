@@ -377,6 +377,7 @@ impl ShareGuard<'_> {
 
     /// Validates `entry`, logs it and applies it.
     pub(crate) fn submit_entry(&mut self, entry: Entry) -> Result<()> {
+        self.log_reader_pin();
         let next = self.begin_live_transition(GroupHashes::Computed(Vec::new()));
         let next = self.prepare_transition(next, &entry)?;
         next.map_or(Ok(()), |next| self.commit_entry(entry, next, None))

@@ -14,6 +14,7 @@ mod log_end;
 mod migration;
 mod model;
 mod overwrites;
+mod reader_pins;
 mod retained;
 mod retained_damage;
 mod retained_full_disk;
