@@ -80,6 +80,15 @@ impl Disk for Fenced<dyn Disk> {
         self.process.guard_future(self.inner.submit_read(file, offset, length, priority)).boxed()
     }
 
+    fn submit_writes(
+        &self,
+        file: Arc<dyn DiskFile>,
+        writes: Vec<(u64, Bytes)>,
+        priority: IoPriority,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        self.inner.submit_writes(file, writes, priority)
+    }
+
     fn wait_for_write_capacity(&self, write_count: usize) -> BoxFuture<'static, ()> {
         self.inner.wait_for_write_capacity(write_count)
     }
