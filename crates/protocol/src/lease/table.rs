@@ -22,7 +22,7 @@ use crate::{
 
 /// The most leases on one file that a server records. This limit and the next two apply separately
 /// to holders with and without the file's key.
-pub const MAX_FILE_LEASES: usize = 4096;
+pub const MAX_FILE_LEASES: usize = 8192;
 /// The most leases of one credential that a server records.
 const MAX_CREDENTIAL_LEASES: usize = 65_536;
 /// The most leases that a server records.
