@@ -3,6 +3,7 @@
 mod commands;
 mod copy;
 mod directories;
+mod disk_cache;
 mod exit;
 mod local;
 mod log_queue;
@@ -62,8 +63,9 @@ fn main() -> ExitCode {
         Err(error) => return exit::report_usage(&error),
     };
     raise_open_file_limit();
-    use Command::{Http, Manager, Mount, Nbd, Server};
-    let is_service = matches!(command, Mount(_) | Nbd(_) | Http(_) | Server(_) | Manager(_));
+    use Command::{Cache, Http, Manager, Mount, Nbd, Server};
+    let is_service =
+        matches!(command, Mount(_) | Nbd(_) | Http(_) | Server(_) | Manager(_) | Cache(_));
     match logging::run_with_logging(options.log_format, is_service, || command.run(&options)) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => exit::report_error(&error),

@@ -18,6 +18,7 @@ use truckee_transport::Pool;
 use crate::cache::ReadCache;
 use crate::lease::{ClientIdentity, LeaseSlot};
 use crate::observer::ObserverCell;
+use crate::tiers::{CacheTiers, EditActivity};
 use crate::versions::{HistoryCache, VersionSettings, get_user_name};
 use crate::write::Writer;
 use crate::{Error, File, Operation, Result};
@@ -62,6 +63,7 @@ pub(crate) struct ClientState {
     pub(crate) observer: ObserverCell,
     files: Mutex<HandleCache<FileId, SharedFile>>,
     cache: Arc<ReadCache>,
+    pub(crate) tiers: Arc<CacheTiers>,
     asks_spare_share: Arc<AtomicBool>,
     /// The last answer of each server that a creation probed, and when it came.
     pub(crate) server_statuses: Mutex<BTreeMap<ServerId, (Instant, Option<ServerStatus>)>>,
@@ -88,6 +90,8 @@ pub(crate) struct SharedFile {
     pub(crate) snapshot: Option<Arc<Snapshot>>,
     pub(crate) uses_read_leases: bool,
     pub(crate) cache: Arc<ReadCache>,
+    pub(crate) tiers: Arc<CacheTiers>,
+    pub(crate) edit_activity: Mutex<EditActivity>,
     pub(crate) asks_spare_share: Arc<AtomicBool>,
 }
 
@@ -136,6 +140,7 @@ impl Client {
         pool.exclude_pauses_from(options.timeout);
         let (observer, cache, server_statuses) = Default::default();
         Self(Arc::new(ClientState {
+            tiers: Arc::new(CacheTiers::new(&pool)),
             pool,
             entropy,
             options,
@@ -165,6 +170,7 @@ impl Client {
         let state = Arc::get_mut(&mut client.0).expect("the client has no clone yet");
         (state.snapshot, state.cache, state.observer) =
             (Some((Arc::new(snapshot), live_client)), cache.clone(), observer.clone());
+        state.tiers = self.0.tiers.clone();
         client
     }
 
@@ -265,6 +271,8 @@ impl Client {
             snapshot: self.0.snapshot.as_ref().map(|(snapshot, _)| snapshot.clone()),
             uses_read_leases: self.0.uses_read_leases.load(Ordering::Relaxed),
             cache: self.0.cache.clone(),
+            tiers: self.0.tiers.clone(),
+            edit_activity: Mutex::default(),
             asks_spare_share: self.0.asks_spare_share.clone(),
         };
         cache.insert_value(file_id, Arc::new(shared))

@@ -55,6 +55,7 @@ mod server_status;
 mod server_time;
 mod snapshots;
 mod stream;
+mod tiers;
 mod tree_level;
 mod versions;
 mod write;
@@ -75,6 +76,7 @@ pub use read::{MAX_READ_BYTES, PinnedReader, ReadResult, VersionView};
 pub use salvage::{SalvagedChunk, SalvagedVersion};
 pub use server_time::{Clock, GridClock};
 pub use stream::{MAX_UNSTAGED_BYTES, StreamPosition};
+pub use tiers::MIN_CACHED_BYTES;
 pub use tree_level::TreeLevel;
 pub use truckee_format::{
     Capability, Encoding, FileId, MAX_FILE_BYTES, MAX_METADATA_BYTES, ShareIndex, Version,

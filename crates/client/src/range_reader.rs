@@ -43,7 +43,7 @@ pub(crate) struct RangeReader<'a> {
 }
 
 impl RangeReader<'_> {
-    fn build_collector(
+    pub(crate) fn build_collector(
         &self,
         source: &TreeSource,
         range: SegmentRange,

@@ -111,8 +111,13 @@ impl File {
         let (remote, encoding) = (&self.shared.remote, self.get_encoding());
         let requested = clip_range(offset, length, MAX_FILE_BYTES);
         let segments = encoding.locate_bytes(requested.start, requested.end);
-        let first_chunk = segments.split_into_chunks(get_max_range_segments(&encoding)).next();
+        let mut first_chunk = segments.split_into_chunks(get_max_range_segments(&encoding)).next();
         let known_root = remote.get_highest_root();
+        if let Some((root, chunk)) = known_root.as_ref().zip(first_chunk)
+            && self.expects_cached_range(root, chunk).await
+        {
+            first_chunk = None;
+        }
         let build_query = |chunk| {
             self.shared.cache.build_query(known_root.as_ref().map(|root| &root.content), chunk)
         };
@@ -139,6 +144,7 @@ impl File {
                 let chunk = collector.get_range();
                 let reader = self.get_range_reader()?;
                 let plaintext = reader.complete_plaintext(&source, &mut collector, cached).await?;
+                self.store_collected_range(&source, &collector);
                 let mut leaves = collector.get_proof().into_iter().flat_map(|(leaves, _)| leaves);
                 has_decrypted = !collector.is_cached() && leaves.any(|leaf| !leaf.is_hole());
                 first = self.slice_chunk(chunk, &plaintext, &bytes);
@@ -271,7 +277,7 @@ impl File {
         bytes: Range<u64>,
     ) -> Result<Bytes> {
         let timer = self.shared.observer.start_timer();
-        let plaintext = self.get_range_reader()?.fetch_plaintext(&source, chunk).await;
+        let plaintext = self.read_through_tiers(&source, chunk).await;
         let plaintext = timer.record_result(Operation::ReadChunk, plaintext);
         if plaintext.is_err()
             && self.shared.remote.get_highest_root().is_some_and(|root| root.deleted)

@@ -101,6 +101,7 @@ impl Authority {
             credential,
             roster_path,
             read_leases: false,
+            site_caches: Vec::new(),
         }
     }
 }

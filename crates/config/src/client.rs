@@ -12,7 +12,7 @@ use truckee_transport::{Pool, PoolOptions, TlsNetwork};
 use crate::atomic_write::FileKind;
 use crate::file::{PrivateKey, Text, read_toml, relativize_path, resolve_path, write_toml};
 use crate::values::check_path;
-use crate::{ConfigError, load_roster, open_roster};
+use crate::{ConfigError, SiteCacheEntry, load_roster, open_roster};
 
 /// Keeps the credential well within the transport's limit for a hello.
 const MAX_NAME_BYTES: usize = 256;
@@ -25,6 +25,8 @@ struct ClientFile {
     roster: PathBuf,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     read_leases: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    site_caches: Vec<SiteCacheEntry>,
     credential: CredentialTable,
 }
 
@@ -65,6 +67,8 @@ pub struct ClientConfig {
     pub roster_path: PathBuf,
     /// Whether reads of bytes use cache leases.
     pub read_leases: bool,
+    /// The site caches through which the client reads.
+    pub site_caches: Vec<SiteCacheEntry>,
 }
 
 impl ClientConfig {
@@ -88,6 +92,7 @@ impl ClientConfig {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let file: ClientFile = read_toml(path)?;
         check_path("roster", &file.roster)
+            .and_then(|()| SiteCacheEntry::check_entries(&file.site_caches))
             .map_err(|cause| ConfigError::from_invalid(path, cause))?;
         let CredentialTable { name, role, key, signature } = file.credential;
         let config = Self {
@@ -96,6 +101,7 @@ impl ClientConfig {
             credential: Signed::from_parts(Credential { key: key.0, role, name }, signature.0),
             roster_path: resolve_path(path, &file.roster)?,
             read_leases: file.read_leases,
+            site_caches: file.site_caches,
         };
         config.check_credential(path).map(|()| config)
     }
@@ -110,6 +116,7 @@ impl ClientConfig {
             private_key: PrivateKey(self.private_key.clone()),
             roster: relativize_path(path, &self.roster_path)?,
             read_leases: self.read_leases,
+            site_caches: self.site_caches.clone(),
             credential: CredentialTable { name, role, key: Text(key), signature },
         };
         write_toml(path, "Truckee client. Keep this file secret.", &file, FileKind::Secret)
@@ -139,6 +146,8 @@ impl ClientConfig {
     pub fn connect_pool(&self) -> Result<Pool, ConfigError> {
         let roster = open_roster(&self.roster_path, self.authority)?;
         let network = Arc::new(TlsNetwork::new(self.private_key.clone()));
-        Ok(Pool::new(network, Some(self.credential.clone()), roster, PoolOptions::default()))
+        let site_caches = self.site_caches.iter().map(SiteCacheEntry::to_server_entry).collect();
+        let options = PoolOptions { site_caches, ..PoolOptions::default() };
+        Ok(Pool::new(network, Some(self.credential.clone()), roster, options))
     }
 }

@@ -11,6 +11,7 @@ mod file;
 mod grid;
 mod roster;
 mod server;
+mod site_cache;
 mod values;
 
 pub use atomic_write::{create_secret_file, replace_public_file};
@@ -21,4 +22,5 @@ pub use error::ConfigError;
 pub use grid::{GridDirectory, HostDisk, ServerSpec, ServerTemplate, create_grid};
 pub use roster::{load_roster, open_roster, save_roster, save_roster_if_newer};
 pub use server::{DEFAULT_LOG_BYTES, MaintenanceConfig, ServerConfig};
+pub use site_cache::{MAX_SITE_CACHE_COUNT, MIN_DISK_CACHE_BYTES, SiteCacheConfig, SiteCacheEntry};
 pub use values::{check_duration_text, check_size_text};

@@ -74,6 +74,12 @@ impl SegmentRange {
         (self.start.count_ones() + (SEGMENT_LIMIT - self.end).count_ones()) as usize
     }
 
+    /// Splits the range before each segment whose index is a multiple of `alignment`.
+    pub fn split_at_multiples(self, alignment: u64) -> impl Iterator<Item = Self> {
+        let aligned = Self { start: self.start - self.start % alignment, end: self.end };
+        aligned.split_into_chunks(alignment).filter_map(move |chunk| chunk.intersect(self))
+    }
+
     /// Splits the range into pieces of at most `max_count` segments.
     pub fn split_into_chunks(self, max_count: u64) -> impl Iterator<Item = Self> {
         (self.start..self.end)

@@ -16,6 +16,13 @@ pub enum Role {
     HistoryClient,
 }
 
+impl Role {
+    /// Returns whether the role may read retained versions without the file's key.
+    pub fn may_read_history(self) -> bool {
+        self != Self::Client
+    }
+}
+
 /// Admits the holder of one key to the grid.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Credential {

@@ -26,6 +26,7 @@ mod placement;
 mod position;
 mod priority;
 mod probe_padding;
+mod proven_range;
 mod quorums;
 mod refusal;
 mod register;
@@ -72,6 +73,7 @@ pub use position::{
 };
 pub use priority::Priority;
 pub use probe_padding::{PROBE_PADDING_BYTES, ProbePadding};
+pub use proven_range::{CacheRequest, DecodableRun, ProvenRange};
 pub use quorums::{CatalogQuorums, QuorumError, Quorums, ShareSet, count_rack_sizes};
 pub use refusal::Refusal;
 pub use register::{

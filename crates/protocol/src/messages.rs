@@ -296,6 +296,8 @@ pub enum FileRequest {
     PublishFinality(Arc<Signed<crate::FinalVersion>>),
     /// Reaches another writer of the file. Needs the file's key.
     Relay(RelayRequest),
+    /// Asks a site cache for [`Reply::ProvenRange`]. A server refuses it.
+    ReadThroughCache(Box<crate::CacheRequest>),
 }
 
 /// One step in the life of a staging.
@@ -429,6 +431,8 @@ pub enum Reply {
         /// Whether the caller is the committer, so that its message was not forwarded.
         is_committer: bool,
     },
+    /// A site cache's range.
+    ProvenRange(Box<crate::ProvenRange>),
 }
 
 /// The hashes that turn a parent's tree root into that of its child.

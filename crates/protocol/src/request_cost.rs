@@ -85,6 +85,7 @@ impl FileRequest {
             | Self::GetRetainedRoot(_)
             | Self::ListUploads
             | Self::Relay(_)
+            | Self::ReadThroughCache(_)
             | Self::Lease { .. } => DiskAccess::None,
             // A request that waits for a root must not hold a turn at the disk meanwhile.
             Self::ReadHead(request)
@@ -139,6 +140,8 @@ impl FileRequest {
             Self::ReadRange { range, .. } => estimate_range_bytes(range),
             Self::ReadHead(request) => request.range.as_ref().map_or(0, estimate_range_bytes),
             Self::GetNodes { nodes, .. } => estimate_hash_bytes(nodes.len()),
+            // Over half of k records, since estimates may fill only half of the memory for replies.
+            Self::ReadThroughCache(request) => estimate_range_bytes(&request.range) / 4 * 5,
             Self::GetVotes(_) => ROOT_ESTIMATE_BYTES,
             Self::GetRoots { count, .. } => {
                 MAX_ROOT_COUNT.min(*count) as usize * ROOT_ESTIMATE_BYTES

@@ -1,25 +1,15 @@
 //! Verifies shares' answers for a range until each segment has k sound records.
 
 use bytes::Bytes;
-use truckee_format::{Encoding, Hash, RangeData, SegmentRange, ShareIndex, compute_source_hashes};
-use truckee_protocol::{Omissions, ShareSet};
+use truckee_format::{
+    Blob, Encoding, Hash, RangeData, SegmentRange, ShareIndex, compute_source_hashes,
+};
+use truckee_protocol::{DecodableRun, Omissions, ProvenRange, ShareSet};
 
 use crate::RangeQuery;
 
-/// Consecutive segments and the verified records of k shares.
-#[derive(Clone, Debug)]
-pub struct VerifiedRun {
-    /// The segments. None of them is a hole.
-    pub segments: SegmentRange,
-    records: Vec<(ShareIndex, Bytes)>,
-}
-
-impl VerifiedRun {
-    /// Returns the records in the form that the codec takes.
-    pub fn get_sources(&self) -> Vec<(ShareIndex, &[u8])> {
-        self.records.iter().map(|(index, records)| (*index, &records[..])).collect()
-    }
-}
+/// A run whose records are verified.
+pub type VerifiedRun = DecodableRun;
 
 /// The verified contents of a range: ascending runs, with holes between them.
 pub type VerifiedRange = Vec<VerifiedRun>;
@@ -46,6 +36,8 @@ pub struct RangeCollector {
     siblings: Vec<Hash>,
     unchecked: Vec<(ShareIndex, RangeData)>,
     sources: Vec<Source>,
+    /// The result, if the caller has supplied it.
+    supplied_runs: Option<VerifiedRange>,
     is_cached: bool,
     missing_count: usize,
     complete_shares: ShareSet,
@@ -80,6 +72,7 @@ impl RangeCollector {
             leaves: None,
             unchecked: Vec::new(),
             sources: Vec::new(),
+            supplied_runs: None,
             missing_count: encoding.needed_shares(),
             complete_shares: ShareSet::default(),
             corrupt_shares: ShareSet::default(),
@@ -240,8 +233,24 @@ impl RangeCollector {
         })
     }
 
+    /// Completes the range with `proven`, which the caller has verified against the tree.
+    pub fn set_verified_range(&mut self, proven: ProvenRange) {
+        (self.leaves, self.siblings) = (Some(proven.leaves), proven.siblings);
+        (self.supplied_runs, self.missing_count) = (Some(proven.runs), 0);
+    }
+
+    /// Like [`Self::build_result`], with the proof. It is also `None` if that may be another tree's.
+    pub fn build_proven_range(&self) -> Option<ProvenRange> {
+        let runs = self.build_result().filter(|_| self.equivalent_trees.is_empty())?;
+        let (leaves, siblings) = (self.leaves.clone()?, self.siblings.clone());
+        Some(ProvenRange { range: self.query.range, leaves, siblings, runs })
+    }
+
     /// Returns the verified records, or `None` while shares are missing or if the range is cached.
     pub fn build_result(&self) -> Option<VerifiedRange> {
+        if self.supplied_runs.is_some() {
+            return self.supplied_runs.clone();
+        }
         let leaves = self.leaves.as_ref().filter(|_| self.missing_count == 0)?;
         let record_bytes = self.encoding.record_bytes();
         let mut runs = Vec::new();
@@ -261,9 +270,11 @@ impl RangeCollector {
                 let source = &self.sources[*source];
                 (
                     source.index,
-                    source
-                        .records
-                        .slice(position * record_bytes..(position + length) * record_bytes),
+                    Blob(
+                        source
+                            .records
+                            .slice(position * record_bytes..(position + length) * record_bytes),
+                    ),
                 )
             };
             let start = self.query.range.start + offset as u64;

@@ -10,7 +10,8 @@ use truckee_format::{
     View, list_siblings,
 };
 use truckee_protocol::{
-    FileRequest, Refusal, Reply, ShareSet, SignedPlacement, TreeProof, get_root_version,
+    FileRequest, ProvenRange, Refusal, Reply, ShareSet, SignedPlacement, TreeProof,
+    get_root_version,
 };
 use truckee_transport::{Direction, Lane, WindowPermit};
 
@@ -272,9 +273,18 @@ impl RemoteFile {
         source: &TreeSource,
         range: SegmentRange,
     ) -> Result<VerifiedRange, FetchError> {
+        Ok(self.fetch_proven_range(source, range).await?.runs)
+    }
+
+    /// Like [`Self::fetch_range`], with the range's proof.
+    pub async fn fetch_proven_range(
+        &self,
+        source: &TreeSource,
+        range: SegmentRange,
+    ) -> Result<ProvenRange, FetchError> {
         let mut collector = RangeCollector::new(self.get_encoding(), range, source.tree_root);
         self.complete_range(source, &mut collector).await?;
-        Ok(collector.build_result().expect("no share is missing"))
+        Ok(collector.build_proven_range().expect("no share is missing"))
     }
 
     /// Waits until the link has room for the records of `range`.

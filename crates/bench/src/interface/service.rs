@@ -136,6 +136,8 @@ impl Services {
         fs::write(&path, capability.expose_text())
             .with_context(|| format!("cannot write {}", path.display()))?;
         let mut command = Command::new(&template.program);
+        // An earlier run's disk cache would change the result.
+        command.env("XDG_CACHE_HOME", self.private_directory.path());
         command.arg(subcommand).args(&template.arguments).arg(format!("@{}", path.display()));
         command.stdin(Stdio::null()).stdout(Stdio::null());
         Ok(command)

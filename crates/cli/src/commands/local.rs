@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::builder::RangedU64ValueParser;
 use serde_json::json;
-use truckee_config::{ClientConfig, ServerTemplate};
+use truckee_config::{ClientConfig, MAX_SITE_CACHE_COUNT, ServerTemplate};
 
 use super::admin::print_rack_report;
 use crate::exit::UsageError;
@@ -72,6 +72,10 @@ struct UpArguments {
     /// Does not start the manager
     #[arg(long)]
     no_manager: bool,
+    /// The number of site caches, which DIR/client.toml then names. Later runs keep them
+    #[arg(long, value_name = "COUNT")]
+    #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(..=MAX_SITE_CACHE_COUNT as u64))]
+    site_caches: Option<usize>,
 }
 
 fn build_count_parser() -> RangedU64ValueParser<usize> {
@@ -116,6 +120,10 @@ impl UpArguments {
             grid.set_capacity(capacity_bytes)?;
         }
         run_future(Threading::Single, grid.start_servers())?;
+        if let Some(cache_count) = self.site_caches {
+            grid.add_site_caches(cache_count)?;
+        }
+        run_future(Threading::Single, grid.start_site_caches())?;
         if let Some(repair_delay) = self.repair_delay {
             grid.set_repair_delay(repair_delay)?;
         }
@@ -151,10 +159,10 @@ fn print_status(directory: &Path, is_json: bool) -> Result<()> {
     let grid = LocalGrid::open(directory)?;
     let statuses = grid.list_servers()?.into_iter().map(|entry| grid.get_server_status(entry));
     let servers = statuses.collect::<Result<Vec<_>>>()?;
-    let manager = grid.get_manager_status()?;
+    let (manager, site_caches) = (grid.get_manager_status()?, grid.list_site_cache_statuses()?);
     if is_json {
         return print_json(
-            &json!({ "servers": serde_json::to_value(servers)?, "managers": [manager] }),
+            &json!({ "servers": serde_json::to_value(servers)?, "managers": [manager], "site_caches": site_caches }),
         );
     }
     let format_pid = |pid: Option<i32>| pid.map_or("stopped".into(), |pid| pid.to_string());
@@ -162,6 +170,9 @@ fn print_status(directory: &Path, is_json: bool) -> Result<()> {
         |ServerStatus { id, rack, address, pid, .. }| [id, rack, address, format_pid(pid)];
     let address = manager.address.map_or("-".into(), |address| address.to_string());
     let manager_row = ["manager".into(), "-".into(), address, format_pid(manager.pid)];
-    let rows = servers.into_iter().map(build_row).chain([manager_row]);
+    let cache_rows = site_caches
+        .into_iter()
+        .map(|cache| [cache.id, "-".into(), cache.address.to_string(), format_pid(cache.pid)]);
+    let rows = servers.into_iter().map(build_row).chain([manager_row]).chain(cache_rows);
     print_table(["SERVER", "RACK", "ADDRESS", "PID"], rows)
 }

@@ -4,6 +4,7 @@
 mod admin;
 mod alias;
 mod bench;
+mod cache;
 mod cap;
 mod check;
 mod completions;
@@ -24,6 +25,7 @@ mod mkdir;
 mod mount;
 mod mv;
 mod nbd;
+mod prefetch;
 mod put;
 mod read;
 mod recover;
@@ -90,6 +92,7 @@ register_commands! {
     Du => du,
     Trash => trash,
     Mount => mount,
+    Prefetch => prefetch,
     Recover => recover,
     Nbd => nbd,
     Http => http,
@@ -97,6 +100,7 @@ register_commands! {
     Status => status,
     Server => server,
     Manager => manager,
+    Cache => cache,
     Admin => admin,
     Completions => completions,
     ManPages => man_pages,

@@ -8,6 +8,7 @@ use truckee_directory::Directories;
 use truckee_mount::{Mount, MountOptions};
 
 use crate::directories::TrashOptions;
+use crate::disk_cache::DiskCacheOptions;
 use crate::metrics::MetricsOptions;
 use crate::options::GlobalOptions;
 use crate::read_leases::ReadLeaseOptions;
@@ -53,6 +54,8 @@ pub struct Arguments {
     trash: TrashOptions,
     #[command(flatten)]
     metrics: MetricsOptions,
+    #[command(flatten)]
+    cache: DiskCacheOptions,
 }
 
 impl Arguments {
@@ -71,6 +74,7 @@ impl Arguments {
             let (client, shutdown) = (connect_client(options)?, listen_for_shutdown()?);
             let client = self.read_leases.configure_client(client);
             self.metrics.start_listener(&client).await?;
+            let cache_flush = self.cache.attach_cache(&client, Some(&self.mount_point))?;
             let mut settings = self.trash.apply_retention(&client);
             settings.busy_timeout = self.busy_timeout.unwrap_or(settings.busy_timeout);
             let directories = Directories::new(self.snapshot.open_client(&client).await?, settings);
@@ -81,7 +85,7 @@ impl Arguments {
                 tokio::spawn(root.get_root().run_trash_collector());
             }
             let result = mount.serve_until(shutdown).await;
-            client.flush_requests().await;
+            tokio::join!(client.flush_requests(), cache_flush);
             Ok(result?)
         })
     }

@@ -10,6 +10,7 @@ use truckee_listener::bind_listeners;
 use truckee_nbd::{Export, ExportOptions, ListenAddress, Listener};
 
 use crate::directories::TrashOptions;
+use crate::disk_cache::DiskCacheOptions;
 use crate::metrics::MetricsOptions;
 use crate::options::{GlobalOptions, VersionOptions};
 use crate::output::print_message;
@@ -55,6 +56,8 @@ pub struct Arguments {
     trash: TrashOptions,
     #[command(flatten)]
     metrics: MetricsOptions,
+    #[command(flatten)]
+    cache: DiskCacheOptions,
 }
 
 fn parse_user(text: &str) -> Result<u32> {
@@ -81,6 +84,7 @@ impl Arguments {
             let client = self.read_leases.configure_client(connect_client(options)?);
             client.get_pool().set_bulk_runtime(transfer_runtime.handle().clone());
             self.metrics.start_listener(&client).await?;
+            let cache_flush = self.cache.attach_cache(&client, None)?;
             self.trash.apply_retention(&client);
             let file =
                 open_target(&self.snapshot.open_client(&client).await?, &self.target).await?;
@@ -114,7 +118,7 @@ impl Arguments {
             let (uri, size) = (listener.get_uri()?, format_size(info.size));
             print_message(format_args!("listening on {uri} ({size}, {access})"));
             listener.serve_export(export, async { _ = shutdown.await }).await;
-            client.flush_requests().await;
+            tokio::join!(client.flush_requests(), cache_flush);
             Ok(())
         })
     }

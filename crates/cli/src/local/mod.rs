@@ -3,6 +3,7 @@
 mod manager;
 mod ports;
 mod process;
+mod site_caches;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -157,6 +158,7 @@ impl LocalGrid {
         let entries = fs::read_dir(&servers_directory)
             .with_context(|| format!("cannot list {}", servers_directory.display()))?;
         let mut daemons = vec![self.get_manager_daemon()];
+        daemons.extend(self.list_site_cache_daemons());
         for entry in entries {
             let entry = entry?;
             if entry.path().is_dir() {

@@ -23,6 +23,8 @@ pub fn build_command(arguments: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_truckee"));
     command.args(arguments).env_remove("TRUCKEE_CONFIG").env_remove("TRUCKEE_LOG");
     command.env_remove("TRUCKEE_TIMEOUT");
+    command.env_remove("TRUCKEE_CACHE_SIZE").env_remove("TRUCKEE_CACHE_DIRECTORY");
+    command.env("XDG_CACHE_HOME", concat!(env!("CARGO_TARGET_TMPDIR"), "/user-cache"));
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     command
 }
@@ -151,6 +153,7 @@ impl Grid {
         command
             .current_dir(self.get_directory())
             .env("XDG_CONFIG_HOME", self.get_path("user-config"))
+            .env("XDG_CACHE_HOME", self.get_path("user-cache"))
             .env("XDG_CACHE_HOME", self.get_path("user-cache"))
             .env_remove("TRUCKEE_TRASH_RETENTION")
             .env("TRUCKEE_CONFIG", self.get_path("client.toml"));

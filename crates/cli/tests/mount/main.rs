@@ -11,6 +11,7 @@ mod caching;
 mod callers;
 mod capacity;
 mod conflicts;
+mod disk_cache;
 mod environments;
 mod exits;
 mod extended_attributes;

@@ -49,6 +49,7 @@ pub(crate) struct RequestHandler(pub(crate) Arc<Server>);
 
 fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusal> {
     let is_permitted = match request {
+        FileRequest::ReadThroughCache(_) => false,
         FileRequest::Recover(_) => caller.role == Role::Server,
         FileRequest::Create { .. }
         | FileRequest::Confirm(_)
@@ -341,6 +342,7 @@ impl Server {
             FileRequest::ReportFork(roots) => {
                 share.receive_fork(&roots).map(|()| Reply::Done.into())
             }
+            FileRequest::ReadThroughCache(_) => Err(Refusal::Forbidden),
             FileRequest::ListUploads => {
                 // Other requests lock the uploads before a share.
                 drop(share);

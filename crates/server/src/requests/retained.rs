@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use truckee_format::{RetainedList, SignedRoot, StagingId, Version, View};
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{Refusal, Reply, Role};
+use truckee_protocol::{Refusal, Reply};
 use truckee_store::{RetainedState, StagingBase, StoreError};
 use truckee_transport::Caller;
 
@@ -22,7 +22,7 @@ impl LockedShare<'_> {
             View::Retained(version) if version >= self.store.get_applied_version() => {
                 Ok(View::Version(version))
             }
-            View::Retained(_) if !caller.is_writer && caller.role == Role::Client => {
+            View::Retained(_) if !caller.is_writer && !caller.role.may_read_history() => {
                 Err(Refusal::Forbidden)
             }
             view => Ok(view),

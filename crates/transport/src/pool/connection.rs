@@ -51,7 +51,7 @@ fn convert_connect_error(error: std::io::Error) -> CallError {
 async fn connect_peer(peer: &Peer) -> Result<OpenChannel, CallError> {
     let shared = &peer.shared;
     let roster = shared.roster.get();
-    let entry = roster.get_live_server(&peer.id).ok_or(CallError::RevokedServer)?;
+    let entry = shared.find_entry(&roster, peer.id).ok_or(CallError::RevokedServer)?;
     // The resolver's failover to a second name server takes longer than `connect_timeout`.
     shared.network.resolve_address(&entry.address).await.map_err(convert_connect_error)?;
     let opened = timeout(shared.options.connect_timeout, open_channel(peer, entry)).await;

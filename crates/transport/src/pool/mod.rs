@@ -29,7 +29,9 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use truckee_format::SigningKey;
-use truckee_protocol::{BootTime, Request, Response, ServerId, SignedCredential, VerifiedRoster};
+use truckee_protocol::{
+    BootTime, Request, Response, ServerEntry, ServerId, SignedCredential, VerifiedRoster,
+};
 
 use crate::wire::measure_bytes;
 use crate::{Network, RosterCell};
@@ -66,6 +68,8 @@ pub struct PoolOptions {
     pub max_queued_bytes: usize,
     /// The most requests without a response.
     pub max_outstanding_requests: usize,
+    /// The site caches, which the pool calls like the roster's servers.
+    pub site_caches: Vec<ServerEntry>,
 }
 
 impl Default for PoolOptions {
@@ -78,6 +82,7 @@ impl Default for PoolOptions {
             idle_timeout: Duration::from_secs(180),
             max_queued_bytes: 16 << 20,
             max_outstanding_requests: 16384,
+            site_caches: Vec::new(),
         }
     }
 }
@@ -116,6 +121,18 @@ struct Shared {
 }
 
 impl Shared {
+    /// Returns the live server or the unrevoked site cache with the key `id`.
+    fn find_entry<'a>(
+        &'a self,
+        roster: &'a VerifiedRoster,
+        id: ServerId,
+    ) -> Option<&'a ServerEntry> {
+        let mut caches = self.options.site_caches.iter();
+        roster
+            .get_live_server(&id)
+            .or_else(|| caches.find(|it| it.id == id && !roster.is_revoked(&id.0)))
+    }
+
     fn get_runtime(&self, lane: Lane) -> Handle {
         let runtime =
             self.runtimes.get().map(|runtimes| &runtimes[usize::from(lane == Lane::Bulk)]);
@@ -204,6 +221,11 @@ impl Pool {
     /// Returns the snapshot catalog that the pool reads and updates.
     pub fn get_catalog_cell(&self) -> &crate::CatalogCell {
         self.0.shared.roster.get_catalog_cell()
+    }
+
+    /// Returns the site caches of the pool's options.
+    pub fn list_site_caches(&self) -> &[ServerEntry] {
+        &self.0.shared.options.site_caches
     }
 
     /// Returns the credential that the pool presents to servers.
@@ -347,7 +369,7 @@ impl Pool {
         if let Some(peer) = self.0.by_id.read().get(&server) {
             return Some(peer.clone());
         }
-        self.get_roster().get_live_server(&server)?;
+        self.0.shared.find_entry(&self.get_roster(), server)?;
         let create_peer = || Arc::new(Peer::new(server, self.0.shared.clone()));
         Some(self.0.by_id.write().entry(server).or_insert_with(create_peer).clone())
     }

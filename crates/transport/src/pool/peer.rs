@@ -152,7 +152,7 @@ impl Peer {
     pub(super) fn check_roster(&self, state: &mut PeerState) -> Result<(), CallError> {
         if state.live_serial != Some(self.shared.roster.get_serial()) {
             let roster = self.shared.roster.get();
-            roster.get_live_server(&self.id).ok_or(CallError::RevokedServer)?;
+            self.shared.find_entry(&roster, self.id).ok_or(CallError::RevokedServer)?;
             state.live_serial = Some(roster.serial);
         }
         Ok(())

@@ -63,6 +63,7 @@ impl Quota {
 pub struct ServeBudget(Arc<Shared>);
 
 struct Shared {
+    scale: usize,
     quota: Quota,
     accounts: Mutex<BTreeMap<PublicKey, Weak<Account>>>,
     unadmitted_roster_permit: Semaphore,
@@ -71,16 +72,22 @@ struct Shared {
 
 impl Default for ServeBudget {
     fn default() -> Self {
+        Self::with_scale(1)
+    }
+}
+
+impl ServeBudget {
+    /// Returns `scale` times a server's budget.
+    pub fn with_scale(scale: usize) -> Self {
         Self(Arc::new(Shared {
-            quota: Quota::new(SERVER_BYTES_PER_DIRECTION),
+            scale,
+            quota: Quota::new(scale * SERVER_BYTES_PER_DIRECTION),
             accounts: Mutex::default(),
             unadmitted_roster_permit: Semaphore::new(1),
             tick_grid: TickGrid::default(),
         }))
     }
-}
 
-impl ServeBudget {
     /// Returns the bytes that are charged for frames being received and for unsent replies.
     pub fn get_used_bytes(&self) -> usize {
         let quota = &self.0.quota;
@@ -97,7 +104,7 @@ impl ServeBudget {
     pub(super) fn open_account(&self, key: PublicKey) -> ConnectionBudget {
         let mut accounts = self.0.accounts.lock();
         let account = accounts.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let quota = Quota::new(CALLER_BYTES_PER_DIRECTION);
+            let quota = Quota::new(self.0.scale * CALLER_BYTES_PER_DIRECTION);
             let account = Arc::new(Account { key, quota, server: self.0.clone() });
             accounts.insert(key, Arc::downgrade(&account));
             account

@@ -72,6 +72,7 @@ pub struct TlsListener {
     listener: TcpListener,
     local_address: SocketAddr,
     config: Arc<ServerConfig>,
+    budget: ServeBudget,
 }
 
 impl TlsListener {
@@ -80,7 +81,17 @@ impl TlsListener {
         let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
         let listener = bind_service_listener(address)?;
         let local_address = listener.local_addr()?;
-        Ok(Self { listener, local_address, config: create_server_config(&key) })
+        Ok(Self {
+            listener,
+            local_address,
+            config: create_server_config(&key),
+            budget: ServeBudget::default(),
+        })
+    }
+
+    /// Replaces the default memory limits.
+    pub fn with_budget(self, budget: ServeBudget) -> Self {
+        Self { budget, ..self }
     }
 
     /// Returns the bound address.
@@ -100,7 +111,7 @@ impl TlsListener {
         handler: Arc<dyn Handler>,
         adapt_link: impl Fn(Link) -> Link + Clone + Send + 'static,
     ) {
-        let (listeners, budget) = ([self.listener], ServeBudget::default());
+        let (listeners, budget) = ([self.listener], self.budget);
         let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
         let mut connections = JoinSet::new();
         let mut next_warning_time = Instant::now();
