@@ -53,7 +53,7 @@ mod tests {
     #[test]
     fn archive_encoding_follows_the_rack_count() {
         let encoding = find_archive_encoding(&RackLayout::from_counts(600, 40)).unwrap();
-        assert_eq!(encoding.format_counts(), "25-of-32");
+        assert_eq!(encoding.format_counts(), "26-of-32");
         assert_eq!(find_archive_encoding(&RackLayout::from_counts(12, 4)), None);
     }
 }

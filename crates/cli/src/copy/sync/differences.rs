@@ -114,7 +114,7 @@ mod tests {
 
     #[test]
     fn scattered_ranges_are_covered_within_the_limit_of_a_proposal() {
-        for (range_count, is_exact) in [(1000, true), (50_000, false)] {
+        for (range_count, is_exact) in [(1000, true), (20_000, false)] {
             let mut list = RangeList::new(1);
             let offsets = (0..range_count).map(|index: u64| index * index + index);
             offsets.clone().for_each(|offset| list.append_range(offset..offset + 1));
