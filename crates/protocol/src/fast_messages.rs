@@ -46,6 +46,9 @@ pub struct HeadReply {
     pub grants_cache_lease: bool,
     /// How many segments of that version are not holes, if the share has applied it. It is unproven.
     pub segment_count: Option<u32>,
+    /// The counter of the promised ballot, if the reply has a root and that ballot has no priority. It is
+    /// unproven.
+    pub ballot_counter: Option<u64>,
     /// The share's votes. It omits `promised`, a root that is not above the request's `known_version`,
     /// and `fast_votes.acceptance` while any vote is not durable.
     pub report: AcceptorReport,

@@ -373,6 +373,8 @@ pub enum Reply {
     Quarantines(Vec<ServerId>),
     /// The lease is granted, and its record is durable.
     LeaseUpdated {
+        /// The version of the share's latest root.
+        latest_version: Version,
         /// The last version whose contents the share lets another client change.
         fence_version: Version,
         /// The highest ballot of another client that the share has promised.

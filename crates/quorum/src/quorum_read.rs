@@ -1,5 +1,6 @@
 //! Drives one freshness round: sends its requests, and authenticates the replies.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +39,7 @@ pub(crate) struct QuorumRead<'a> {
     /// Shares omit a root that is not above this version.
     known_version: Version,
     compares_roots: bool,
+    ballot_counters: BTreeMap<ShareIndex, u64>,
     reads_snapshot: bool,
     cache_lease: Option<CacheLeaseRequest>,
     own_proposal: Option<Arc<SignedProposal>>,
@@ -111,6 +113,7 @@ impl<'a> QuorumRead<'a> {
             spare_count,
             known_version,
             compares_roots,
+            ballot_counters: BTreeMap::new(),
             reads_snapshot: matches!(goal, ReadGoal::Snapshot(_)),
             cache_lease: file.get_cache_lease_request(),
             own_proposal,
@@ -244,8 +247,15 @@ impl<'a> QuorumRead<'a> {
     /// Returns the machine's event if `reply` is authentic, and adds its records to the answers.
     fn authenticate_reply(&mut self, index: ShareIndex, reply: Reply) -> Option<ReaderEvent> {
         let Reply::Head(reply) = reply else { return None };
-        let HeadReply { version, is_root_durable, grants_cache_lease, segment_count, report, data } =
-            *reply;
+        let HeadReply {
+            version,
+            is_root_durable,
+            grants_cache_lease,
+            segment_count,
+            ballot_counter,
+            report,
+            data,
+        } = *reply;
         let root = report.latest_root.as_ref();
         if !root.map_or(version <= self.known_version, |root| root.version == version)
             || !self.file.authenticate_report(&report, None)
@@ -255,6 +265,7 @@ impl<'a> QuorumRead<'a> {
         if let Some(segment_count) = segment_count {
             self.file.record_segment_count(SegmentCountReport { index, version, segment_count });
         }
+        self.ballot_counters.extend(ballot_counter.map(|counter| (index, counter)));
         if let Some(lease) = self.cache_lease {
             let (placement, granted_version) =
                 (self.round.get_placement(), grants_cache_lease.then_some(version));
@@ -316,6 +327,11 @@ impl<'a> QuorumRead<'a> {
         if !self.is_active_writer && (Version(1)..head_version).contains(&known_version) {
             state.last_foreign_root_time = Some(Instant::now());
         }
+        let mut counters = Vec::from_iter(self.ballot_counters.values().copied());
+        counters.sort_unstable();
+        // Over f shares reach this counter, so liars cannot raise it.
+        let counter = counters.into_iter().nth_back(self.file.get_encoding().tolerated_liars());
+        state.ballot_counter = state.ballot_counter.max(counter.unwrap_or(0));
         if self.compares_roots {
             state.last_root_comparison = Some(Instant::now());
         }

@@ -67,6 +67,7 @@ pub(crate) struct State {
     pub(crate) lookup: LookupState,
     /// When a read quorum last returned its roots in full.
     pub(crate) last_root_comparison: Option<Instant>,
+    pub(crate) ballot_counter: u64,
     /// When a quorum last confirmed `highest_root`, or the handle was built.
     head_check_time: BootTime,
     /// The latest start of such a round. Its replies have delivered any earlier snapshot catalog.
@@ -99,6 +100,7 @@ impl RemoteFile {
                 segment_counts: Vec::new(),
                 lookup: LookupState::default(),
                 last_root_comparison: None,
+                ballot_counter: 0,
                 head_check_time,
                 round_start_time: head_check_time,
             }),
@@ -128,6 +130,11 @@ impl RemoteFile {
     /// knows every snapshot whose creation has returned.
     pub fn has_recent_round(&self) -> bool {
         self.0.pool.get_boot_time() <= self.0.state.lock().round_start_time + STAMP_WINDOW
+    }
+
+    /// Returns the highest ballot counter that freshness rounds have shown to be promised, or 0.
+    pub fn get_ballot_counter(&self) -> u64 {
+        self.0.state.lock().ballot_counter
     }
 
     /// Returns the time since [`Self::record_head_check`], including any suspend.

@@ -123,6 +123,7 @@ impl History {
                 report.promised = None;
                 let version = get_root_version(report.latest_root.as_ref());
                 Reply::Head(Box::new(HeadReply {
+                    ballot_counter: None,
                     grants_cache_lease: false,
                     segment_count: None,
                     version,

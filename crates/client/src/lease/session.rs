@@ -34,6 +34,12 @@ pub(crate) struct LeaseSlot {
 }
 
 impl LeaseSlot {
+    /// Returns whether the servers have granted or renewed a lease lately.
+    pub(crate) fn has_valid_lease(&self) -> bool {
+        let driver = self.current.lock().0.upgrade();
+        driver.is_some_and(|driver| driver.is_valid())
+    }
+
     pub(super) fn set_locked_ranges(&self, ranges: LockedRanges) {
         let (driver, current_ranges) = &mut *self.current.lock();
         if let Some(driver) = driver.upgrade() {
@@ -199,6 +205,9 @@ impl SessionDriver {
         let outcome =
             run_judged_round(&self.shared, request, key.as_ref(), Duration::ZERO, judge_reply)
                 .await;
+        if outcome.0.confirms_latest_version(self.shared.remote.get_highest_version()) {
+            self.shared.remote.record_head_check(terms.request_time);
+        }
         self.apply_event(match outcome {
             (round, Ok(())) if self.has_missed_write(&terms, &round).await? => LeaseEvent::Lost,
             (round, Ok(())) => LeaseEvent::Granted(terms, round.list_rivals()),

@@ -20,7 +20,7 @@ use super::contention::Contention;
 use super::retention::Authorship;
 use crate::cache::ReadCache;
 use crate::client::SharedFile;
-use crate::lease::ClientIdentity;
+use crate::lease::{ClientIdentity, LeaseSlot};
 use crate::versions::{HistoryCache, VersionSettings};
 
 /// A published root is accompanied by its changes' siblings below this tree level.
@@ -42,6 +42,7 @@ pub(super) struct WriteContext {
     /// It is sealed once, so that consecutive proposals need not repeat it on the wire.
     pub(super) writer_name: SealedName,
     forces_classic_proposals: Arc<AtomicBool>,
+    lease_slot: Arc<LeaseSlot>,
 }
 
 impl WriteContext {
@@ -62,11 +63,14 @@ impl WriteContext {
             settings,
             writer_name,
             forces_classic_proposals,
+            lease_slot: shared.lease_slot.clone(),
         })
     }
 
     pub(super) fn has_old_head(&self) -> bool {
-        self.remote.get_head_age() > MAX_HEAD_AGE || !self.remote.has_recent_round()
+        // A lease excludes other writers, and its renewals are rounds.
+        !self.remote.has_recent_round()
+            || (self.remote.get_head_age() > MAX_HEAD_AGE && !self.lease_slot.has_valid_lease())
     }
 
     /// Learns the highest root if the session's head is not recent. Only the root of a proposal's

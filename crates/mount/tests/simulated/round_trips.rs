@@ -34,9 +34,8 @@ fn lease_adds_no_round_trip_to_an_edit() {
         Descriptor::open_file(&volumes[1], "file", O_RDWR).await.release_file().await;
 
         for (pid, flags) in (2..).zip([O_RDWR, O_WRONLY | O_TRUNC, O_WRONLY | O_APPEND]) {
-            // These are the lookup, the promise and the proposal. After another writer,
-            // a first promise is refused, which reveals that writer's ballot.
-            for (volume, max_count) in [(&volumes[1], 4), (&volumes[1], 3), (&volumes[0], 4)] {
+            // These are the lookup, the promise and the proposal, also after another writer.
+            for volume in [&volumes[1], &volumes[1], &volumes[0]] {
                 let (count, file) = count_round_trips(async {
                     let file =
                         Descriptor::open_in_process(volume, "file", flags, ThreadId(pid)).await;
@@ -45,14 +44,15 @@ fn lease_adds_no_round_trip_to_an_edit() {
                     file
                 })
                 .await;
-                assert!(count <= max_count, "{count} round trips with flags {flags:#o}");
-                // An idle writer first reads the head. No lease stops other clients' attribute changes.
-                for (pause, expected_count) in [(Duration::ZERO, 1), (Duration::from_secs(60), 2)] {
-                    sleep(pause).await;
+                assert!(count <= 3, "{count} round trips with flags {flags:#o}");
+                for pause_ms in [1500, 0, 2900, 3100, 60_000] {
+                    sleep(Duration::from_millis(pause_ms)).await;
+                    // An appender renews no lease, so it first reads the head.
+                    let expected_count = if flags & O_APPEND != 0 && pause_ms > 0 { 2 } else { 1 };
                     assert_eq!(
                         count_round_trips(edit_durably(&file)).await.0,
                         expected_count,
-                        "flags {flags:#o}"
+                        "flags {flags:#o}, pause_ms {pause_ms}"
                     );
                 }
                 file.release_file().await;
@@ -96,11 +96,13 @@ fn unaligned_edit_fetches_its_segments_during_the_acquisition() {
         edit_durably(&file).await;
         file.release_file().await;
         let file = mounts.open_file("file", O_RDWR).await;
-        let edit_unaligned = async {
+        let edit_unaligned = async || {
             file.write_bytes(20_000, vec![2; 10_000]).await.unwrap();
             file.sync_file().await.unwrap();
         };
-        assert_eq!(count_round_trips(edit_unaligned).await.0, 2);
+        assert_eq!(count_round_trips(edit_unaligned()).await.0, 2);
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(count_round_trips(edit_unaligned()).await.0, 1, "the segments are cached");
         let expected = [vec![7; 4000], vec![2; 10_000], vec![7; 4000]].concat();
         assert!(creator.read(16_000, 18_000).await.unwrap().data == expected);
     });

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use truckee_format::RangeData;
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::share::{ReadAccess, ShareHost};
@@ -52,7 +52,7 @@ impl LockedShare<'_> {
         let read = range.and_then(|range| self.start_applied_read(range, request.omissions));
         let mut report = self.build_acceptor_report();
         let version = get_root_version(report.latest_root.as_ref());
-        report.promised = None;
+        let promised = report.promised.take();
         report.latest_root.take_if(|_| version <= request.known_version);
         let store = &self.server.store;
         report.fast_votes.acceptance.take_if(|_| !store.is_durable(self.store.get_log_position()));
@@ -62,7 +62,12 @@ impl LockedShare<'_> {
         let attribute_segment_count = self.store.get_applied_root().map_or(0, |root| {
             root.encoding.count_segments(root.extended_attribute_bytes.into()) as u32
         });
+        // A rival must learn of a ballot's turn from a refusal, instead of outbidding it.
+        let has_turn =
+            self.state.recovery.turn.is_some_and(|(_, end_time)| Instant::now() < end_time);
+        let promised = promised.filter(|_| report.latest_root.is_some() && !has_turn);
         let head = HeadReply {
+            ballot_counter: promised.map(|ballot| ballot.counter),
             version,
             is_root_durable,
             grants_cache_lease,

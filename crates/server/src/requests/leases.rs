@@ -295,6 +295,7 @@ impl LockedShare<'_> {
         let (promised, lease_control) =
             (&self.get_control().promised, &self.get_control().lease_control);
         Reply::LeaseUpdated {
+            latest_version: get_root_version(self.store.get_latest_root()),
             fence_version,
             rival_ballot: lease_control
                 .displaced_ballots

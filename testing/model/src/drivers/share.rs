@@ -156,6 +156,7 @@ impl Model {
                         && (storage.is_root_durable
                             || self.has_mutation(Mutation::UnsyncedRootCounts));
                 Ok(Reply::Head(Box::new(HeadReply {
+                    ballot_counter: None,
                     grants_cache_lease: false,
                     segment_count: None,
                     version,

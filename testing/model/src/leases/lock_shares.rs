@@ -142,6 +142,7 @@ impl Shares {
         let (proposal, now) = (self.build_proposal(self.writer_ballot), self.now);
         let Some(share) = self.honest_shares.get_mut(index.as_usize()) else {
             return Ok(Reply::LeaseUpdated {
+                latest_version: Version(0),
                 fence_version: Version(0),
                 rival_ballot: None,
                 shared_ballot: None,
@@ -191,6 +192,7 @@ impl Shares {
         }
         let Share { promised, lease_control, .. } = share;
         Ok(Reply::LeaseUpdated {
+            latest_version: Version(0),
             fence_version,
             rival_ballot: lease_control
                 .displaced_ballots

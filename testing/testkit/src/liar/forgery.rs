@@ -55,6 +55,7 @@ fn get_requested_range(request: &mut FileRequest) -> Option<&mut SegmentRange> {
 fn build_rootless_head(version: Version, data: Option<RangeData>) -> Response {
     let report = AcceptorReport::default();
     Ok(Reply::Head(Box::new(HeadReply {
+        ballot_counter: Some(u64::MAX),
         version,
         is_root_durable: true,
         grants_cache_lease: true,
@@ -101,6 +102,7 @@ impl Forgery {
                 Some(Reply::Leases(Vec::new()))
             }
             FileRequest::Lease { .. } => Some(Reply::LeaseUpdated {
+                latest_version: Version(0),
                 fence_version: Version(0),
                 rival_ballot: None,
                 shared_ballot: None,
@@ -425,6 +427,7 @@ impl Forgery {
         let build_head = |version| {
             let (report, data) = (AcceptorReport::default(), Some(RangeData::default()));
             Reply::Head(Box::new(HeadReply {
+                ballot_counter: Some(u64::MAX),
                 version,
                 is_root_durable: true,
                 grants_cache_lease: true,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use truckee_client::{Edit, Error, File};
+use truckee_client::{Edit, Error, File, LeaseMode};
 use truckee_protocol::FileRequest;
 use truckee_testkit::{GridOptions, SimulatedGrid, run_simulation};
 
@@ -24,6 +24,25 @@ fn idle_writer_appends_after_its_next_version_has_left_the_history() {
         let (file, mut contents) = create_filled_file(&grid, 0).await;
         commit_versions(&reopen_file(&grid, &file).await, 20).await;
         sleep(Duration::from_secs(2)).await;
+        file.append("next").await.unwrap();
+        contents.extend(b"next");
+        assert_contents(&file, &contents).await;
+    });
+}
+
+#[test]
+fn renewal_that_reports_an_unknown_version_is_no_head_check() {
+    run_simulation(async {
+        let mut options = GridOptions::default();
+        options.server.store.history_length = 8;
+        let grid = SimulatedGrid::start(options);
+        let (file, mut contents) = create_filled_file(&grid, 0).await;
+        let _lease = file.acquire_lease(LeaseMode::Exclusive).await.unwrap();
+        let other = reopen_file(&grid, &file).await;
+        for _ in 0..200 {
+            other.commit(Edit::new().set_metadata([1]).ignore_leases()).await.unwrap();
+        }
+        sleep(Duration::from_secs(10)).await;
         file.append("next").await.unwrap();
         contents.extend(b"next");
         assert_contents(&file, &contents).await;

@@ -1,15 +1,19 @@
 //! The round trips, requests and delays of small operations, in simulated time.
 
 use std::cell::Cell;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use truckee_client::File;
+use truckee_protocol::Reply;
 use truckee_testkit::{GridOptions, Latency, SimulatedGrid, run_simulation};
+use truckee_transport::{Caller, Handler};
 
 use crate::support::{
-    KIB, MIB, RACK_COUNTS, create_filled_file, reopen_file, start_grid, wait_for_publication,
+    KIB, MIB, RACK_COUNTS, create_filled_file, map_response, reopen_file, start_grid,
+    wait_for_publication,
 };
 
 pub const ROUND_TRIP: Duration = Duration::from_millis(20);
@@ -226,4 +230,34 @@ fn queued_unaligned_edits_fetch_their_segments_during_the_previous_proposal() {
         let round_trip_count = run_simulation(measure_unaligned_edits(cache_bytes));
         assert!(round_trip_count < 2.6, "{round_trip_count} with cache_bytes {cache_bytes}");
     }
+}
+
+#[test]
+fn read_reveals_the_rivals_ballot_and_liars_cannot_exhaust_the_counter() {
+    run_simulation(async {
+        let grid = start_uniform_grid(10);
+        let (first, _) = create_filled_file(&grid, MIB).await;
+        let second = reopen_file(&grid, &first).await;
+        second.check().await.unwrap();
+        let holders = grid.list_holders(&first);
+        for (byte, liars) in (1..).zip(holders.chunks(2)) {
+            for server in &holders {
+                let is_liar = liars.contains(server);
+                let forge_counter = move |handler: &dyn Handler, caller: &Caller, request| {
+                    map_response(handler.handle_request(caller, request), move |mut response| {
+                        if is_liar && let Ok(Reply::Head(head)) = &mut response {
+                            head.ballot_counter = Some(u64::MAX);
+                        }
+                        response
+                    })
+                };
+                grid.set_interceptor(*server, Some(Arc::new(forge_counter)));
+            }
+            for file in [&second, &first] {
+                wait_for_publication().await;
+                file.get_status().await.unwrap();
+                assert_eq!(count_round_trips(write_segment(file, byte)).await, 2, "byte {byte}");
+            }
+        }
+    });
 }

@@ -155,6 +155,7 @@ impl Driver {
         &mut self,
         event: Event,
     ) -> Result<Option<Arc<SignedRoot>>> {
+        self.machine.observe_counter(self.host.context.remote.get_ballot_counter());
         match self.run_operation(event, Records::default()).await {
             (Outcome::Prepared(head), _) => Ok(head),
             (Outcome::Decided(root), _) => Ok(Some(root)),

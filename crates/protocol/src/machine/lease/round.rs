@@ -158,6 +158,12 @@ impl LeaseRound {
                 || self.placement.quorums.is_read_quorum(other_shares))
     }
 
+    /// Returns whether R granting shares have no root above `version`.
+    pub fn confirms_latest_version(&self, version: Version) -> bool {
+        let is_confirmation = |reply: &&Reply| matches!(reply, Reply::LeaseUpdated { latest_version, .. } if *latest_version <= version);
+        self.replies.values().filter(is_confirmation).count() >= self.placement.quorums.read.into()
+    }
+
     /// Returns the lease refusals.
     pub fn get_refusals(&self) -> &LeaseRefusals {
         &self.refusals

@@ -111,6 +111,11 @@ impl WriterMachine {
         self.get_session().is_some_and(|session| session.ballot.counter < self.highest_counter)
     }
 
+    /// Makes the next ballot's counter exceed `counter`, which a rival has used.
+    pub fn observe_counter(&mut self, counter: u64) {
+        self.highest_counter = self.highest_counter.max(counter);
+    }
+
     /// Returns whether the running operation has proposed a write, so that it cannot fail definitely.
     pub fn has_undecided_write(&self) -> bool {
         self.operation.write.is_some()

@@ -297,6 +297,7 @@ fn delayed_confirmations_do_not_apply_a_write_under_a_readers_lease() {
                         _ if caller.key == writer_key => false,
                         (4 | 5, FileRequest::Lease { .. }) => {
                             return Outcome::Ready(Ok(Reply::LeaseUpdated {
+                                latest_version: Version(0),
                                 fence_version: Version(1),
                                 rival_ballot: None,
                                 shared_ballot: None,
