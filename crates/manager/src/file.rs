@@ -10,6 +10,9 @@ use truckee_protocol::{
 use crate::retained::RetainedVersion;
 use crate::servers::ServerTable;
 
+/// A smaller share's move costs more in its decision and handover than in its copy.
+pub(crate) const LARGE_SHARE_BYTES: u64 = 2 << 20;
+
 /// What one member of a placement says of its share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ShareCondition {
@@ -191,6 +194,18 @@ impl FileState {
         self.select_responsive(servers).iter().filter(is_writable).collect()
     }
 
+    pub(crate) fn has_large_shares(&self) -> bool {
+        self.stored_bytes >= LARGE_SHARE_BYTES
+    }
+
+    /// Returns the voters that the file needs until an edit no longer waits for the slowest of them.
+    pub(crate) fn count_missing_fast_voters(&self) -> usize {
+        let fast_quorum = self.placement.quorums.get_fast_quorum(&self.placement.encoding);
+        (fast_quorum + 1)
+            .min(self.conditions.len())
+            .saturating_sub(self.select_voters().count_shares())
+    }
+
     /// Returns how many more shares the data can lose. It is negative if fewer than k are trusted.
     pub(crate) fn count_spare_shares(&self, servers: &ServerTable) -> i32 {
         self.select_trusted(servers).count_shares() as i32
@@ -213,6 +228,11 @@ impl FileState {
     fn get_rack<'a>(&'a self, roster: &'a VerifiedRoster, index: ShareIndex) -> &'a str {
         let member = self.placement.get_member(index);
         roster.get_server(&member.server).map_or(&member.rack, |entry| &entry.rack)
+    }
+
+    pub(crate) fn has_stale_racks(&self, roster: &VerifiedRoster) -> bool {
+        let mut indexes = self.placement.get_all_shares().iter();
+        indexes.any(|index| self.placement.get_member(index).rack != self.get_rack(roster, index))
     }
 
     /// Returns the rack of each member according to `roster`.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use truckee_format::{Encoding, ShareIndex};
 use truckee_protocol::{Quorums, ServerState, ShareSet, VerifiedRoster};
 
@@ -14,7 +14,7 @@ const MAX_LISTED_FILES: usize = 10;
 const MAX_DURABILITY_CLASSES: usize = 64;
 
 /// Counts of files. A share counts if it votes, is current, and its server is not quarantined.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FileCounts {
     /// The files that have a version and are not deleted. The fields before `deleted` describe these.
     pub total: u64,
@@ -24,6 +24,9 @@ pub struct FileCounts {
     /// The number of files for each number of further server failures that their data survives.
     /// The key is negative where fewer than k shares are reachable.
     pub by_survivable_failures: BTreeMap<i32, u64>,
+    /// The same if every share were sound.
+    #[serde(skip)]
+    pub(crate) by_max_survivable_failures: BTreeMap<i32, u64>,
     /// Those that lack the voters or the k current shares for a new client's read, are forked, or
     /// have an unfinished write that blocks reads.
     pub unreadable: u64,
@@ -63,7 +66,7 @@ pub struct FileCounts {
 }
 
 /// The files that have the same share counts and survive the same faults.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DurabilityClass {
     /// k and N, such as `3-of-10`.
     pub encoding: String,
@@ -90,7 +93,7 @@ impl DurabilityClass {
 }
 
 /// A degraded file.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct EndangeredFile {
     /// The number of further server failures that its data survives.
     pub survivable_failures: i32,
@@ -183,6 +186,8 @@ impl FileCounts {
             self.unrepaired_bytes.saturating_add(unrepaired_bytes).saturating_add(unfetched_bytes);
         let survivable_failures = file.count_spare_shares(servers);
         *self.by_survivable_failures.entry(survivable_failures).or_default() += 1;
+        *self.by_max_survivable_failures.entry((share_count - needed_count) as i32).or_default() +=
+            1;
         if trusted != placement.get_all_shares() {
             let listed = &mut self.most_endangered;
             let index = listed.partition_point(|it| it.survivable_failures <= survivable_failures);

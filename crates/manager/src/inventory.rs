@@ -13,8 +13,8 @@ use tokio::time::Instant;
 use truckee_format::{Encoding, FileId, ShareIndex, Version};
 use truckee_protocol::{
     CredentialError, Epoch, MAX_LISTED_PINS, MAX_LISTED_SHARES, MembershipState, PlacementError,
-    Quorums, Reply, Request, RetentionReport, ServerId, ShareSet, ShareSummary, SignedPlacement,
-    VerifiedRoster,
+    Quorums, Reply, Request, RetentionReport, ServerId, ShareFilter, ShareSet, ShareSummary,
+    SignedPlacement, VerifiedRoster,
 };
 use truckee_transport::Lane;
 
@@ -131,6 +131,7 @@ impl WindowEntry {
 
 pub(crate) struct Inventory<'a> {
     manager: &'a Manager,
+    filter: Option<ShareFilter>,
     cursors: BTreeMap<ServerId, Cursor>,
     /// The files that some listings have reached and others have not.
     window: BTreeMap<FileId, WindowEntry>,
@@ -150,9 +151,10 @@ pub(crate) fn select_credible<T: Ord + Default>(
 }
 
 impl<'a> Inventory<'a> {
-    pub(crate) fn new(manager: &'a Manager, servers: Vec<ServerId>) -> Self {
+    pub(crate) fn new(manager: &'a Manager, filter: Option<ShareFilter>) -> Self {
+        let servers = manager.list_up_servers(&manager.pool.get_roster());
         let cursors = servers.into_iter().map(|server| (server, Cursor::default())).collect();
-        Self { manager, cursors, window: BTreeMap::new(), entry_count: 0 }
+        Self { manager, filter, cursors, window: BTreeMap::new(), entry_count: 0 }
     }
 
     /// Returns the servers whose listing was read to its end.
@@ -174,9 +176,15 @@ impl<'a> Inventory<'a> {
         let due: Vec<_> = due
             .map(|(server, it)| (*server, it.last_file_id, it.compute_timeout(page_allowance)))
             .collect();
-        let manager = self.manager;
+        let (manager, filter) = (self.manager, &self.filter.clone());
         let fetch_page = |(server, after, limit)| async move {
-            let (request, start_time) = (Request::ListShares { after }, Instant::now());
+            let request = match filter {
+                Some(filter) => {
+                    Request::ListFilteredShares { after, filter: Box::new(filter.clone()) }
+                }
+                None => Request::ListShares { after },
+            };
+            let start_time = Instant::now();
             let reply = manager.call_server(server, Lane::Bulk, request, limit).await;
             (server, reply, start_time.elapsed())
         };
@@ -188,6 +196,9 @@ impl<'a> Inventory<'a> {
             tokio::task::yield_now().await;
         }
         let (frontier, mut files) = (self.find_frontier(), Vec::new());
+        if self.filter.is_some() {
+            self.fetch_omitted_claims(frontier).await;
+        }
         while let Some(entry) = self.window.first_entry()
             && frontier.is_none_or(|last| Some(*entry.key()) <= last)
         {
@@ -195,6 +206,58 @@ impl<'a> Inventory<'a> {
             files.extend(self.finish_entry(entry));
         }
         Some(files)
+    }
+
+    /// Completes the files up to `frontier` that only some of their members have selected.
+    async fn fetch_omitted_claims(&mut self, frontier: Option<Option<FileId>>) {
+        let mut omitted = BTreeMap::<ServerId, Vec<FileId>>::new();
+        let entries =
+            self.window.iter().take_while(|(id, _)| frontier.is_none_or(|last| Some(**id) <= last));
+        for (file_id, entry) in entries {
+            for member in entry.placement.iter().flat_map(|placement| &placement.members) {
+                let mut claims =
+                    entry.claims.iter().chain(entry.revoked_claims.iter().map(|it| &it.1));
+                if self.cursors.get(&member.server).is_some_and(|cursor| !cursor.has_failed)
+                    && claims.all(|claim| claim.server != member.server)
+                {
+                    omitted.entry(member.server).or_default().push(*file_id);
+                }
+            }
+        }
+        let manager = self.manager;
+        let fetch_summaries = |(server, file_ids): (ServerId, Vec<FileId>)| async move {
+            let (mut summaries, start_time) = (Vec::new(), Instant::now());
+            for chunk in file_ids.chunks(MAX_LISTED_SHARES as usize) {
+                let (request, limit) = (
+                    Request::DescribeShares(chunk.to_vec()),
+                    PAGE_TIMEOUT.saturating_sub(start_time.elapsed()),
+                );
+                let mut requested = chunk.iter();
+                let is_valid = |it: &ShareSummary| {
+                    it.retention.is_well_formed() && requested.any(|id| *id == it.placement.file_id)
+                };
+                match manager.call_server(server, Lane::Bulk, request, limit).await {
+                    Some(Reply::Shares(page)) if page.iter().all(is_valid) => {
+                        summaries.extend(page)
+                    }
+                    _ => return (server, None),
+                }
+            }
+            (server, Some((summaries, start_time.elapsed())))
+        };
+        let mut replies =
+            stream::iter(omitted).map(fetch_summaries).buffer_unordered(MAX_CONCURRENT_PAGES);
+        while let Some((server, reply)) = replies.next().await {
+            let (roster, allowance) = (manager.pool.get_roster(), self.compute_page_allowance());
+            let cursor = self.cursors.entry(server).or_default();
+            cursor.total_duration += reply
+                .as_ref()
+                .map_or(Duration::ZERO, |(_, duration)| duration.saturating_sub(allowance));
+            if reply.is_none() || cursor.compute_timeout(allowance).is_zero() {
+                (cursor.has_failed, cursor.is_finished) = (true, false);
+            }
+            self.add_summaries(&roster, server, reply.unwrap_or_default().0);
+        }
     }
 
     fn compute_page_allowance(&self) -> Duration {
@@ -235,10 +298,20 @@ impl<'a> Inventory<'a> {
         };
         cursor.is_finished = page.is_empty();
         cursor.page_count += 1;
+        cursor.last_file_id = page.last().map(|it| it.placement.file_id).or(cursor.last_file_id);
+        self.add_summaries(roster, server, page);
+    }
+
+    fn add_summaries(
+        &mut self,
+        roster: &VerifiedRoster,
+        server: ServerId,
+        page: Vec<ShareSummary>,
+    ) {
+        let cursor = self.cursors.get_mut(&server).expect("only listed servers are asked");
         self.entry_count += page.len() as u64;
         for summary in page {
             let (placement, file_id) = (&summary.placement, summary.placement.file_id);
-            cursor.last_file_id = Some(file_id);
             let claim = Claim {
                 server,
                 epoch: placement.epoch,

@@ -25,6 +25,7 @@ pub struct Manager {
     pub(crate) state: Mutex<State>,
     /// Asks for a scan before its regular time.
     pub(crate) scan_request: Notify,
+    pub(crate) partial_scan_request: Notify,
     /// Tells the repair loop that the queue has grown.
     pub(crate) queue_change: Notify,
 }
@@ -42,7 +43,7 @@ impl Manager {
             return Err(NotManagerError { name: credential.name.clone() });
         }
         let state = Mutex::new(State::new(options.repair_delay));
-        let (scan_request, queue_change) = Default::default();
+        let (scan_request, partial_scan_request, queue_change) = Default::default();
         Ok(Arc::new(Self {
             pool,
             key,
@@ -51,6 +52,7 @@ impl Manager {
             options,
             state,
             scan_request,
+            partial_scan_request,
             queue_change,
         }))
     }
@@ -63,6 +65,8 @@ impl Manager {
         let loops = [
             self.run_probes(true).boxed(),
             self.run_scans().boxed(),
+            self.run_partial_scans().boxed(),
+            self.run_evacuations().boxed(),
             self.run_repairs().boxed(),
             self.run_audits().boxed(),
             self.run_snapshot_schedule().boxed(),
@@ -72,13 +76,17 @@ impl Manager {
 
     /// Probes and scans the grid once, changes no file, and returns its status.
     pub async fn survey_grid(&self) -> GridStatus {
-        self.run_survey().await;
-        self.get_status()
+        self.run_survey(|| std::future::ready(None)).await
     }
 
     /// Returns the newest roster that this manager has seen.
     pub fn get_roster(&self) -> Arc<VerifiedRoster> {
         self.pool.get_roster()
+    }
+
+    pub(crate) fn request_scans(&self) {
+        self.scan_request.notify_one();
+        self.partial_scan_request.notify_one();
     }
 
     pub(crate) fn open_remote_file(&self, placement: &Arc<SignedPlacement>) -> RemoteFile {

@@ -21,6 +21,10 @@ pub struct ManagerOptions {
     /// The pause between audits for each 40 servers. An audit checks one segment on all holders of
     /// one file.
     pub audit_interval: Duration,
+    /// A grid with more shares is *large*. Its managers then also run partial scans, and publish their status.
+    pub large_grid_shares: u64,
+    /// The pause after a full scan for each entry that it has read.
+    pub full_scan_entry_pause: Duration,
 }
 
 impl Default for ManagerOptions {
@@ -29,8 +33,10 @@ impl Default for ManagerOptions {
             repair_delay: Duration::from_secs(600),
             repair_window: Duration::from_secs(120),
             max_concurrent_moves: 2048,
-            max_moves_per_second: 200,
+            max_moves_per_second: 10_000,
             audit_interval: Duration::from_secs(1),
+            large_grid_shares: 100_000,
+            full_scan_entry_pause: crate::scan::ENTRY_PAUSE,
         }
     }
 }

@@ -58,6 +58,8 @@ pub(crate) struct Planner<'a> {
     racks: Vec<&'a str>,
     /// The shares that have lagged for too long.
     pub(crate) overdue_shares: ShareSet,
+    /// The most shares that a repair may move.
+    pub(crate) max_move_count: usize,
 }
 
 fn count_rack_shares(racks: &[&str], rack: &str) -> usize {
@@ -72,7 +74,15 @@ impl<'a> Planner<'a> {
         candidates: &'a [&'a ServerEntry],
     ) -> Self {
         let racks = file.list_racks(roster);
-        Self { roster, servers, file, candidates, racks, overdue_shares: ShareSet::default() }
+        Self {
+            roster,
+            servers,
+            file,
+            candidates,
+            racks,
+            overdue_shares: ShareSet::default(),
+            max_move_count: usize::MAX,
+        }
     }
 
     /// Returns each share that must leave its server, the most urgent first.
@@ -104,13 +114,8 @@ impl<'a> Planner<'a> {
         moves
     }
 
-    fn has_stale_racks(&self) -> bool {
-        let members = &self.file.placement.members;
-        members.iter().zip(&self.racks).any(|(member, rack)| member.rack != *rack)
-    }
-
     pub(crate) fn is_move_required(&self) -> bool {
-        self.has_stale_racks() || !self.list_required_moves().is_empty()
+        self.file.has_stale_racks(self.roster) || !self.list_required_moves().is_empty()
     }
 
     /// A cheap test that is false for a file whose shares are spread as evenly as they can be.
@@ -175,9 +180,10 @@ impl<'a> Planner<'a> {
             let record = self.servers.get_record(&entry.id);
             let rack_size = count_rack_shares(other_racks, &entry.rack);
             let is_flapping = record.is_flapping() && entry.id != self.file.get_server(index);
-            let cost =
-                (rack_size, record.is_demoted() || is_flapping, has_pin(entry), record.is_busy());
-            if cost == (0, false, false, false) {
+            let copy_count =
+                if self.file.has_large_shares() { record.inbound_move_count } else { 0 };
+            let cost = (rack_size, record.is_demoted() || is_flapping, has_pin(entry), copy_count);
+            if cost == (0, false, false, 0) {
                 return Some(entry);
             }
             if best.is_none_or(|(best_cost, _)| cost < best_cost) {
@@ -297,6 +303,7 @@ impl<'a> Planner<'a> {
                 plan.push(replacement);
             }
         }
+        plan.truncate(self.max_move_count);
         loop {
             self.assign_targets_by_rack(&mut plan, &moves);
             if self.is_valid_plan(&plan) && !self.is_weakening_plan(&plan) {
@@ -304,7 +311,7 @@ impl<'a> Planner<'a> {
             }
             plan.pop()?;
         }
-        (!plan.is_empty() || self.has_stale_racks()).then_some(plan)
+        (!plan.is_empty() || self.file.has_stale_racks(self.roster)).then_some(plan)
     }
 
     /// Gives each target the absent share of its own rack, if that one of `moves` has no target. An

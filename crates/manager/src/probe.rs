@@ -21,7 +21,7 @@ use crate::{Manager, ServerHealth};
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The servers that relay announcements. A majority must agree, so that a liar can neither hide a
 /// running manager nor replay a dead one's announcement.
-const RELAY_SERVER_COUNT: usize = 9;
+pub(crate) const RELAY_SERVER_COUNT: usize = 9;
 /// Covers the longest probe interval and two timeouts, so a running manager announces itself within it.
 const MANAGER_WATCH_TIME: Duration = Duration::from_secs(12);
 const MANAGER_WATCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -59,9 +59,12 @@ impl Manager {
             self.probe_grid(is_announced).await;
             let current = self.describe_grid();
             if current != previous {
-                self.scan_request.notify_one();
+                self.request_scans();
             }
             previous = current;
+            if is_announced && self.is_large_grid() {
+                self.publish_status();
+            }
         }
     }
 
@@ -98,7 +101,10 @@ impl Manager {
             }
         };
         self.exchange_announcements(&roster, is_announced).await;
-        self.state.lock().servers.update_totals(&roster);
+        let (servers, mut state) = (self.list_up_servers(&roster), self.state.lock());
+        state.servers.update_totals(&roster);
+        state.has_clients =
+            servers.iter().any(|it| state.servers.get_record(it).health.has_clients);
     }
 
     async fn fetch_server_status(&self, server: ServerId, is_padded: bool) -> Option<ServerStatus> {

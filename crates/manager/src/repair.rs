@@ -24,6 +24,10 @@ use crate::{Manager, MoveError};
 const MAX_ATTEMPT_COUNT: usize = 8;
 /// The longest random pause after losing a ballot to another manager.
 const MAX_PREEMPTION_BACKOFF_MS: u64 = 500;
+/// After a copy that takes longer, the handover is checked again.
+const MAX_INSPECTION_AGE: Duration = Duration::from_millis(250);
+/// The repairs that start in a second unless the backlog is long.
+const SHORT_BACKLOG_STARTS: u32 = 200;
 /// The files whose lagging members are timed at once.
 const MAX_LAGGING_FILES: usize = 16384;
 /// Rebalancing starts only while fewer than this fraction of the slots are in use, so that an
@@ -31,13 +35,20 @@ const MAX_LAGGING_FILES: usize = 16384;
 const OPTIONAL_SLOT_DIVISOR: usize = 4;
 /// A critical file starts while fewer than this many times the slots are in use.
 const CRITICAL_SLOT_FACTOR: usize = 2;
-/// The slots for each server that is up. A target works on about this many copies at once.
-pub(crate) const SLOTS_PER_SERVER: usize = 2;
+/// The slots for each server that is up. A target works on about this many large copies at once.
+const SLOTS_PER_SERVER: usize = 2;
+/// The repairs that start in a second for each server while clients use the grid. Each takes about a
+/// millisecond on the event loop of every member.
+const BUSY_STARTS_PER_SERVER: usize = 20;
+/// Starts that a timer has delayed by up to this long are made up for.
+const START_TOLERANCE: Duration = Duration::from_millis(2);
 
 /// What a repair is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Goal {
     Repair,
+    /// Only adds the voters that [`FileState::count_missing_fast_voters`] counts.
+    PartialRepair,
     /// Also moves one share to even out the fill.
     Rebalance,
     /// Also decides with fewer than W members, if all others are marked lost.
@@ -50,21 +61,22 @@ pub(crate) enum Goal {
 
 impl Manager {
     pub(crate) async fn run_repairs(&self) -> Infallible {
-        let start_interval = Duration::from_secs(1) / self.options.max_moves_per_second.max(1);
         let (mut repairs, mut next_start_time) = (FuturesUnordered::new(), Instant::now());
         let mut has_moved = false;
         loop {
-            let start_time =
-                next_start_time.max(self.get_next_move_time().unwrap_or(next_start_time));
+            let queue_time = self.state.lock().queue.get_next_start_time();
+            let start_time = next_start_time.max(queue_time.unwrap_or(next_start_time));
             let may_start = Instant::now() >= start_time;
             if may_start && let Some((urgency, file)) = self.start_next_file() {
                 repairs.push(self.run_queued_repair(urgency, file));
-                next_start_time = Instant::now() + start_interval;
+                let is_late = next_start_time.elapsed() > START_TOLERANCE;
+                next_start_time = if is_late { Instant::now() } else { next_start_time };
+                next_start_time += self.compute_start_interval();
                 continue;
             }
             if has_moved && self.state.lock().queue.count_queued_files() == 0 {
                 has_moved = false;
-                self.scan_request.notify_one();
+                self.request_scans();
             }
             tokio::select! {
                 biased;
@@ -75,9 +87,14 @@ impl Manager {
         }
     }
 
-    fn get_next_move_time(&self) -> Option<Instant> {
-        let queue = &self.state.lock().queue;
-        queue.next_move_time.filter(|_| !queue.has_critical_file())
+    fn compute_start_interval(&self) -> Duration {
+        let (server_count, state) = (self.pool.get_roster().servers.len(), self.state.lock());
+        let rate = self.options.max_moves_per_second.min(match state.queue.has_long_backlog() {
+            false => SHORT_BACKLOG_STARTS,
+            true if state.has_clients => (BUSY_STARTS_PER_SERVER * server_count) as u32,
+            true => u32::MAX,
+        });
+        Duration::from_secs(1) / rate.max(1)
     }
 
     pub(crate) fn count_repair_slots(&self) -> usize {
@@ -87,17 +104,22 @@ impl Manager {
 
     fn start_next_file(&self) -> Option<(Urgency, FileState)> {
         let (slot_count, queue) = (self.count_repair_slots(), &mut self.state.lock().queue);
-        let active_count = queue.count_active_files();
+        let (active_count, used_count) = (queue.count_active_files(), queue.count_used_slots());
         let allows_optional = active_count * OPTIONAL_SLOT_DIVISOR < slot_count;
-        let slot_count =
-            slot_count * if queue.has_critical_file() { CRITICAL_SLOT_FACTOR } else { 1 };
-        (active_count < slot_count).then(|| queue.start_next_file(allows_optional)).flatten()
+        let factor = if queue.has_critical_file() { CRITICAL_SLOT_FACTOR } else { 1 };
+        let has_slot = used_count < factor * slot_count
+            && active_count < self.options.max_concurrent_moves.max(1).saturating_mul(factor);
+        has_slot.then(|| queue.start_next_file(allows_optional)).flatten()
     }
 
     /// Returns whether the file's placement has changed.
     async fn run_queued_repair(&self, urgency: Urgency, mut file: FileState) -> bool {
         let (file_id, epoch) = (file.placement.file_id, file.placement.epoch);
-        let goal = if urgency == Urgency::Optional { Goal::Rebalance } else { Goal::Repair };
+        let goal = match urgency {
+            Urgency::Optional => Goal::Rebalance,
+            _ if file.needs_partial_repair() => Goal::PartialRepair,
+            _ => Goal::Repair,
+        };
         let targets =
             choose_tombstone_targets(&self.pool.get_roster(), &self.state.lock().servers, &file);
         let result = if targets.is_empty() {
@@ -111,6 +133,8 @@ impl Manager {
         if let Err(error) = result {
             state.progress.failed_repairs += 1;
             tracing::warn!(file = %file_id, %error, "a repair failed");
+        } else if goal == Goal::PartialRepair && file.placement.epoch > epoch {
+            self.queue_repair(&mut state, file.clone());
         }
         file.placement.epoch > epoch
     }
@@ -122,7 +146,7 @@ impl Manager {
         mut goal: Goal,
     ) -> Result<(), MoveError> {
         let remote = self.open_remote_file(&file.placement);
-        let mut result = Ok(());
+        let (mut result, epoch) = (Ok(()), file.placement.epoch);
         for _ in 0..MAX_ATTEMPT_COUNT {
             let inspection = self.update_lagging_members(&remote, file).await;
             for server in file.stale_holders.drain(..) {
@@ -131,11 +155,21 @@ impl Manager {
                 let request = Request::File(file.placement.file_id, request);
                 drop(self.pool.send(server, Lane::Interactive, request, None));
             }
+            if goal == Goal::PartialRepair && file.placement.epoch > epoch {
+                return Ok(());
+            }
             result = match self.change_placement(&remote, file, &inspection, goal).await {
                 Ok(false) => return result.or_else(|error| self.check_final_error(file, error)),
                 Ok(true) if goal == Goal::Rebalance => {
                     goal = Goal::Repair;
                     Ok(())
+                }
+                // The scan after the backlog finds a handover that fails, and any further move.
+                Ok(true)
+                    if !file.has_large_shares() && self.state.lock().queue.has_long_backlog() =>
+                {
+                    file.placement = remote.get_placement();
+                    return Ok(());
                 }
                 Ok(true) => Ok(()),
                 Err(MoveError::Preempted) => {
@@ -210,10 +244,11 @@ impl Manager {
         if plan.is_empty() || plan.iter().any(|it| it.target.id != file.get_server(it.index)) {
             self.state.lock().queue.record_move_start(self.options.repair_window);
         }
-        let reservation = Reservation::new(self, file, plan);
+        let (reservation, start_time) = (Reservation::new(self, file, plan), Instant::now());
         let candidate = self.prepare_placement(remote, &roster, &reservation).await?;
-        if !file.conditions.iter().all(|condition| *condition == ShareCondition::Sound) {
-            // The copy may have taken long.
+        if !file.conditions.iter().all(|condition| *condition == ShareCondition::Sound)
+            && start_time.elapsed() > MAX_INSPECTION_AGE
+        {
             self.check_handover(remote, &self.inspect_file(remote, &[]).await).await?;
         }
         let decided = self.decide_placement(remote, inspection, &rule, Some(&candidate)).await?;
@@ -242,7 +277,15 @@ impl Manager {
             let state = self.state.lock();
             let mut planner = Planner::new(roster, &state.servers, file, &candidates);
             planner.overdue_shares = overdue_shares;
-            build_plan(&planner)
+            if goal == Goal::PartialRepair && file.needs_partial_repair() {
+                planner.max_move_count = file.count_missing_fast_voters();
+            }
+            // The rack rule may need the other moves too.
+            build_plan(&planner).or_else(|| {
+                let was_limited =
+                    std::mem::replace(&mut planner.max_move_count, usize::MAX) < usize::MAX;
+                build_plan(was_limited.then_some(&planner)?)
+            })
         };
         let mut plan = match run_planner(&|planner| planner.plan_repair()) {
             None if goal == Goal::Rebalance => run_planner(&|planner| planner.plan_rebalance())?,

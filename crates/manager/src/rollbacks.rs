@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use truckee_protocol::{
     Fork, MAX_AWAITED_SERVERS, MAX_LISTED_FORKS, Reply, Request, ServerId, SyncStatus,
     VerifiedRoster,
@@ -18,7 +18,7 @@ use crate::{Manager, ServerHealth};
 const ROLLBACK_DISPLAY_SECONDS: u64 = 3600;
 
 /// A file with two histories.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ForkedFile {
     /// Its identifier, which gives no access to its contents.
     pub file_id: String,

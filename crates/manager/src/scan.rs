@@ -2,25 +2,28 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use truckee_format::Entropy;
-use truckee_protocol::{Epoch, ServerId, VerifiedRoster};
+use truckee_protocol::{Epoch, ServerId, ShareFilter, VerifiedRoster};
 
 use crate::file::{FileKind, FileState, ShareCondition};
 use crate::inventory::Inventory;
 use crate::plan::Planner;
+use crate::published_status::GridState;
 use crate::queue::Urgency;
 use crate::state::State;
 use crate::tombstones::choose_tombstone_targets;
 use crate::unlisted::ListingGap;
 use crate::{FileCounts, Manager};
 
-/// The mean rate at which regular scans read entries, which sets their interval on a large grid.
-const ENTRIES_PER_SECOND: u64 = 10_000;
+/// The pause after a scan for each entry that it has read, which sets the interval on a large grid.
+pub(crate) const ENTRY_PAUSE: Duration = Duration::from_micros(100);
 /// A change to the grid divides the interval by this, so a flapping server cannot cause more scans.
 const REQUESTED_SCAN_SPEEDUP: u32 = 10;
 const MAX_CONCURRENT_INSPECTIONS: usize = 64;
@@ -28,13 +31,17 @@ const MAX_SAMPLED_FILES: usize = 4096;
 /// The servers that are tried as targets to learn whether a sampled file can be rebalanced.
 const REBALANCING_CANDIDATE_COUNT: usize = 64;
 
-/// The result of one complete scan.
+/// The result of one scan.
 pub(crate) struct ScanSummary {
     pub(crate) files: FileCounts,
     /// The number of servers whose listing was read to its end.
     pub(crate) listed_server_count: usize,
     /// Whether the other live servers could hold a whole file.
     pub(crate) gap: ListingGap,
+    /// The servers' state when it began.
+    pub(crate) grid_state: GridState,
+    /// The roster when it began, unless it found a placement with other racks or a revoked signer.
+    pub(crate) matching_roster: Option<Arc<VerifiedRoster>>,
     pub(crate) entry_count: u64,
     pub(crate) duration: Duration,
     pub(crate) end_time: Instant,
@@ -74,12 +81,35 @@ impl Manager {
     pub(crate) async fn run_scans(&self) -> Infallible {
         loop {
             let entry_count = self.fill_queue().await;
-            let interval = Duration::from_secs(entry_count / ENTRIES_PER_SECOND)
-                .max(self.options.get_min_scan_interval());
-            let min_interval = interval / REQUESTED_SCAN_SPEEDUP;
-            sleep(min_interval).await;
-            let _ = timeout(interval - min_interval, self.scan_request.notified()).await;
+            self.wait_for_next_scan(
+                self.options.full_scan_entry_pause.mul_f64(entry_count as f64),
+                &self.scan_request,
+            )
+            .await;
         }
+    }
+
+    /// Waits for `pause` or the least scan interval. `request` shortens that.
+    pub(crate) async fn wait_for_next_scan(&self, pause: Duration, request: &Notify) {
+        let interval = pause.max(self.options.get_min_scan_interval());
+        let min_interval = interval / REQUESTED_SCAN_SPEEDUP;
+        sleep(min_interval).await;
+        let _ = timeout(interval - min_interval, request.notified()).await;
+    }
+
+    /// Queues `file` if it needs work. Returns `None` unless this manager repairs it.
+    pub(crate) fn queue_if_needed(&self, file: &FileState) -> Option<Assessment> {
+        let (roster, mut state) = (self.pool.get_roster(), self.state.lock());
+        if (file.has_revoked_signer && !file.has_tombstone())
+            || !state.is_owner(&self.credential.key, &file.placement.file_id)
+        {
+            return None;
+        }
+        let assessment = assess_file(&roster, &state, file);
+        if assessment == Assessment::Queue {
+            self.queue_repair(&mut state, file.clone());
+        }
+        Some(assessment)
     }
 
     /// Scans once, queues this manager's files that need work, and returns the number of entries.
@@ -87,25 +117,15 @@ impl Manager {
         let (mut sample, mut deleted_sample) = (FileSample::default(), FileSample::default());
         let (mut lagging_files, mut blocked_count) = (BTreeSet::new(), 0);
         let visit_file = |file: FileState| {
-            let (roster, mut state) = (self.pool.get_roster(), self.state.lock());
+            let Some(assessment) = self.queue_if_needed(&file) else { return };
             let file_id = file.placement.file_id;
-            if (file.has_revoked_signer && !file.has_tombstone())
-                || !state.is_owner(&self.credential.key, &file_id)
-            {
-                return;
-            }
-            if state.lagging_members.contains_key(&file_id) {
+            if self.state.lock().lagging_members.contains_key(&file_id) {
                 lagging_files.insert(file_id);
             }
             let is_live = file.kind == FileKind::Live;
-            let is_repairable_deletion = file.is_repairable_deletion(&roster);
-            match assess_file(&roster, &state, &file) {
-                Assessment::Queue => self.queue_repair(&mut state, file.clone()),
-                Assessment::Blocked => {
-                    blocked_count += u64::from(is_live || is_repairable_deletion)
-                }
-                Assessment::Idle => {}
-            }
+            let is_repairable_deletion = file.is_repairable_deletion(&self.pool.get_roster());
+            blocked_count +=
+                u64::from(assessment == Assessment::Blocked && (is_live || is_repairable_deletion));
             if is_live {
                 sample.offer_file(file, &self.entropy);
             } else if is_repairable_deletion {
@@ -153,14 +173,22 @@ impl Manager {
 
     /// Passes every file to `visit_file`, and then publishes the totals. With `tests_servers`, a share
     /// counts only if its server also answers a request for a file.
-    pub(crate) async fn scan_grid(
+    pub(crate) async fn scan_grid(&self, tests_servers: bool, visit_file: impl FnMut(FileState)) {
+        let summary = self.scan_files(None, tests_servers, visit_file).await;
+        self.state.lock().last_scan = Some(summary);
+    }
+
+    /// Like [`Self::scan_grid`], for the files that `filter` selects. It returns their totals.
+    pub(crate) async fn scan_files(
         &self,
+        filter: Option<ShareFilter>,
         tests_servers: bool,
         mut visit_file: impl FnMut(FileState),
-    ) {
-        let start_time = Instant::now();
-        let mut baseline_check = self.start_baseline_check();
-        let mut inventory = Inventory::new(self, self.list_up_servers(&self.pool.get_roster()));
+    ) -> ScanSummary {
+        let (start_time, grid_state) = (Instant::now(), self.get_grid_state());
+        let mut matching_roster = Some(self.pool.get_roster());
+        let mut baseline_check = self.start_baseline_check(filter.is_none());
+        let mut inventory = Inventory::new(self, filter.clone());
         let (mut counts, mut assignments) = (FileCounts::default(), BTreeMap::new());
         let (silent_servers, mut tested_servers) = (Mutex::default(), BTreeSet::new());
         while let Some(mut files) = inventory.fetch_next_files().await {
@@ -176,6 +204,11 @@ impl Manager {
             let roster = self.pool.get_roster();
             for file in files {
                 baseline_check.add_file(&file);
+                if file.is_unopenable(&roster)
+                    || (file.kind == FileKind::Live && file.has_stale_racks(&roster))
+                {
+                    matching_roster = None;
+                }
                 counts.add_file(&roster, &self.state.lock().servers, &file);
                 // Members are roster servers, except in a placement that a liar has invented.
                 let members = file.placement.members.iter().zip(&file.conditions);
@@ -213,6 +246,12 @@ impl Manager {
         let (roster, mut state) = (self.pool.get_roster(), self.state.lock());
         for entry in &roster.servers {
             let record = state.servers.get_record_mut(entry.id);
+            record.has_failed_listing = !listed_servers.contains(&entry.id);
+            if filter.as_ref().is_some_and(|filter| !filter.servers.contains(&entry.id)) {
+                // The files that it alone would have selected are uncounted.
+                matching_roster.take_if(|_| record.has_failed_listing);
+                continue;
+            }
             let totals = assignments.remove(&entry.id).unwrap_or_default();
             record.assigned_shares = totals.share_count;
             record.deleted_shares = totals.deleted_count;
@@ -224,14 +263,16 @@ impl Manager {
         state.servers.update_totals(&roster);
         let duration = start_time.elapsed();
         tracing::debug!(counts.total, counts.degraded, ?duration, "scanned the inventory");
-        state.last_scan = Some(ScanSummary {
+        ScanSummary {
+            grid_state,
+            matching_roster,
             gap,
             files: counts,
             listed_server_count: listed_servers.len(),
             entry_count: inventory.entry_count,
             duration,
             end_time: Instant::now(),
-        });
+        }
     }
 
     /// Returns whether `file` has an unfinished write, or a server that is up seems to lack a sound
@@ -288,7 +329,8 @@ impl Manager {
     }
 }
 
-enum Assessment {
+#[derive(PartialEq)]
+pub(crate) enum Assessment {
     Idle,
     Queue,
     /// The file needs a move that cannot be made now.

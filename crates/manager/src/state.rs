@@ -20,6 +20,8 @@ pub(crate) struct State {
     pub(crate) managers: BTreeMap<PublicKey, String>,
     /// Whether the relays have returned the announcement from before this process started.
     pub(crate) has_restored_quarantines: bool,
+    /// Whether any server has reported small reads or edits in the last probe.
+    pub(crate) has_clients: bool,
     pub(crate) queue: RepairQueue,
     /// A uniform sample of this manager's files, for audits and rebalancing.
     pub(crate) sample: Vec<FileState>,
@@ -33,6 +35,7 @@ pub(crate) struct State {
     /// The servers that have answered no probe since before the latest scan began.
     pub(crate) stopped_in_scan: BTreeSet<ServerId>,
     pub(crate) last_scan: Option<ScanSummary>,
+    pub(crate) last_partial_scan: Option<ScanSummary>,
     pub(crate) progress: RepairProgress,
 }
 
@@ -42,6 +45,7 @@ impl State {
             servers: ServerTable::new(repair_delay),
             managers: BTreeMap::new(),
             has_restored_quarantines: false,
+            has_clients: false,
             queue: RepairQueue::default(),
             sample: Vec::new(),
             deleted_sample: Vec::new(),
@@ -50,6 +54,7 @@ impl State {
             baseline: Baseline::default(),
             stopped_in_scan: BTreeSet::new(),
             last_scan: None,
+            last_partial_scan: None,
             progress: RepairProgress::default(),
         }
     }

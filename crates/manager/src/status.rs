@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use truckee_protocol::{ServerEntry, ServerState};
 
 use crate::rollbacks::{assess_sync_status, describe_sync_problem};
@@ -14,7 +14,7 @@ use crate::{FileCounts, ForkedFile, Manager, MoveReason};
 const MIN_REPAIR_BYTES_PER_SECOND: u64 = 4096;
 
 /// The state of a grid as of the last probes and the last scan.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GridStatus {
     /// Whether every file keeps its data and stays writable, whichever two racks fail now, and no
     /// retained version is unrecoverable.
@@ -31,6 +31,9 @@ pub struct GridStatus {
     pub may_have_unlisted_files: bool,
     /// Whether earlier scans do not rule that out. Both answers are then no.
     pub has_unexplained_servers: bool,
+    /// Whether the counts are a manager's, and a server or the roster has changed since it began its
+    /// scan. Both answers are then no.
+    pub is_outdated: bool,
     /// The roster's serial.
     pub roster_serial: u64,
     /// The disk space of the servers that are up, as they report it.
@@ -56,7 +59,7 @@ pub struct GridStatus {
 }
 
 /// How a server is doing. The first variant that applies is reported.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ServerHealth {
     /// The roster marks it lost.
@@ -88,7 +91,7 @@ pub enum ServerHealth {
 }
 
 /// One server.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ServerSummary {
     /// Its name in the roster.
     pub name: String,
@@ -185,6 +188,8 @@ impl GridStatus {
             "Unknown: the first scan has not ended.".into()
         } else if let Some(ForkedFile { file_id, version, .. }) = self.forked_files.first() {
             format!("No: file {file_id} is forked at version {version}.")
+        } else if self.is_outdated {
+            "Unknown: servers have changed, and the manager has yet to scan their files.".into()
         } else if unreadable + unopenable > 0 {
             format!(
                 "No: {} of {} files are not readable now.",
@@ -283,8 +288,8 @@ impl Manager {
                     .or_else(|| describe_sync_problem(&record.sync_status, &roster)),
             }
         };
-        let scan = state.last_scan.as_ref();
-        let files = scan.map(|scan| scan.files.clone()).unwrap_or_default();
+        let (scan, files) = state.select_scan(&roster).unzip();
+        let files = files.unwrap_or_default();
         let live_count = roster.servers.iter().filter(|it| it.state != ServerState::Lost).count();
         let listed_count = scan.map_or(0, |scan| scan.listed_server_count);
         let is_inventory_complete = 2 * listed_count > live_count;
@@ -320,6 +325,7 @@ impl Manager {
             data_survives_two_racks,
             is_inventory_complete,
             unlisted_server_count: live_count.saturating_sub(listed_count),
+            is_outdated: false,
             roster_serial: roster.serial,
             files,
             forked_files,

@@ -8,9 +8,9 @@ use tokio::time::{Instant, sleep};
 use truckee_protocol::{FileRequest, Reply, Request, ServerId};
 use truckee_transport::Lane;
 
-use crate::Manager;
 use crate::file::{FileKind, FileState, ShareCondition};
 use crate::probe::PROBE_TIMEOUT;
+use crate::{GridStatus, Manager};
 
 /// A server reports a hung disk after 10 s.
 const DISK_TEST_TIMEOUT: Duration = Duration::from_secs(13);
@@ -33,18 +33,26 @@ async fn wait_for_pause() {
 }
 
 impl Manager {
-    /// Probes and scans the grid. It starts again after a pause of the process, whose timeouts say
-    /// nothing about the servers.
-    pub(crate) async fn run_survey(&self) {
-        for restart_count in 0..=MAX_SURVEY_RESTARTS {
+    /// Probes the grid, and scans it unless `fetch_status` has the result. It starts again after a pause
+    /// of the process, whose timeouts say nothing about the servers.
+    pub(crate) async fn run_survey<F: Future<Output = Option<GridStatus>>>(
+        &self,
+        fetch_status: impl Fn() -> F,
+    ) -> GridStatus {
+        let mut restart_count = 0;
+        loop {
             let survey = async {
                 self.probe_grid_and_disks().await;
+                if let Some(status) = fetch_status().await {
+                    return status;
+                }
                 self.scan_grid(true, |_| {}).await;
+                self.get_status()
             };
             tokio::select! {
                 biased;
-                () = wait_for_pause(), if restart_count < MAX_SURVEY_RESTARTS => {}
-                () = survey => return,
+                () = wait_for_pause(), if restart_count < MAX_SURVEY_RESTARTS => restart_count += 1,
+                status = survey => return status,
             }
             // Connections whose handshakes have timed out back off first.
             sleep(MAX_PAUSE).await;

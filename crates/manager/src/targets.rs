@@ -51,7 +51,9 @@ impl<'a> Reservation<'a> {
         let (servers, bytes) = (&mut self.manager.state.lock().servers, self.file.stored_bytes);
         for Replacement { index, target, .. } in &self.plan {
             let target = servers.get_record_mut(target.id);
-            target.inbound_move_count = apply(target.inbound_move_count as u64, 1) as usize;
+            target.inbound_move_count =
+                apply(target.inbound_move_count as u64, self.file.has_large_shares().into())
+                    as usize;
             target.inbound_bytes = apply(target.inbound_bytes, bytes);
             let source = servers.get_record_mut(self.file.get_server(*index));
             source.outbound_bytes = apply(source.outbound_bytes, bytes);

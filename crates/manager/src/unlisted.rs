@@ -29,6 +29,8 @@ pub(crate) struct Baseline {
 
 /// Compares one scan with the baseline, and builds the next.
 pub(crate) struct BaselineCheck {
+    /// Only such a scan becomes the baseline.
+    is_full_scan: bool,
     /// The files of the baseline that the scan has not listed yet.
     missing_file_ids: BTreeSet<FileId>,
     next_file_ids: BTreeSet<FileId>,
@@ -61,12 +63,15 @@ pub(crate) struct ListingGap {
 
 impl Manager {
     /// Call it before a scan's first listing.
-    pub(crate) fn start_baseline_check(&self) -> BaselineCheck {
+    pub(crate) fn start_baseline_check(&self, is_full_scan: bool) -> BaselineCheck {
         let (roster, state) = (self.pool.get_roster(), &mut *self.state.lock());
         let is_down = |server: &ServerId| !state.servers.get_record(server).is_up();
-        state.stopped_in_scan = roster.servers.iter().map(|it| it.id).filter(is_down).collect();
+        if is_full_scan {
+            state.stopped_in_scan = roster.servers.iter().map(|it| it.id).filter(is_down).collect();
+        }
         let (next_file_ids, needed_servers) = Default::default();
         BaselineCheck {
+            is_full_scan,
             missing_file_ids: state.baseline.file_ids.clone(),
             next_file_ids,
             needed_servers,
@@ -94,7 +99,7 @@ impl Manager {
             unlisted.retain(|entry| !explained.contains(&entry.id));
         }
         let is_unexplained = is_possible && self.may_hold_file(&unlisted, listed_servers).await;
-        if is_complete && !is_unexplained {
+        if check.is_full_scan && is_complete && !is_unexplained {
             let stopped_servers = self.state.lock().stopped_in_scan.clone();
             let empty = stopped_servers.difference(&check.needed_servers).copied();
             let empty: Vec<_> =

@@ -1,7 +1,7 @@
 //! Counts a scan's retained versions, their space, and those that two racks could destroy.
 
 use bytesize::ByteSize;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use truckee_protocol::VerifiedRoster;
 
 use crate::file::FileState;
@@ -10,7 +10,7 @@ use crate::servers::ServerTable;
 const MAX_LISTED_VERSIONS: usize = 10;
 
 /// Counts of retained versions, also of deleted files. Only the copies of current members count.
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct VersionCounts {
     /// The versions that have not expired.
     pub total: u64,
@@ -27,7 +27,7 @@ pub struct VersionCounts {
 }
 
 /// A retained version that cannot be read.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnrecoverableVersion {
     /// The identifier of its file.
     pub file_id: String,

@@ -36,6 +36,8 @@ pub struct HealthReport {
     pub unrecoverable_version_count: u64,
     /// One of them.
     pub unrecoverable_version: Option<(FileId, Version)>,
+    /// Whether a client has sent a small read or edit in the last seconds.
+    pub has_clients: bool,
 }
 
 impl HealthReport {

@@ -6,6 +6,7 @@
 mod acceptor;
 mod announcement;
 mod boot_time;
+mod comparison;
 mod corroboration;
 mod credential;
 mod decision_audit;
@@ -27,6 +28,7 @@ mod position;
 mod priority;
 mod probe_padding;
 mod proven_range;
+mod published_status;
 mod quorums;
 mod refusal;
 mod register;
@@ -49,6 +51,7 @@ pub use announcement::{
     MAX_QUARANTINE_COUNT, Quarantine, RelayedAnnouncement, SignedAnnouncement,
 };
 pub use boot_time::BootTime;
+pub use comparison::{Bucket, BucketAnswer, MAX_COMPARED_SHARES, ShareDigest, ShareFilter};
 pub use corroboration::{Corroboration, get_reported_root};
 pub use credential::{Credential, CredentialError, Role, SignedCredential};
 pub use decision_audit::{AuditVerdict, CastVote, DecisionAudit, VersionVotes};
@@ -74,6 +77,7 @@ pub use position::{
 pub use priority::Priority;
 pub use probe_padding::{PROBE_PADDING_BYTES, ProbePadding};
 pub use proven_range::{CacheRequest, DecodableRun, ProvenRange};
+pub use published_status::{PublishedStatus, SignedStatus};
 pub use quorums::{CatalogQuorums, QuorumError, Quorums, ShareSet, count_rack_sizes};
 pub use refusal::Refusal;
 pub use register::{

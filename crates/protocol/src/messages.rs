@@ -91,6 +91,22 @@ pub enum Request {
     GetPaddedStatus(crate::ProbePadding),
     /// Votes on the snapshot catalog, and asks for [`Reply::Catalog`]. Only a manager may.
     Catalog(crate::CatalogRequest),
+    /// Has the digests of the shares in ascending buckets that the caller has in common with the
+    /// server, and asks for [`Reply::Comparison`]. Only a server may.
+    CompareShares(Vec<(crate::Bucket, crate::ShareDigest)>),
+    /// Like [`Request::ListShares`], for a part of the shares.
+    ListFilteredShares {
+        /// The last identifier of the previous page.
+        after: Option<FileId>,
+        /// The part.
+        filter: Box<crate::ShareFilter>,
+    },
+    /// Asks for [`Reply::Shares`] of up to [`MAX_LISTED_SHARES`] files. Only a manager may.
+    DescribeShares(Vec<FileId>),
+    /// Replaces the caller's status, which lasts as long as an announcement. Only a manager may.
+    PublishStatus(Arc<crate::SignedStatus>),
+    /// Asks for [`Reply::PublishedStatus`]. Only a manager may.
+    GetPublishedStatus,
 }
 
 impl Request {
@@ -435,6 +451,15 @@ pub enum Reply {
     },
     /// A site cache's range.
     ProvenRange(Box<crate::ProvenRange>),
+    /// The result of [`Request::CompareShares`]. The state that it reports is durable.
+    Comparison {
+        /// One for each requested bucket.
+        answers: Vec<crate::BucketAnswer>,
+        /// As in [`Reply::PeerShare`].
+        caller_position: Option<Arc<SignedPosition>>,
+    },
+    /// The status of the running manager with the lowest key, among the current ones if there are any.
+    PublishedStatus(Option<Arc<crate::SignedStatus>>),
 }
 
 /// The hashes that turn a parent's tree root into that of its child.

@@ -34,10 +34,15 @@ impl Request {
     pub fn estimate_reply_bytes(&self) -> usize {
         match self {
             Self::File(_, request) => request.estimate_reply_bytes(),
-            Self::ListShares { .. } => MAX_LISTED_SHARES as usize * SUMMARY_ESTIMATE_BYTES,
+            Self::DescribeShares(_)
+            | Self::GetPublishedStatus
+            | Self::CompareShares(_)
+            | Self::ListFilteredShares { .. }
+            | Self::ListShares { .. } => MAX_LISTED_SHARES as usize * SUMMARY_ESTIMATE_BYTES,
             Self::GetPaddedStatus(_) => crate::PROBE_PADDING_BYTES,
             Self::GetStatus
             | Self::GetQuarantines
+            | Self::PublishStatus(_)
             | Self::GetRebuiltBytes
             | Self::KeepReadQuorum(_)
             | Self::GetReadQuorums(_)

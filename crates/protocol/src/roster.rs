@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::io::{self, Read, Write};
 use std::ops::Deref;
+use std::sync::OnceLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{PublicKey, RecordVersion, Signable, Signed};
@@ -229,6 +230,8 @@ pub struct VerifiedRoster {
     signed: SignedRoster,
     server_indexes: BTreeMap<ServerId, usize>,
     revoked_keys: BTreeSet<PublicKey>,
+    /// Managers' credentials whose signature has been verified. Every record of a move has one.
+    verified_managers: [OnceLock<SignedCredential>; crate::MAX_MANAGER_COUNT],
 }
 
 impl VerifiedRoster {
@@ -240,7 +243,13 @@ impl VerifiedRoster {
         signed.validate()?;
         let server_indexes = signed.servers.iter().map(|entry| entry.id).zip(0..).collect();
         let revoked_keys = signed.revoked_keys.iter().copied().collect();
-        Ok(Self { authority, signed, server_indexes, revoked_keys })
+        Ok(Self {
+            authority,
+            signed,
+            server_indexes,
+            revoked_keys,
+            verified_managers: Default::default(),
+        })
     }
 
     /// Returns the key that signed the roster.
@@ -273,11 +282,25 @@ impl VerifiedRoster {
         self.revoked_keys.contains(key)
     }
 
+    fn is_issued(&self, credential: &SignedCredential) -> bool {
+        if self.verified_managers.iter().map_while(OnceLock::get).any(|it| it == credential) {
+            return true;
+        }
+        let is_issued = credential.is_signed_by(&self.authority);
+        if is_issued
+            && credential.role == Role::Manager
+            && let Some(slot) = self.verified_managers.iter().find(|slot| slot.get().is_none())
+        {
+            slot.get_or_init(|| credential.clone());
+        }
+        is_issued
+    }
+
     /// Checks that the authority issued `credential` and has not revoked it.
     pub fn check_credential(&self, credential: &SignedCredential) -> Result<(), CredentialError> {
         if credential.role == Role::Server {
             Err(CredentialError::WrongRole)
-        } else if !credential.is_signed_by(&self.authority) {
+        } else if !self.is_issued(credential) {
             Err(CredentialError::WrongAuthority)
         } else if self.is_revoked(&credential.key) {
             Err(CredentialError::Revoked)

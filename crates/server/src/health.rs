@@ -107,6 +107,7 @@ impl Server {
         let table = self.catch_up_failures.0.lock();
         let mut errors = table.failures.values().filter_map(|failure| failure.stall_error.as_ref());
         HealthReport {
+            has_clients: self.scheduler.has_foreground(),
             software_version: env!("CARGO_PKG_VERSION").into(),
             max_feature_level: MAX_FEATURE_LEVEL,
             outdated_credentials: (self.pool.get_roster_cell().get_caller_levels())

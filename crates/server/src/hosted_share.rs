@@ -41,6 +41,8 @@ pub(crate) struct State {
     pub(crate) last_writer: Option<(ClientId, Instant)>,
     /// The log position of the last change of the lease record.
     pub(crate) lease_position: Option<LogPosition>,
+    /// The log position when the share was loaded or its digest was last computed.
+    pub(crate) digest_position: LogPosition,
     pub(crate) backlog: Backlog,
     pub(crate) recovery: RecoveryState,
     pub(crate) root_demand: RootDemand,
@@ -84,6 +86,7 @@ impl HostedShare {
             read_grant: None,
             last_writer: None,
             lease_position: None,
+            digest_position: store_share.lock().get_log_position(),
             backlog: Backlog::default(),
             recovery: RecoveryState::default(),
             root_demand: RootDemand::default(),

@@ -7,6 +7,7 @@
 mod allocator;
 mod backlog;
 mod cache_budget;
+mod digests;
 mod disk_watchdog;
 mod empty_servers;
 mod error;

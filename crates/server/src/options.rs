@@ -31,6 +31,8 @@ pub struct ServerOptions {
     /// The pause between two passes that compare every share with its peers. The first pass starts
     /// with the server.
     pub sweep_interval: Duration,
+    /// With fewer shares, a sweep inspects each instead of comparing digests, which would save nothing.
+    pub min_compared_shares: u64,
     /// The pause before each pass that rehashes every stored block.
     pub scrub_interval: Duration,
     /// The most record bytes that scrubbing reads in a second.
@@ -88,6 +90,7 @@ impl Default for ServerOptions {
         Self {
             store: StoreOptions::default(),
             sweep_interval: Duration::from_secs(300),
+            min_compared_shares: 16,
             scrub_interval: Duration::from_secs(3600),
             scrub_bytes_per_second: 8 << 20,
             move_bytes_per_second: u64::MAX,

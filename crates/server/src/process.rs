@@ -18,6 +18,8 @@ use crate::{Server, ServerError, ServerOptions};
 
 /// The longest wait for the checkpoint at a shutdown.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+/// On a saturated core, the rebuild thread gets a tenth of the time of the event loop.
+const REBUILD_NICE_INCREMENT: i32 = 10;
 
 /// Starts the runtime that receives, verifies and rebuilds the records of copies, so that requests do
 /// not wait for that work. Its thread ends when the guard is dropped.
@@ -25,7 +27,13 @@ fn start_rebuild_thread() -> std::io::Result<(Handle, DropGuard)> {
     let (runtime, token) =
         (Builder::new_current_thread().enable_all().build()?, CancellationToken::new());
     let (handle, stop) = (runtime.handle().clone(), token.clone().cancelled_owned());
-    std::thread::Builder::new().name("rebuild".into()).spawn(move || runtime.block_on(stop))?;
+    std::thread::Builder::new().name("rebuild".into()).spawn(move || {
+        // Linux keeps a nice value for each thread.
+        if let Err(error) = rustix::process::nice(REBUILD_NICE_INCREMENT) {
+            tracing::warn!(%error, "cannot lower the priority of the rebuild thread");
+        }
+        runtime.block_on(stop)
+    })?;
     Ok((handle, token.drop_guard()))
 }
 

@@ -1,6 +1,7 @@
 //! The state that all of a server's requests and background tasks share.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use truckee_store::{Disk, Store, StoreError, StoreUsage};
 use truckee_transport::{Handler, Pool};
 
 use crate::backlog::BACKLOG_BYTES;
+use crate::digests::Digests;
 use crate::disk_watchdog::DiskWatchdog;
 use crate::empty_servers::EmptyServers;
 use crate::forks::{SuspectedForks, run_fork_checks};
@@ -25,8 +27,10 @@ use crate::hosted_share::HostedShare;
 use crate::metrics::{RepairMetrics, RequestMetrics};
 use crate::read_quorums::ReadQuorums;
 use crate::recovery::{AuditSchedule, WatchList, run_audits, run_recoveries};
-use crate::repair::{self, RepairLimits, RetainedRepairs};
-use crate::requests::{Announcements, DelayBudget, Leases, RequestHandler, RequestQueues, Uploads};
+use crate::repair::{self, FailedComparisons, RepairLimits, RetainedRepairs};
+use crate::requests::{
+    Announcements, DelayBudget, Leases, PublishedStatuses, RequestHandler, RequestQueues, Uploads,
+};
 use crate::rollback::{
     BlockedFiles, DirectoryCheck, MemberWait, RollbackDetector, WitnessTable,
     run_rollback_detection,
@@ -68,9 +72,12 @@ pub struct Server {
     pub(crate) catch_up_failures: CatchUpFailures,
     pub(crate) disk_watchdog: DiskWatchdog,
     pub(crate) repair_limits: RepairLimits,
+    pub(crate) digests: Digests,
+    pub(crate) failed_comparisons: FailedComparisons,
     pub(crate) repair_queue: mpsc::Sender<Arc<HostedShare>>,
     pub(crate) retained_repairs: RetainedRepairs,
     pub(crate) announcements: Announcements,
+    pub(crate) published_statuses: PublishedStatuses,
     pub(crate) snapshots: Snapshots,
     /// When a request last lacked room.
     last_full_time: Mutex<Option<Instant>>,
@@ -91,14 +98,20 @@ struct ShareTable {
 }
 
 impl ShareTable {
-    fn insert_share(&mut self, share: Arc<HostedShare>) {
+    fn insert_share(&mut self, server: &Server, share: Arc<HostedShare>) {
         if self.entries.len() >= self.eviction_threshold {
             let idle = self.entries.iter().filter(|(_, share)| Arc::strong_count(share) == 1);
             let mut idle: Vec<_> =
                 idle.map(|(file_id, share)| (share.get_last_request(), *file_id)).collect();
             idle.sort_unstable();
             for (_, file_id) in &idle[..idle.len().saturating_sub(MAX_IDLE_SHARES / 2)] {
-                self.entries.remove(file_id);
+                if self
+                    .entries
+                    .remove(file_id)
+                    .is_some_and(|it| it.lock(server).has_outdated_digest())
+                {
+                    server.digests.invalidate_entry(*file_id);
+                }
             }
             self.eviction_threshold = self.entries.len() + MAX_IDLE_SHARES / 2;
         }
@@ -157,6 +170,9 @@ impl Server {
             delay_budget: DelayBudget::default(),
             uploads: Uploads::default(),
             repair_queue,
+            published_statuses: PublishedStatuses::default(),
+            digests: Digests::default(),
+            failed_comparisons: FailedComparisons::default(),
             retained_repairs: RetainedRepairs::new(),
             repair_receiver: Mutex::new(Some(repair_receiver)),
             shares: Mutex::default(),
@@ -200,6 +216,13 @@ impl Server {
         self.shares.lock().entries.contains_key(&file_id)
     }
 
+    pub(crate) fn list_loaded_shares(
+        &self,
+        file_ids: RangeInclusive<FileId>,
+    ) -> Vec<Arc<HostedShare>> {
+        self.shares.lock().entries.range(file_ids).map(|(_, share)| share.clone()).collect()
+    }
+
     /// Like [`Self::find_share`], without blocking.
     pub(crate) async fn load_share(
         &self,
@@ -222,11 +245,16 @@ impl Server {
     ) -> Result<Option<Arc<HostedShare>>, StoreError> {
         let mut table = self.shares.lock();
         let stored = match self.store.get_share(file_id) {
-            Err(StoreError::StateLost { .. }) => None,
+            Err(StoreError::StateLost { .. }) => {
+                self.digests.invalidate_entry(file_id);
+                None
+            }
             result => result?,
         };
         let Some(stored) = stored else {
-            table.entries.remove(&file_id);
+            if table.entries.remove(&file_id).is_some() {
+                self.digests.invalidate_entry(file_id);
+            }
             return Ok(None);
         };
         if let Some(share) =
@@ -237,7 +265,7 @@ impl Server {
         let control = read_control(&stored).map_err(|error| self.store.stop_with_error(error))?;
         let share = HostedShare::from_control(stored, control);
         if let Some(share) = &share {
-            table.insert_share(share.clone());
+            table.insert_share(self, share.clone());
             let mut share = share.lock(self);
             share.apply_audit_state();
             share.restore_leases();
@@ -300,6 +328,7 @@ impl Server {
         }
         self.shares.lock().entries.remove(&file_id);
         self.blocked_files.remove_file(&file_id);
+        self.digests.invalidate_entry(file_id);
         self.store.remove_share(file_id).map(drop)
     }
 

@@ -74,6 +74,8 @@ pub enum Mutation {
     WriteAfterDeletion,
     /// A restarted share votes after any R answers.
     RestartedPeerCountsAsSynced,
+    /// A peer with an equal digest counts as synced, whatever its state.
+    EqualDigestCountsAsSynced,
     /// A witnessed share votes after R - 1 witnessed peers, instead of W - 1.
     WitnessedPeerCountsAsSynced,
     /// A restarted share counts as witnessed although no witness has answered.

@@ -79,6 +79,7 @@ impl Arguments {
             max_concurrent_moves: self.max_concurrent_moves.into(),
             max_moves_per_second: self.max_moves_per_second,
             audit_interval: self.audit_interval.unwrap_or(defaults.audit_interval),
+            ..ManagerOptions::default()
         };
         run_future(Threading::Multiple, async {
             let (signal, repair_delay) = (listen_for_shutdown()?, options.repair_delay);

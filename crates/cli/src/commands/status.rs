@@ -17,13 +17,17 @@ use crate::session::connect_manager;
 
 /// Answers "can I lose two racks right now?", and exits with 1 if the answer is no
 ///
-/// It scans every server, and needs no running manager. Listing shares needs a manager's
+/// It scans every server, unless the grid has over 100,000 shares and a running manager, whose
+/// counts it then shows. Both need a manager's
 /// credential: with a client's configuration, it uses the manager.toml beside it.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Prints JSON
     #[arg(long)]
     json: bool,
+    /// Scans every server even if a manager has counts
+    #[arg(long)]
+    scan: bool,
 }
 
 pub(super) fn find_manager_config(options: &GlobalOptions) -> Result<PathBuf> {
@@ -38,7 +42,11 @@ impl Arguments {
         let path = find_manager_config(options)?;
         let survey_grid = || async {
             let manager = connect_manager(&path, ManagerOptions::default())?;
-            let status = manager.survey_grid().await;
+            let status = if self.scan {
+                manager.survey_grid().await
+            } else {
+                manager.fetch_grid_status().await
+            };
             print_spelling_warnings(&manager.get_roster());
             Ok(status)
         };
@@ -72,6 +80,9 @@ fn print_status(status: &GridStatus) -> Result<()> {
         "Files:    {} in total, {} degraded, {} not readable now, {} not writable now",
         files.total, files.degraded, files.unreadable, files.unwritable
     ))?;
+    if let Some(age_seconds) = status.scan_age_seconds.filter(|seconds| *seconds >= 1.0) {
+        print_line(format_args!("          as a manager counted them {age_seconds:.0} s ago"))?;
+    }
     if files.unconfirmed > 0 {
         let count = files.unconfirmed;
         print_line(format_args!("          {count} more that at most two servers know of"))?;

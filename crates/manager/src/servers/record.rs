@@ -17,8 +17,6 @@ const MAX_BACKOFF_DOUBLINGS: u32 = 10;
 const MAX_TRACKED_COPIES: usize = 32;
 /// The number of separate losses that a replaced disk no longer explains.
 const MAX_EXCUSED_LOSSES: u32 = 2;
-/// A target with this many moves is a later choice, so a full set of slots keeps every server busy.
-const MAX_INBOUND_MOVES: usize = crate::repair::SLOTS_PER_SERVER;
 /// A lower rate is the decaying average of copies that have ended or stalled.
 const MIN_PROGRESS_BYTES_PER_SECOND: u64 = 256;
 /// Padding each probe of 600 servers would cost a manager 1 MiB/s in each direction.
@@ -34,6 +32,8 @@ pub(crate) struct ServerRecord {
     pub(crate) sync_status: SyncStatus,
     /// Whether it answered probes, but not a survey's request for a file.
     pub(crate) is_unresponsive: bool,
+    /// Whether the last scan did not read its listing to the end.
+    pub(crate) has_failed_listing: bool,
     down_since: Option<Instant>,
     pub(crate) last_probe_failure: Option<Instant>,
     next_padded_probe_time: Option<Instant>,
@@ -132,10 +132,6 @@ impl ServerRecord {
 
     pub(crate) fn is_flapping(&self) -> bool {
         self.last_probe_failure.is_some_and(|time| time.elapsed() < FLAPPING_TIME)
-    }
-
-    pub(crate) fn is_busy(&self) -> bool {
-        self.inbound_move_count >= MAX_INBOUND_MOVES
     }
 
     pub(crate) fn demote_server(&mut self) {

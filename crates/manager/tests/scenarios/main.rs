@@ -1,6 +1,7 @@
 //! Managers on a simulated grid of production servers.
 
 mod administration;
+mod comparisons;
 mod deletions;
 mod durability;
 mod endless_copies;
@@ -11,6 +12,7 @@ mod handover;
 mod large_grids;
 mod liars;
 mod load;
+mod partial_scans;
 mod pinned_readers;
 mod rebalancing;
 mod reclamation;

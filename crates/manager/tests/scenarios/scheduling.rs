@@ -1,14 +1,16 @@
 //! The order and the speed of copies, with and without clients.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use truckee_format::SegmentRange;
 use truckee_manager::ManagerOptions;
 use truckee_protocol::{FileRequest, HeadRequest, Request, ServerState};
 use truckee_testkit::{Latency, SimulatedGrid, run_simulation};
-use truckee_transport::Lane;
+use truckee_transport::{Caller, Handler, Lane};
 
 use crate::support::*;
 
@@ -61,8 +63,8 @@ fn catch_up_yields_to_clients_unless_its_file_has_no_spare_voter() {
     let [idle_rate, busy_rate, urgent_rate] = [(false, 1), (true, 1), (true, 2)]
         .map(|(is_busy, down_count)| measure_catch_up_rate(is_busy, down_count));
     println!("MiB/s: idle {idle_rate:.1}, busy {busy_rate:.1}, urgent {urgent_rate:.1}");
-    assert!((6.0..8.0).contains(&busy_rate), "{busy_rate}");
-    assert!(idle_rate.min(urgent_rate) > 3.0 * busy_rate, "{idle_rate}, {urgent_rate}");
+    assert!((30.0..40.0).contains(&busy_rate), "{busy_rate}");
+    assert!(idle_rate.min(urgent_rate) > 2.0 * busy_rate, "{idle_rate}, {urgent_rate}");
 }
 
 #[test]
@@ -130,5 +132,44 @@ fn catch_up_finishes_although_a_servers_files_change_faster_than_its_paced_rate(
         }
         assert!(count_received_bytes() > files.len() as u64 * FILE_BYTES);
         wait_until_healthy(&grid).await;
+    });
+}
+
+#[test]
+fn every_file_gets_its_ninth_share_before_any_gets_its_tenth() {
+    run_simulation(async {
+        let mut options = build_grid_options(14, 14, 0);
+        options.server.move_bytes_per_second = 1 << 20;
+        let grid = SimulatedGrid::start(options);
+        set_server_states(&grid, &[10, 11, 12, 13], ServerState::Draining).await;
+        let files = ModeledFile::create_many(&grid, 4, 8 << 20).await;
+        set_server_states(&grid, &[10, 11, 12, 13], ServerState::Active).await;
+        let copies = Arc::new(Mutex::new(Vec::new()));
+        for server in 10..14 {
+            let copies = copies.clone();
+            let record_copy = move |handler: &dyn Handler, caller: &Caller, request: Request| {
+                if let Request::File(file_id, FileRequest::PrepareTarget { placement, .. }) =
+                    &request
+                {
+                    let (mut copies, copy) = (copies.lock(), (placement.epoch.0, server, *file_id));
+                    if !copies.contains(&copy) {
+                        copies.push(copy);
+                    }
+                }
+                handler.handle_request(caller, request)
+            };
+            grid.set_interceptor(server, Some(Arc::new(record_copy)));
+        }
+        (0..2).for_each(|server| grid.kill_server(server));
+        let options = ManagerOptions { repair_window: Duration::ZERO, ..build_manager_options() };
+        let manager = SimulatedManager::start_with_options(&grid, options);
+        wait_until("eight shares have moved", async || manager.count_all_moves() == 8).await;
+        let mut copies = copies.lock().clone();
+        assert!(copies[..4].iter().all(|(epoch, ..)| *epoch == 0), "{copies:?}");
+        assert!(copies[4..].iter().all(|(epoch, ..)| *epoch == 1), "{copies:?}");
+        copies.sort();
+        assert!(copies[..4].iter().map(|(_, server, _)| *server).eq(10..14), "{copies:?}");
+        wait_until_healthy(&grid).await;
+        files[0].assert_intact(&grid).await;
     });
 }

@@ -220,3 +220,42 @@ impl PlacementLog {
         }
     }
 }
+
+/// Counts the requests to any server that a predicate selects.
+#[derive(Clone, Default)]
+pub struct RequestCounter(Arc<Mutex<usize>>);
+
+impl RequestCounter {
+    pub fn install(grid: &SimulatedGrid, predicate: fn(&Caller, &Request) -> bool) -> Self {
+        let counter = Self::default();
+        for server in grid.list_servers() {
+            let counter = counter.clone();
+            let count_request = move |handler: &dyn Handler, caller: &Caller, request: Request| {
+                *counter.0.lock() += usize::from(predicate(caller, &request));
+                handler.handle_request(caller, request)
+            };
+            grid.set_interceptor(server, Some(Arc::new(count_request)));
+        }
+        counter
+    }
+
+    pub fn take_count(&self) -> usize {
+        std::mem::take(&mut self.0.lock())
+    }
+}
+
+/// Makes `server` claim in every comparison that it is synced and has the asker's shares.
+pub fn claim_equal_digests(grid: &SimulatedGrid, server: usize) {
+    use truckee_protocol::{BucketAnswer, Reply, SyncState};
+    let forge_reply = |handler: &dyn Handler, caller: &Caller, request: Request| match request {
+        Request::CompareShares(digests) => {
+            let answers = vec![BucketAnswer::Equal(SyncState::Synced); digests.len()];
+            truckee_transport::Outcome::Ready(Ok(Reply::Comparison {
+                answers,
+                caller_position: None,
+            }))
+        }
+        request => handler.handle_request(caller, request),
+    };
+    grid.set_interceptor(server, Some(Arc::new(forge_reply)));
+}

@@ -14,6 +14,7 @@ use truckee_store::StoreError;
 use truckee_transport::Lane;
 
 use super::difference::Difference;
+use super::schedule::TINY_FILE_BYTES;
 use super::sink::{CopyPurpose, Sink};
 use super::{FETCH_TIMEOUT, Repair, RepairError, RepairResult, SpaceShortage};
 
@@ -114,6 +115,11 @@ impl Repair<'_> {
         Ok(())
     }
 
+    /// Members keep a replaced version for longer than the copy of a tiny file normally takes.
+    fn needs_pin(&self, root: &SignedRoot) -> bool {
+        root.size > TINY_FILE_BYTES || self.has_failed
+    }
+
     /// Advances a move's target to a root that the members have pinned. A target receives no commits,
     /// so the members of a busy file may have dropped the version that it knows.
     async fn pin_version_for_move(&self) -> RepairResult<Option<VersionPin>> {
@@ -121,7 +127,11 @@ impl Repair<'_> {
             let root = {
                 let share = self.hosted.lock(self.server);
                 let is_target = share.get_membership_state() == MembershipState::Target;
-                share.store.get_latest_root().filter(|root| is_target && !root.deleted).cloned()
+                share
+                    .store
+                    .get_latest_root()
+                    .filter(|root| is_target && !root.deleted && self.needs_pin(root))
+                    .cloned()
             };
             let Some(root) = root else { break };
             match VersionPin::acquire(&self.remote, &root, Instant::now() + PIN_TIMEOUT).await {
@@ -144,7 +154,7 @@ impl Repair<'_> {
         damaged_nodes: &[NodeId],
     ) -> RepairResult {
         remote.remember_root(root);
-        let _pin = VersionPin::request(remote, root);
+        let _pin = self.needs_pin(root).then(|| VersionPin::request(remote, root));
         let list = self.prepare_retained_list(remote, root).await?;
         let mut source = TreeSource::from_root(Some(root), Lane::Bulk, FETCH_TIMEOUT);
         source.excluded =

@@ -10,7 +10,7 @@ use truckee_format::ShareIndex;
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::repair::{RepairAction, RepairEvent, RepairMachine, RepairOutcome};
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{Refusal, Reply, ShareReport, SyncState};
+use truckee_protocol::{FileRequest, Refusal, Reply, ShareReport, SyncState};
 use truckee_quorum::{Event, Failure, Round};
 use truckee_transport::Lane;
 
@@ -21,6 +21,8 @@ use crate::prefetch::Prefetch;
 /// The machine's last request, and the timers that it has set since.
 struct PeerRequest {
     round: Round,
+    /// The answers that a comparison has already given.
+    known_events: Vec<RepairEvent>,
     hedge_delay: Duration,
     expiry_times: BTreeMap<Timer, Instant>,
 }
@@ -51,9 +53,21 @@ impl Repair<'_> {
                     let deadline = Instant::now() + Timer::PeerRound.get_duration(hedge_delay, 0);
                     let mut round = Round::new(&self.remote, Lane::Interactive, deadline)
                         .with_single_attempt(&placement);
-                    round.send_to_shares(shares, &request);
+                    let answers = self
+                        .peer_answers
+                        .lock()
+                        .take()
+                        .filter(|_| *request == FileRequest::Inspect);
+                    let events = answers.map(|it| it.build_events(&hosted.lock(server)));
+                    let (known_shares, known_events): (Vec<_>, _) =
+                        events.into_iter().flatten().unzip();
+                    round.send_to_shares(
+                        shares.difference(known_shares.into_iter().collect()),
+                        &request,
+                    );
                     let expiry_times = BTreeMap::new();
-                    last_request = Some(PeerRequest { round, hedge_delay, expiry_times });
+                    last_request =
+                        Some(PeerRequest { round, known_events, hedge_delay, expiry_times });
                     continue;
                 }
                 Some(RepairAction::SetTimer(timer)) => {
@@ -99,6 +113,9 @@ impl Repair<'_> {
     }
 
     async fn receive_event(&self, request: &mut PeerRequest) -> RepairResult<RepairEvent> {
+        if let Some(event) = request.known_events.pop() {
+            return Ok(event);
+        }
         let timers = request.expiry_times.iter().map(|(timer, time)| (*time, *timer));
         let (expiry_time, timer) = timers.min().expect("every request has a timeout");
         let event = request.round.receive_event(Some(expiry_time)).await;

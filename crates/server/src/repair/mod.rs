@@ -1,6 +1,8 @@
 //! Background work that brings each share to the state that its placement requires.
 
+mod abandonment;
 mod catch_up;
+mod comparison;
 mod copy_slots;
 mod deletion;
 mod difference;
@@ -21,6 +23,8 @@ use std::time::Duration;
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 
+pub(crate) use comparison::FailedComparisons;
+use comparison::PeerAnswers;
 pub(crate) use proposal_fetch::fetch_proposal_blocks;
 pub(crate) use retained::{RetainedRepairs, RetentionState};
 use schedule::LargePasses;
@@ -87,6 +91,10 @@ struct Repair<'a> {
     /// The peers in the share's placement.
     remote: RemoteFile,
     large_passes: Mutex<LargePasses>,
+    /// Whether a step of this task has failed.
+    has_failed: bool,
+    /// They replace requests of the first inspection.
+    peer_answers: Mutex<Option<PeerAnswers>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -112,18 +120,24 @@ pub(crate) async fn run_repairs(server: &Server, mut receiver: mpsc::Receiver<Ar
     let shares = stream::poll_fn(|context| receiver.poll_recv(context));
     shares
         .for_each_concurrent(MAX_REPAIR_TASKS, |hosted| async move {
-            repair_share(server, &hosted, RepairOrigin::Queue).await
+            repair_share(server, &hosted, RepairOrigin::Queue, None).await
         })
         .await;
 }
 
 /// Works on a share whose `is_repairing` the caller has set, until nothing is left to do, steps have
 /// failed for too long, or its copy is deferred.
-async fn repair_share(server: &Server, hosted: &Arc<HostedShare>, origin: RepairOrigin) {
+async fn repair_share(
+    server: &Server,
+    hosted: &Arc<HostedShare>,
+    origin: RepairOrigin,
+    peer_answers: Option<PeerAnswers>,
+) {
     let give_up_time = if origin == RepairOrigin::Queue { GIVE_UP_TIME } else { Duration::ZERO };
     let (copy_slots, mut copy_slot, mut is_deferred) =
         (&server.repair_limits.copy_slots, None, false);
-    let repair = Repair::new(server, hosted);
+    let mut repair =
+        Repair { peer_answers: Mutex::new(peer_answers), ..Repair::new(server, hosted) };
     server.repair_metrics.active_repairs.inc();
     let (mut retry_delay, mut failing_since) = (FIRST_RETRY_DELAY, None);
     let mut was_catch_up = false;
@@ -160,6 +174,7 @@ async fn repair_share(server: &Server, hosted: &Arc<HostedShare>, origin: Repair
             (retry_delay, failing_since) = (FIRST_RETRY_DELAY, None);
             continue;
         };
+        repair.has_failed = true;
         repair.end_large_passes();
         if is_catch_up && repair.get_applied_version() > start_version {
             repair.wait_for_queued_proposals(start_version).await;
@@ -192,7 +207,14 @@ async fn repair_share(server: &Server, hosted: &Arc<HostedShare>, origin: Repair
 impl<'a> Repair<'a> {
     fn new(server: &'a Server, hosted: &'a Arc<HostedShare>) -> Self {
         let remote = server.open_remote_file(hosted.lock(server).get_control().placement.clone());
-        Self { server, hosted, remote, large_passes: Mutex::default() }
+        Self {
+            server,
+            hosted,
+            remote,
+            large_passes: Mutex::default(),
+            has_failed: false,
+            peer_answers: Mutex::default(),
+        }
     }
 
     /// Returns the members of the previous placement. After a move, they may be among the few that have

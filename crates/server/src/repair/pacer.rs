@@ -5,9 +5,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// A busy server starts a fetch once in this many durations of a fetch. Load on its sources, its
-/// network or itself makes fetches longer, and so rarer.
-const BUSY_INTERVAL_FACTOR: u32 = 8;
+/// A busy server copies at this rate while that delays none of its clients.
+const MAX_BUSY_BYTES_PER_SECOND: u64 = 36 << 20;
 /// It does not slow down below this rate, which rebuilds 2 of 40 racks with 9.4 TB on each server in
 /// under a day. See journal/repair-scheduling.md.
 const MIN_BUSY_BYTES_PER_SECOND: u64 = 7 << 20;
@@ -60,19 +59,24 @@ impl FetchPacer {
     }
 
     /// Returns when a fetch that rebuilds `byte_count` bytes may start. A full one rebuilds `full_bytes`.
-    /// `busy_rate_factor` multiplies the rate of a busy server, and is `None` on an idle one.
+    /// `busy_slowdown` divides the rate of a busy server, and is `None` on an idle one.
+    /// `rate_factor` multiplies the result.
     pub(super) fn reserve_fetch(
         &self,
         byte_count: usize,
         full_bytes: usize,
         is_move: bool,
-        busy_rate_factor: Option<u32>,
+        busy_slowdown: Option<f64>,
+        rate_factor: u32,
         now: Instant,
     ) -> Instant {
         let mut start_time = now;
         let state = &mut *self.state.lock();
-        if let Some(rate_factor) = busy_rate_factor {
-            let full_interval = (BUSY_INTERVAL_FACTOR * state.smoothed_fetch_duration)
+        if let Some(slowdown) = busy_slowdown {
+            // Load on the sources or the network makes fetches longer, and so rarer.
+            let full_interval = compute_transfer_time(full_bytes, MAX_BUSY_BYTES_PER_SECOND)
+                .max(state.smoothed_fetch_duration)
+                .mul_f64(slowdown)
                 .min(compute_transfer_time(full_bytes, MIN_BUSY_BYTES_PER_SECOND));
             let fraction =
                 byte_count.max(full_bytes / MIN_CHARGE_DIVISOR) as f64 / full_bytes as f64;
@@ -97,21 +101,31 @@ mod tests {
     #[test]
     fn interval_follows_the_load_the_fetch_duration_and_the_limit_for_moves() {
         const FULL_BYTES: usize = MIN_BUSY_BYTES_PER_SECOND as usize / 8;
-        for (busy_rate_factor, fetch_ms, is_move, expected_ms) in [
-            (None, 5, false, 0),
-            (Some(1), 5, false, 40),
-            (Some(2), 5, false, 20),
-            (Some(1), 500, false, 125),
-            (None, 5, true, 1000),
+        for (busy_slowdown, rate_factor, fetch_ms, is_move, expected_ms) in [
+            (None, 1, 5, false, 0),
+            (Some(1.0), 1, 5, false, 24),
+            (Some(1.0), 1, 40, false, 40),
+            (Some(2.0), 1, 5, false, 49),
+            (Some(1.0), 2, 5, false, 12),
+            (Some(7.0), 1, 5, false, 125),
+            (Some(1.0), 1, 500, false, 125),
+            (None, 1, 5, true, 1000),
         ] {
             let pacer = FetchPacer::new(FULL_BYTES as u64);
             let now = Instant::now();
             (0..200).for_each(|_| pacer.record_fetch(Duration::from_millis(fetch_ms)));
             let reserve_fetch = || {
-                pacer.reserve_fetch(FULL_BYTES, FULL_BYTES, is_move, busy_rate_factor, now) - now
+                pacer.reserve_fetch(
+                    FULL_BYTES,
+                    FULL_BYTES,
+                    is_move,
+                    busy_slowdown,
+                    rate_factor,
+                    now,
+                ) - now
             };
             assert_eq!(
-                [reserve_fetch(), reserve_fetch()].map(|it| it.as_millis()),
+                [reserve_fetch(), reserve_fetch()].map(|it| (it.as_micros() + 500) / 1000),
                 [0, expected_ms]
             );
         }

@@ -1,5 +1,6 @@
 //! Decides when one copy gets memory, and when it may fetch and write.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use truckee_format::{SegmentRange, Version};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    FileRequest, MembershipState, Reply, get_max_range_segments, get_root_version,
+    FileRequest, MembershipState, Reply, ServerId, get_max_range_segments, get_root_version,
 };
 use truckee_quorum::{Event, Round};
 use truckee_transport::Lane;
@@ -23,7 +24,11 @@ use crate::scheduler::{Permit, WorkClass};
 
 /// The copies of one kind that may hold fetched records in memory at once, up to 8 MiB each.
 const MAX_SMALL_COPIES: usize = 3;
-/// The same for copies that have outgrown memory and write to a staging, which take much longer.
+/// A copy of a tiny file takes one of this many parts of a small copy's memory.
+const TINY_COPIES_PER_SMALL_COPY: u32 = 32;
+/// The size up to which a file is tiny.
+pub(super) const TINY_FILE_BYTES: u64 = 128 << 10;
+/// Like `MAX_SMALL_COPIES`, for copies that have outgrown memory and write to a staging, which take much longer.
 const MAX_LARGE_COPIES: usize = 3;
 /// Each pass of a catch-up after the second may go twice as fast, up to this many doublings.
 const MAX_RATE_DOUBLINGS: u32 = 4;
@@ -56,15 +61,20 @@ pub(crate) struct RepairLimits {
     large_copies: [Arc<Semaphore>; KIND_COUNT],
     pub(crate) fetch_pacer: FetchPacer,
     pub(super) copy_slots: CopySlots,
+    /// When a coming handover last opened the connection to each peer.
+    pub(crate) probe_times: Mutex<BTreeMap<ServerId, Instant>>,
 }
 
 impl RepairLimits {
     pub(crate) fn new(max_move_bytes_per_second: u64) -> Self {
         Self {
-            small_copies: [MAX_SMALL_COPIES; KIND_COUNT].map(Semaphore::new).map(Arc::new),
+            small_copies: [MAX_SMALL_COPIES * TINY_COPIES_PER_SMALL_COPY as usize; KIND_COUNT]
+                .map(Semaphore::new)
+                .map(Arc::new),
             large_copies: [MAX_LARGE_COPIES; KIND_COUNT].map(Semaphore::new).map(Arc::new),
             fetch_pacer: FetchPacer::new(max_move_bytes_per_second),
             copy_slots: CopySlots::new(),
+            probe_times: Mutex::default(),
         }
     }
 }
@@ -127,7 +137,11 @@ impl<'a> CopySchedule<'a> {
 
     pub(super) async fn admit_small_copy(&self) -> Option<OwnedSemaphorePermit> {
         self.repair.large_passes.lock().begin_pass();
-        self.acquire_permit(&self.repair.server.repair_limits.small_copies).await
+        let size =
+            self.repair.hosted.store_share.lock().get_latest_root().map_or(0, |root| root.size);
+        let is_tiny = self.get_kind() == CopyKind::Move && size <= TINY_FILE_BYTES;
+        let permit_count = if is_tiny { 1 } else { TINY_COPIES_PER_SMALL_COPY };
+        self.acquire_permit(&self.repair.server.repair_limits.small_copies, permit_count).await
     }
 
     pub(super) async fn admit_large_copy(&self) {
@@ -136,7 +150,8 @@ impl<'a> CopySchedule<'a> {
         if passes.lock().permit.is_some() {
             passes.lock().repetition_count += 1;
         } else {
-            let permit = self.acquire_permit(&self.repair.server.repair_limits.large_copies).await;
+            let permit =
+                self.acquire_permit(&self.repair.server.repair_limits.large_copies, 1).await;
             passes.lock().permit = permit;
         }
     }
@@ -144,9 +159,11 @@ impl<'a> CopySchedule<'a> {
     async fn acquire_permit(
         &self,
         semaphores: &[Arc<Semaphore>; KIND_COUNT],
+        permit_count: u32,
     ) -> Option<OwnedSemaphorePermit> {
         if !self.is_urgent() {
-            let mut permit = pin!(semaphores[self.get_kind() as usize].clone().acquire_owned());
+            let mut permit =
+                pin!(semaphores[self.get_kind() as usize].clone().acquire_many_owned(permit_count));
             let mut wait_time = Duration::ZERO;
             while !self.is_urgent() {
                 if let Ok(permit) = timeout(wait_time, &mut permit).await {
@@ -156,7 +173,7 @@ impl<'a> CopySchedule<'a> {
                 wait_time = URGENCY_CHECK_INTERVAL;
             }
         }
-        semaphores[self.get_kind() as usize].clone().acquire_owned().await.ok()
+        semaphores[self.get_kind() as usize].clone().acquire_many_owned(permit_count).await.ok()
     }
 
     /// Waits until the copy may write `byte_count` bytes.
@@ -193,9 +210,16 @@ impl<'a> CopySchedule<'a> {
             .repetition_count
             .saturating_sub(1)
             .min(MAX_RATE_DOUBLINGS);
-        let busy_rate_factor = is_busy.then_some(if is_move { 1 } else { 1 << doubling_count });
-        let start_time =
-            pacer.reserve_fetch(byte_count, full_bytes, is_move, busy_rate_factor, Instant::now());
+        let slowdown = is_busy.then(|| self.repair.server.scheduler.get_repair_slowdown());
+        let rate_factor = if is_move { 1 } else { 1 << doubling_count };
+        let start_time = pacer.reserve_fetch(
+            byte_count,
+            full_bytes,
+            is_move,
+            slowdown,
+            rate_factor,
+            Instant::now(),
+        );
         if start_time > Instant::now() {
             sleep_until(start_time).await;
         }

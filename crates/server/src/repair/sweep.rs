@@ -1,30 +1,34 @@
-//! Visits every share, so that one which nobody uses still catches up, is released or expires.
+//! Compares every share with its peers, so that one which nobody uses still catches up, is released or expires.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use truckee_format::{FileId, SignedProposal, Version};
-use truckee_protocol::machine::repair::{InspectionMachine, RepairOutcome};
+use truckee_format::FileId;
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{Epoch, Evidence, MembershipState, RetentionReport, ShareSet};
+use truckee_protocol::{Bucket, MembershipState, RetentionReport, SyncState};
 
-use super::{Repair, RepairError, RepairOrigin, RepairResult, repair_share};
+use super::comparison::{Comparison, PeerAnswers};
+use super::{RepairOrigin, repair_share};
 use crate::Server;
+use crate::digests::{Entry, ShareStatus};
 use crate::hosted_share::HostedShare;
 
+/// The least shares in one comparison, and the least for each server of the roster.
+const MIN_COMPARED_PAGE_SHARES: usize = 2048;
+const COMPARED_SHARES_PER_SERVER: usize = 32;
+/// Each regular sweep ignores the digests of one bucket in this many, and inspects its shares.
+const FULL_INSPECTION_PERIOD: u16 = 1024;
 const PAGE_SHARES: usize = 256;
 /// The shares that the first sweep after a start works on at once.
 const CONCURRENT_SHARES: usize = 32;
-/// The least pause before each share in later sweeps, which bounds their load on a server with many.
+/// The least pause before each inspected share in later sweeps, which bounds their load on a server with many.
 const MIN_SHARE_PAUSE: Duration = Duration::from_millis(10);
 /// The pause before the next sweep while shares are unsynced or behind. It doubles each time.
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// The unfinished creations and moves whose age is tracked at once.
-const MAX_TRACKED_SHARES: usize = 16384;
 
 /// Yields the identifier of each stored share, a page at a time.
 pub(crate) fn list_file_ids(server: &Server, after: Option<FileId>) -> impl Stream<Item = FileId> {
@@ -48,28 +52,24 @@ type IdleTimes = BTreeMap<FileId, Instant>;
 pub(crate) async fn run_sweeps(server: &Server) {
     let (mut idle_times, mut retry_interval) = (IdleTimes::new(), FIRST_RETRY_INTERVAL);
     let (mut is_retry, spread_time) = (true, server.options.sweep_interval / 4);
+    let mut regular_count = 0_u16;
     loop {
         let was_awaiting_members = server.member_wait.get_remaining_time().is_some();
         let sweep =
             Sweep { server, is_retry, old_idle_times: idle_times, idle_times: Mutex::default() };
+        let share_count = server.get_status().share_count;
         // Each share opens connections to its peers. Servers that started together sweep together,
-        // so a sweep of few shares is spread over `spread_time`.
-        let share_count = u32::try_from(server.get_status().share_count).unwrap_or(u32::MAX);
-        let share_pause = MIN_SHARE_PAUSE.max(spread_time / share_count.max(1));
-        let file_ids = list_file_ids(server, None).then(|file_id| async move {
-            if !is_retry {
-                sleep(share_pause).await;
-            }
-            file_id
-        });
-        let visits =
-            file_ids.map(|file_id| sweep.visit_share(file_id)).buffer_unordered(CONCURRENT_SHARES);
-        let has_unfinished = visits
-            .fold(
-                false,
-                |has_unfinished, is_finished| async move { has_unfinished || !is_finished },
-            )
-            .await;
+        // so a sweep is spread over `spread_time`.
+        let share_pause = spread_time.div_f64(share_count.max(1) as f64);
+        let has_unfinished = if share_count < server.options.min_compared_shares {
+            let visits = list_file_ids(server, None).map(|file_id| (file_id, None));
+            sweep.visit_shares(visits, MIN_SHARE_PAUSE.max(share_pause)).await
+        } else {
+            // A server that restarts often must not always begin with the same buckets.
+            let offset = server.rollback_detector.get_boot_id() as u16;
+            sweep.compare_all_shares(share_pause, regular_count.wrapping_add(offset)).await
+        };
+        regular_count = regular_count.wrapping_add((!is_retry).into());
         server.read_quorums.record_sweep();
         idle_times = sweep.idle_times.into_inner();
         is_retry = has_unfinished && retry_interval < server.options.sweep_interval;
@@ -80,41 +80,170 @@ pub(crate) async fn run_sweeps(server: &Server) {
             None => retry_interval,
         };
         retry_interval = if is_retry { 2 * retry_interval } else { FIRST_RETRY_INTERVAL };
-        if server.rollback_detector.wait_for_change(pause).await {
+        let has_change = tokio::select! {
+            biased;
+            has_change = server.rollback_detector.wait_for_change(pause) => has_change,
+            () = server.failed_comparisons.peer_return.notified(), if has_unfinished => {
+                sleep(FIRST_RETRY_INTERVAL).await;
+                true
+            }
+        };
+        if has_change {
             (is_retry, retry_interval) = (true, FIRST_RETRY_INTERVAL);
         }
     }
 }
 
-struct Sweep<'a> {
-    server: &'a Server,
+pub(super) struct Sweep<'a> {
+    pub(super) server: &'a Server,
     /// Whether the sweep skips the shares that have nothing known to do.
     is_retry: bool,
-    old_idle_times: IdleTimes,
-    idle_times: Mutex<IdleTimes>,
+    pub(super) old_idle_times: IdleTimes,
+    pub(super) idle_times: Mutex<IdleTimes>,
 }
 
+type Visit = (FileId, Option<PeerAnswers>);
+
 impl Sweep<'_> {
+    /// Visits the shares that differ from a peer's or have work of their own, and returns whether any is
+    /// unfinished. `sweep_number` selects the buckets that are inspected in full.
+    async fn compare_all_shares(&self, share_pause: Duration, sweep_number: u16) -> bool {
+        let server = self.server;
+        let (mut comparison, mut first, mut has_unfinished) =
+            (Comparison::default(), Bucket(0), false);
+        let page_shares = MIN_COMPARED_PAGE_SHARES
+            .max(COMPARED_SHARES_PER_SERVER * server.pool.get_roster().servers.len());
+        loop {
+            let buckets = match server.refresh_next_buckets(first, page_shares).await {
+                Ok(buckets) => buckets,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot list the shares");
+                    return true;
+                }
+            };
+            let Some(last) = buckets.last() else { return has_unfinished };
+            first = Bucket(last.0 + 1);
+            let (buckets, mut visits) = self.select_buckets(buckets);
+            let entries = comparison.compare_buckets(server, &buckets).await;
+            for entries in entries.chunks(PAGE_SHARES) {
+                visits.extend(
+                    entries.iter().filter_map(|it| self.plan_visit(it, &comparison, sweep_number)),
+                );
+                tokio::task::yield_now().await;
+            }
+            has_unfinished |= self.visit_shares(stream::iter(visits), MIN_SHARE_PAUSE).await;
+            sleep(share_pause * if self.is_retry { 0 } else { entries.len() as u32 }).await;
+        }
+    }
+
+    /// Returns those of `buckets` that need a comparison, and the visits of the others.
+    fn select_buckets(&self, mut buckets: Vec<Bucket>) -> (Vec<Bucket>, Vec<Visit>) {
+        let (server, mut visits) = (self.server, Vec::new());
+        let table = server.digests.table.lock();
+        buckets.retain(|bucket| {
+            let entries = table.get_entries(*bucket).iter();
+            let read_quorums = BTreeSet::from_iter(entries.clone().map(|entry| entry.read_quorum));
+            read_quorums.range(1..).for_each(|quorum| server.read_quorums.record_share(*quorum));
+            let settled = entries.clone().filter(|entry| entry.get_digest().is_some());
+            let mut sync_keys =
+                BTreeSet::from_iter(settled.map(|entry| entry.sync_key)).into_iter();
+            if !self.is_retry
+                || sync_keys.any(|key| server.get_entry_state(&table, key) != SyncState::Synced)
+            {
+                return true;
+            }
+            let unsettled = entries
+                .filter(|it| matches!(it.status, ShareStatus::Unknown | ShareStatus::Unsettled));
+            visits.extend(unsettled.map(|entry| (entry.file_id, None)));
+            false
+        });
+        (buckets, visits)
+    }
+
+    fn plan_visit(
+        &self,
+        entry: &Entry,
+        comparison: &Comparison,
+        sweep_number: u16,
+    ) -> Option<Visit> {
+        let (server, file_id) = (self.server, entry.file_id);
+        let Some(answers) = comparison.collect_answers(entry) else {
+            return (entry.status != ShareStatus::Released).then_some((file_id, None));
+        };
+        let mut table = server.digests.table.lock();
+        if entry.has_mismatch != answers.has_mismatch {
+            table.set_mismatch(file_id, answers.has_mismatch);
+        }
+        let is_synced = server.get_entry_state(&table, entry.sync_key) == SyncState::Synced;
+        if self.is_retry {
+            return (!is_synced).then_some((file_id, Some(answers)));
+        }
+        if Bucket::from_file_id(&file_id).0 % FULL_INSPECTION_PERIOD
+            == sweep_number % FULL_INSPECTION_PERIOD
+        {
+            return Some((file_id, None));
+        }
+        // With too few peers, the file may have moved.
+        let is_due = !is_synced
+            || answers.has_mismatch
+            || answers.matches.len() + 1 < entry.read_quorum.into()
+            || u64::from(entry.due_unix_seconds) <= server.options.get_unix_ms() / 1000;
+        is_due.then_some((file_id, Some(answers)))
+    }
+
+    /// Returns whether any share is unfinished. In a regular sweep, `pause` precedes each that sends requests.
+    async fn visit_shares(
+        &self,
+        visits: impl Stream<Item = Visit> + Send,
+        pause: Duration,
+    ) -> bool {
+        let paced = visits.then(|visit: Visit| async move {
+            if !self.is_retry && visit.1.as_ref().is_none_or(|answers| answers.has_mismatch) {
+                sleep(pause).await;
+            } else if visit.1.is_some() {
+                // No round trip slows this visit down. If the log stays full, its sync reports that.
+                let _ = self.server.store.wait_for_log_space().await;
+                tokio::task::yield_now().await;
+            }
+            visit
+        });
+        let results =
+            paced.map(|visit| self.visit_share(visit)).buffer_unordered(CONCURRENT_SHARES);
+        results.boxed().filter(|is_finished| std::future::ready(!is_finished)).count().await > 0
+    }
+
+    async fn repair_unclaimed_share(
+        &self,
+        hosted: &Arc<HostedShare>,
+        answers: Option<PeerAnswers>,
+    ) {
+        if !std::mem::replace(&mut hosted.lock(self.server).state.is_repairing, true) {
+            repair_share(self.server, hosted, RepairOrigin::Sweep, answers).await;
+        }
+    }
+
     /// Returns whether the share has nothing left to do.
-    async fn visit_share(&self, file_id: FileId) -> bool {
+    async fn visit_share(&self, (file_id, answers): Visit) -> bool {
         let server = self.server;
         let hosted = match server.load_share(file_id).await {
             Ok(Some(hosted)) => hosted,
             Ok(None) => return self.remove_lost_share(file_id).await.is_ok(),
             Err(_) => return false,
         };
-        let is_claimed = {
+        {
             let mut share = hosted.lock(server);
             server.read_quorums.record_share(share.get_control().placement.quorums.read);
             share.state.needs_resync |= !self.is_retry;
-            !std::mem::replace(&mut share.state.is_repairing, true)
-        };
-        if is_claimed {
-            repair_share(server, &hosted, RepairOrigin::Sweep).await;
+        }
+        let has_withheld_answer = answers.as_ref().is_some_and(|it| it.has_withheld_answer);
+        self.repair_unclaimed_share(&hosted, answers).await;
+        if has_withheld_answer && !hosted.lock(server).is_synced() {
+            self.repair_unclaimed_share(&hosted, None).await;
         }
         // A failure leaves the share in place until the next sweep.
         let _ = self.expire_if_abandoned(&hosted).await;
-        let share = hosted.lock(server);
+        let mut share = hosted.lock(server);
+        share.update_digest();
         match share.get_membership_state() {
             MembershipState::Voting => {
                 let RetentionReport { missing_versions, unrecoverable_versions, .. } =
@@ -127,109 +256,4 @@ impl Sweep<'_> {
             MembershipState::Target | MembershipState::Released => true,
         }
     }
-
-    /// Removes a share that has lost its state, once the file no longer needs its blocks.
-    async fn remove_lost_share(&self, file_id: FileId) -> RepairResult {
-        let server = self.server;
-        if !server.has_lost_share(file_id)? {
-            return Ok(());
-        }
-        if !server.is_lost_share_redundant(file_id).await {
-            tracing::warn!(%file_id, "keeping a share that has lost its state: no write quorum holds its file");
-            return Err(RepairError::TooFewPeers);
-        }
-        server.remove_share(file_id, None)?;
-        tracing::warn!(%file_id, "removed a share that has lost its state");
-        server.repair_metrics.lost_shares.inc();
-        Ok(())
-    }
-
-    /// Removes a move's target that no placement names, and a share of a file with no version.
-    ///
-    /// A share that is gone counts in no quorum.
-    async fn expire_if_abandoned(&self, hosted: &Arc<HostedShare>) -> RepairResult {
-        let (server, file_id) = (self.server, hosted.get_file_id());
-        let is_unfinished = || {
-            let share = hosted.lock(server);
-            let membership_state = share.get_membership_state();
-            membership_state == MembershipState::Target
-                || (membership_state != MembershipState::Released
-                    && share.store.get_latest_root().is_none())
-        };
-        if !is_unfinished() {
-            return Ok(());
-        }
-        let last_request = hosted.get_last_request();
-        let idle_since = self.old_idle_times.get(&file_id).copied().unwrap_or_else(Instant::now);
-        let idle_since = last_request.map_or(idle_since, |time| time.max(idle_since));
-        if self.idle_times.lock().len() < MAX_TRACKED_SHARES {
-            self.idle_times.lock().insert(file_id, idle_since);
-        }
-        if idle_since.elapsed() < server.options.abandonment_timeout {
-            return Ok(());
-        }
-        let had_root = has_root(hosted);
-        if self.is_expendable(hosted).await?
-            && has_root(hosted) == had_root
-            && is_unfinished()
-            && hosted.get_last_request() == last_request
-        {
-            tracing::info!(file_id = %file_id, "removing a share whose creation or move was abandoned");
-            server.remove_share(file_id, Some(hosted))?;
-        }
-        Ok(())
-    }
-
-    /// Returns whether the peers confirm that an abandoned share holds nothing that the file needs.
-    async fn is_expendable(&self, hosted: &Arc<HostedShare>) -> RepairResult<bool> {
-        let server = self.server;
-        let repair = Repair::new(server, hosted);
-        let placement = repair.remote.get_placement();
-        // This adopts any root or newer placement that a peer has.
-        let attempt = repair.run_machine(|share, actions| {
-            InspectionMachine::start(share, share.get_live_shares(), actions)
-        });
-        let (inspection, RepairOutcome::Done) = attempt.await? else { return Ok(false) };
-        let peers = inspection.get_round();
-        // The next manager must complete an accepted candidate, however long it has waited.
-        let incarnation = hosted.lock(server).get_control().incarnation;
-        if peers.has_candidate_member(server.id, incarnation) {
-            return Ok(false);
-        }
-        if has_root(hosted) {
-            return Ok(server.is_share_redundant(placement).await);
-        }
-        let live_shares = placement.get_live_shares(&server.pool.get_roster());
-        let own_share: ShareSet = placement.find_share_index(&server.id).into_iter().collect();
-        let answered = peers.get_answered_shares();
-        let has_silent_peer = !live_shares.difference(answered.union(own_share)).is_empty();
-        // A fast first version may be acknowledged although no share has its root. Only voters can
-        // exclude it: a target or a joining member has not adopted it yet.
-        let (own_report, voters) = (hosted.lock(server).build_report(), peers.select_voters());
-        let own_vote = own_share.iter().filter(|index| own_report.has_voted_in(&placement, *index));
-        let reports = (peers.list_reports().filter(|(index, _)| voters.contains(*index)))
-            .chain(own_vote.map(|index| (index, &own_report)));
-        let reports: BTreeMap<_, _> =
-            reports.map(|(index, report)| (index, report.acceptor.clone())).collect();
-        let evidence = Evidence::new(&placement, &reports, Version(1));
-        let has_moved = placement.epoch > Epoch(0);
-        let may_be_recoverable = |pending: &Arc<SignedProposal>| {
-            let holder_count = evidence.select_holders(&pending.body).count_shares();
-            has_silent_peer || has_moved || holder_count >= placement.encoding.needed_shares()
-        };
-        // Until a handover has ended, only former members may hold the version.
-        let is_handing_over =
-            has_moved && !placement.quorums.is_write_quorum(reports.keys().copied().collect());
-        if is_handing_over || evidence.find_pending().is_some_and(may_be_recoverable) {
-            return Ok(false);
-        }
-        // A silent peer may have the root that commits this share's proposal.
-        Ok(!has_silent_peer
-            || (placement.quorums.is_sync_quorum(answered)
-                && hosted.store_share.lock().get_accepted().is_none()))
-    }
-}
-
-fn has_root(hosted: &HostedShare) -> bool {
-    hosted.store_share.lock().get_latest_root().is_some()
 }

@@ -8,9 +8,9 @@ use tokio::time::Instant;
 use truckee_format::{FileId, ShareIndex};
 use truckee_protocol::machine::share::{Control, ShareHost};
 use truckee_protocol::{
-    Epoch, Incarnation, MAX_LISTED_SHARES, MembershipState, Refusal, Reply, Response, ShareSummary,
-    SignedManagerBallot, SignedPlacement, SignedPlacementProposal, SignedTombstone,
-    get_root_version,
+    Epoch, Incarnation, MAX_LISTED_SHARES, Member, MembershipState, Refusal, Reply, Response,
+    ShareFilter, ShareSummary, SignedManagerBallot, SignedPlacement, SignedPlacementProposal,
+    SignedTombstone, get_root_version,
 };
 
 use super::Answered;
@@ -21,6 +21,8 @@ use crate::rollback::StoreStatus;
 
 /// How long a copy belongs to the manager that last asked for it. Managers poll more often.
 const TARGET_CLAIM_TIME: Duration = Duration::from_secs(4);
+/// Moves open the connection to one peer at most once in this time.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The shares that one listing loads at once.
 const CONCURRENT_LOAD_COUNT: usize = 8;
 
@@ -203,26 +205,44 @@ impl Server {
         Ok(replacement.lock(self).answer_durably(Reply::Done))
     }
 
-    pub(super) async fn list_shares(&self, mut after: Option<FileId>) -> Response {
-        let mut summaries = Vec::new();
+    pub(super) async fn list_shares(
+        &self,
+        mut after: Option<FileId>,
+        filter: Option<&ShareFilter>,
+    ) -> Response {
+        let (mut summaries, limit) = (Vec::new(), MAX_LISTED_SHARES as usize);
         while summaries.is_empty() {
-            let file_ids = self
-                .store
-                .load_share_list(after, MAX_LISTED_SHARES as usize)
-                .await
-                .map_err(convert_store_error)?;
+            let file_ids = match filter {
+                Some(filter) => self.select_files(after, filter, limit).await,
+                None => self.store.load_share_list(after, limit).await,
+            };
+            let file_ids = file_ids.map_err(convert_store_error)?;
             let Some(last) = file_ids.last() else { break };
             after = Some(*last);
-            let loads = stream::iter(file_ids).map(|file_id| self.load_share(file_id));
-            let mut shares = loads.buffered(CONCURRENT_LOAD_COUNT);
-            while let Some(hosted) = shares.try_next().await.map_err(convert_store_error)? {
-                let Some(hosted) = hosted else { continue };
-                let is_uploading =
-                    !self.uploads.list_connected_uploads(hosted.get_file_id()).is_empty();
-                summaries.push(hosted.lock(self).build_summary(is_uploading));
-            }
+            summaries = self.describe_shares(file_ids).await?;
         }
         Ok(Reply::Shares(summaries))
+    }
+
+    /// Returns the summaries of those of `file_ids` that have a share here.
+    pub(super) async fn describe_shares(
+        &self,
+        file_ids: Vec<FileId>,
+    ) -> Result<Vec<ShareSummary>, Refusal> {
+        if file_ids.len() > MAX_LISTED_SHARES as usize {
+            return Err(Refusal::Invalid(format!(
+                "the request names over {MAX_LISTED_SHARES} files"
+            )));
+        }
+        let loads = stream::iter(file_ids).map(|file_id| self.load_share(file_id));
+        let (mut shares, mut summaries) = (loads.buffered(CONCURRENT_LOAD_COUNT), Vec::new());
+        while let Some(hosted) = shares.try_next().await.map_err(convert_store_error)? {
+            let Some(hosted) = hosted else { continue };
+            let is_uploading =
+                !self.uploads.list_connected_uploads(hosted.get_file_id()).is_empty();
+            summaries.push(hosted.lock(self).build_summary(is_uploading));
+        }
+        Ok(summaries)
     }
 }
 
@@ -260,10 +280,15 @@ impl LockedShare<'_> {
             return Err(Refusal::Forbidden);
         }
         // Writes stall during the handover that follows, so its connections open now.
-        let members = self.get_control().placement.members.iter();
-        for member in members.filter(|member| member.server != self.server.id) {
-            drop(self.server.pool.probe(member.server));
+        let mut probe_times = self.server.repair_limits.probe_times.lock();
+        probe_times.retain(|_, time| time.elapsed() < MIN_PROBE_INTERVAL);
+        for Member { server, .. } in &self.get_control().placement.members {
+            if *server != self.server.id && !probe_times.contains_key(server) {
+                probe_times.insert(*server, Instant::now());
+                drop(self.server.pool.probe(*server));
+            }
         }
+        drop(probe_times);
         let register = self.get_machine().promise_placement(ballot)?;
         Ok(self.answer_durably(Reply::Register(Box::new(register))))
     }

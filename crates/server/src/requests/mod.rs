@@ -11,6 +11,7 @@ mod leases;
 mod membership;
 mod pins;
 mod positions;
+mod published_status;
 mod queue;
 mod reads;
 mod recovery_votes;
@@ -29,6 +30,7 @@ use answer::{Answer, Answered, DelayedRequest};
 pub(crate) use delay_budget::DelayBudget;
 use futures::FutureExt;
 pub(crate) use leases::Leases;
+pub(crate) use published_status::PublishedStatuses;
 pub(crate) use queue::RequestQueues;
 pub(crate) use relay::RelayState;
 pub(crate) use root_demand::RootDemand;
@@ -36,7 +38,7 @@ use tokio::time::Instant;
 use truckee_format::{FileId, SignedRoot, View};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    FileRequest, Finality, MembershipState, Refusal, Reply, Request, Role, ServerId,
+    FileRequest, Finality, MembershipState, Refusal, Reply, Request, Response, Role, ServerId,
 };
 use truckee_transport::{Admission, Caller, Handler, NoticeSender, Outcome};
 pub(crate) use uploads::Uploads;
@@ -111,7 +113,26 @@ impl Handler for RequestHandler {
                 Ok(Reply::RebuiltBytes(server.repair_metrics.rebuilt_bytes.get()).into())
             }
             Request::ListShares { after } if caller.role == Role::Manager => {
-                return server.start_listing(after);
+                return server.start_response(async move |it| it.list_shares(after, None).await);
+            }
+            Request::ListFilteredShares { after, filter } if caller.role == Role::Manager => {
+                return server
+                    .start_response(async move |it| it.list_shares(after, Some(&filter)).await);
+            }
+            Request::DescribeShares(file_ids) if caller.role == Role::Manager => {
+                return server.start_response(async move |it| {
+                    it.describe_shares(file_ids).await.map(Reply::Shares)
+                });
+            }
+            Request::PublishStatus(status) if caller.role == Role::Manager => {
+                server.keep_status(caller, status)
+            }
+            Request::GetPublishedStatus if caller.role == Role::Manager => {
+                Ok(server.get_published_status().into())
+            }
+            Request::CompareShares(digests) if caller.role == Role::Server => {
+                let id = ServerId(caller.key);
+                return server.start_response(async move |it| it.compare_shares(id, digests).await);
             }
             Request::GetHealth if caller.role == Role::Manager => {
                 Ok(Reply::Health(server.get_health()).into())
@@ -136,6 +157,11 @@ impl Handler for RequestHandler {
                 );
             }
             Request::ListShares { .. }
+            | Request::ListFilteredShares { .. }
+            | Request::CompareShares(_)
+            | Request::DescribeShares(_)
+            | Request::PublishStatus(_)
+            | Request::GetPublishedStatus
             | Request::Catalog(_)
             | Request::GetHealth
             | Request::GetReadQuorums(_)
@@ -188,14 +214,14 @@ impl Handler for RequestHandler {
 }
 
 impl Server {
-    fn start_listing(self: &Arc<Self>, after: Option<FileId>) -> Outcome {
-        let server = self.clone();
-        let mut listing = Box::pin(async move {
-            let response = server.list_shares(after).await;
-            server.request_metrics.count_response(&response);
-            response
-        });
-        (&mut listing).now_or_never().map_or(Outcome::Pending(listing), Outcome::Ready)
+    fn start_response<F: Future<Output = Response> + Send + 'static>(
+        self: &Arc<Self>,
+        build_response: impl FnOnce(Arc<Self>) -> F,
+    ) -> Outcome {
+        let (server, response) = (self.clone(), build_response(self.clone()));
+        let mut response =
+            response.inspect(move |it| server.request_metrics.count_response(it)).boxed();
+        (&mut response).now_or_never().map_or(Outcome::Pending(response), Outcome::Ready)
     }
 
     /// Starts a permitted `request` whose share is loaded.

@@ -34,7 +34,7 @@ impl LockedShare<'_> {
             | FileRequest::ReadHead(_)
             | FileRequest::Promise { .. }
             | FileRequest::PromiseWithLease { .. }
-                if caller.role != Role::Server =>
+                if caller.role == Role::Client =>
             {
                 demand.reader = Some((connection_id, Instant::now()))
             }

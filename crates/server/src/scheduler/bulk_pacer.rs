@@ -52,6 +52,10 @@ impl BulkPacer {
             (self.pause_factor + change).clamp(*PAUSE_FACTORS.start(), *PAUSE_FACTORS.end());
     }
 
+    pub(super) fn get_pause_factor(&self) -> f64 {
+        self.pause_factor
+    }
+
     /// Returns the pause after a bulk write that took `service_time`.
     pub(super) fn compute_pause(&self, service_time: Duration) -> Duration {
         service_time.mul_f64(self.pause_factor).min(MAX_PAUSE)

@@ -72,8 +72,8 @@ impl WorkClass {
             | Self::SmallWrite
             | Self::BulkRead
             | Self::BulkWrite
-            | Self::UrgentRepair => 0,
-            Self::Repair => 3,
+            | Self::UrgentRepair
+            | Self::Repair => 0,
             Self::Scrub => 15,
         };
         service_time.min(Duration::from_secs(1)) * factor

@@ -181,6 +181,11 @@ impl Scheduler {
         self.0.queues.lock().has_other_connection(None, Instant::now())
     }
 
+    /// Returns 1 while copies delay no small request, and up to 7 the more they delay.
+    pub(crate) fn get_repair_slowdown(&self) -> f64 {
+        self.0.queues.lock().repair_pacer.get_pause_factor()
+    }
+
     /// Starts the work that waits for time to pass or for a checkpoint.
     pub(crate) async fn run_polls(&self) {
         loop {

@@ -16,6 +16,8 @@ const FOREGROUND_DURATION: Duration = Duration::from_secs(3);
 /// Bulk work yields to its own credential for this long, plus as long as the foreground has lasted. So
 /// the lookups that precede an upload do not slow it down.
 const MIN_OWN_FOREGROUND_DURATION: Duration = Duration::from_millis(50);
+/// A copy fetches between its writes, so it counts as running for this long after each.
+const REPAIR_DURATION: Duration = Duration::from_millis(250);
 /// A server is busy once work has waited this long.
 pub(super) const BUSY_WAIT_TIME: Duration = Duration::from_millis(250);
 /// It stays busy for this long, so that callers do not flip between their two modes.
@@ -108,6 +110,7 @@ pub(super) struct FairQueues<T> {
     foreground_period: Option<(Instant, Instant)>,
     busy_until: Option<Instant>,
     bulk_pacer: BulkPacer,
+    pub(super) repair_pacer: BulkPacer,
 }
 
 impl<T> Default for FairQueues<T> {
@@ -121,6 +124,7 @@ impl<T> Default for FairQueues<T> {
             foreground_period: None,
             busy_until: None,
             bulk_pacer: BulkPacer::default(),
+            repair_pacer: BulkPacer::default(),
         }
     }
 }
@@ -308,11 +312,18 @@ impl<T> FairQueues<T> {
             let overlaps_bulk_write =
                 bulk.active_cost > 0 || bulk.last_finish_time > Some(start_time);
             self.bulk_pacer.record_request(class, now - start_time, overlaps_bulk_write);
+            let overlaps_repair =
+                [WorkClass::Repair, WorkClass::UrgentRepair].iter().any(|class| {
+                    let finish_time = self.classes[*class as usize].last_finish_time;
+                    finish_time.is_some_and(|time| time + REPAIR_DURATION > start_time)
+                });
+            self.repair_pacer.record_request(class, now - start_time, overlaps_repair);
         } else if !class.is_small() {
             let pause = match class {
                 WorkClass::BulkWrite if self.foreground_keys.has_other_sender(work.key, now) => {
                     self.bulk_pacer.compute_pause(now - start_time)
                 }
+                WorkClass::Repair => self.repair_pacer.compute_pause(now - start_time),
                 _ => class.compute_pause(now - start_time),
             };
             self.classes[class as usize].resume_time =

@@ -45,6 +45,8 @@ impl LockedShare<'_> {
     /// Returns whether a later deletion of a snapshot may free more.
     fn free_snapshot_versions(&mut self, catalog: &Catalog) -> Result<bool, StoreError> {
         self.get_machine().free_snapshot_versions()?;
+        // Sweeps must now check the expiry of a version that a snapshot had kept.
+        self.update_digest();
         let mut ranges = self.get_retained_list().get_entries().iter().filter_map(|it| it.stamps);
         Ok(self.is_behind() || ranges.any(|range| catalog.needs_range(range)))
     }

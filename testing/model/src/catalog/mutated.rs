@@ -92,6 +92,11 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
         RestartedPeerCountsAsSynced | RestartedShareCountsAsWitnessed => {
             add_old_disks_to_nine_racks(3, Rollbacks::Undetected)
         }
+        // Two old disks and the share that missed the second write have equal digests.
+        EqualDigestCountsAsSynced => add_rollbacks(
+            2,
+            add_creator(2, Scenario { quorums: Some((3, 2)), ..build_grid(1, 4, 0) }),
+        ),
         WitnessedPeerCountsAsRestarted => random::build_restart_scenario(0),
         RolledBackShareCounts => add_rollbacks(2, add_creator(1, build_grid(2, 5, 1))),
         SyncSkipsBallot | SyncSkipsProposal => {

@@ -169,6 +169,18 @@ impl RepairDriver {
             Input::Response(_, response) => match response.get_content().clone() {
                 Ok(Reply::PeerShare { mut report, mut sync_state, .. }) => {
                     report.share_index = context.get_sender();
+                    // A sweep learns only that a peer has the same digest, and its state.
+                    if let (Some(Machine::Sync(_)), own) = (&self.machine, share.build_report())
+                        && let Some(digest) = own.compute_digest()
+                        && report.compute_digest() == Some(digest)
+                    {
+                        let expanded = own.build_peer_report(context.get_sender());
+                        assert_eq!(expanded, *report, "equal digests stand for different reports");
+                        *report = expanded;
+                        if context.model.has_mutation(Mutation::EqualDigestCountsAsSynced) {
+                            sync_state = SyncState::Synced;
+                        }
+                    }
                     self.mutate_report(&mut report, &mut sync_state, share, context.model);
                     RepairEvent::Report(context.get_sender(), report, sync_state)
                 }

@@ -1,6 +1,7 @@
 //! Servers that lie. Each wraps the production handler and holds no file's key.
 
 mod coalition;
+mod comparison;
 mod coordinator;
 mod forgery;
 mod retention;
@@ -162,6 +163,12 @@ impl Interceptor for Liar {
         caller: &Caller,
         request: Request,
     ) -> Outcome {
+        if let Request::CompareShares(digests) = &request
+            && let (Some(_), mut random) = self.choose_lie(caller.key)
+        {
+            self.coalition.count_lie();
+            return comparison::forge_comparison(digests.len(), &mut random);
+        }
         let Request::File(file_id, request) = request else {
             return handler.handle_request(caller, request);
         };

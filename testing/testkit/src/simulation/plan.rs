@@ -66,6 +66,8 @@ pub(super) struct Plan {
 pub const FIRST_REMOVAL_RESERVE_SEED: u64 = 1_000_000_000;
 /// The workloads of lower seeds retain no version.
 pub const FIRST_RETENTION_SEED: u64 = 2_000_000_000;
+/// The servers and managers of lower seeds treat their grid as too small to compare digests.
+pub const FIRST_COMPARISON_SEED: u64 = 2_500_000_000;
 
 /// Draws the lifetimes over a wide range, which is all that a server's clock rate can affect.
 fn generate_server_options(random: &mut Random, has_staged_writes: bool) -> ServerOptions {
@@ -118,6 +120,9 @@ impl Plan {
         };
         if seed < FIRST_REMOVAL_RESERVE_SEED {
             grid.server.store.removal_reserve_bytes = 0;
+        }
+        if seed >= FIRST_COMPARISON_SEED {
+            grid.server.min_compared_shares = 0;
         }
         let fault_count = random.generate_in(1..=8) as usize;
         let mut faults = random.choose_subset(Fault::value_variants(), fault_count);

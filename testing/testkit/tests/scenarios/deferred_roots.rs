@@ -99,6 +99,22 @@ fn only_the_first_read_of_another_client_waits_for_a_deferred_root() {
 }
 
 #[test]
+fn read_of_a_manager_leaves_roots_deferred() {
+    run_simulation(async {
+        let (grid, _client, file) = start_steady_writer().await;
+        let manager = RawManager::create(&grid, &file);
+        manager.client.open_file(file.get_capability()).await.unwrap().read(0, 1).await.unwrap();
+        for _ in 0..4 {
+            file.write(0, vec![4; 4096]).await.unwrap();
+        }
+        let receipt = file.write(0, vec![5; 4096]).await.unwrap();
+        sleep(ROUND_TRIP).await;
+        let root = manager.inspect_share(&grid, 0).await.acceptor.latest_root.unwrap();
+        assert_eq!(root.version.get_next(), receipt.version);
+    });
+}
+
+#[test]
 fn last_deferred_root_leaves_before_any_recovery() {
     run_simulation(async {
         let (grid, _client, file) = start_steady_writer().await;

@@ -55,6 +55,10 @@ impl RetentionState {
         is_added
     }
 
+    pub(crate) fn has_damage(&self) -> bool {
+        !self.damaged_nodes.is_empty()
+    }
+
     pub(super) fn list_damaged_nodes(&self, version: Version) -> Vec<NodeId> {
         self.damaged_nodes.get(&version).cloned().unwrap_or_default()
     }

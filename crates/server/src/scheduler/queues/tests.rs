@@ -90,7 +90,7 @@ fn light_writer_passes_a_greedy_one_that_waits_for_a_checkpoint() {
 fn background_work_pauses_by_its_class_only_beside_a_foreground() {
     let (start_time, service_time) = (Instant::now(), Duration::from_millis(10));
     for (class, has_foreground, expected_pause_ms) in
-        [(Repair, false, 0), (UrgentRepair, true, 0), (Repair, true, 30), (Scrub, true, 150)]
+        [(Repair, false, 0), (UrgentRepair, true, 0), (Repair, true, 10), (Scrub, true, 150)]
     {
         let (mut queues, end_time) = (FairQueues::<u8>::default(), start_time + service_time);
         let read = Work { is_foreground: has_foreground, ..build_work(SmallRead, 1) };
@@ -123,5 +123,28 @@ fn bulk_pauses_follow_the_delay_of_another_credential() {
             pause_ms = (now - end_time).as_millis();
         }
         assert_eq!(pause_ms, expected_pause_ms, "edits of {overlapping_ms} ms");
+    }
+}
+
+#[test]
+fn repair_slows_down_only_while_it_delays_small_requests() {
+    let (mut queues, mut now) = (FairQueues::<u8>::default(), Instant::now());
+    let edit = build_work(SmallWrite, 1);
+    let copy = Work { connection_id: None, ..build_work(Repair, 0) };
+    for (is_repairing, edit_ms, expected_factor) in
+        [(false, 1, 1.0), (true, 2, 1.0), (true, 9, 7.0), (true, 2, 1.0)]
+    {
+        for _ in 0..25_000 {
+            for work in [copy, edit].iter().skip((!is_repairing).into()) {
+                assert!(queues.try_start_work(work, 0.0, now));
+                queues.finish_work(work, now, now + Duration::from_millis(edit_ms));
+            }
+            now += Duration::from_millis(100);
+        }
+        assert_eq!(
+            queues.repair_pacer.get_pause_factor(),
+            expected_factor,
+            "edits of {edit_ms} ms"
+        );
     }
 }

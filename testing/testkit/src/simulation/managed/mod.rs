@@ -189,6 +189,11 @@ async fn run_plan(plan: Plan) -> Result<Report> {
         repair_delay: Duration::from_millis(random.choose_item(&[0, 1000, 4000])),
         audit_interval: Duration::from_millis(random.choose_item(&[500, 5000])),
         repair_window: Duration::ZERO,
+        large_grid_shares: if world.plan.grid.server.min_compared_shares == 0 {
+            0
+        } else {
+            u64::MAX
+        },
         ..ManagerOptions::default()
     };
     let mut operator = Operator {

@@ -1,0 +1,111 @@
+//! Passes a running manager's status to `truckee status`, which then need not scan a large grid.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use truckee_protocol::{PublishedStatus, Reply, Request};
+use truckee_transport::Lane;
+
+use crate::inventory::MAX_COLLUDING_SERVERS;
+use crate::probe::{PROBE_TIMEOUT, RELAY_SERVER_COUNT};
+use crate::{GridStatus, Manager, ServerHealth};
+
+/// The facts from probes on which the counts of a scan depend.
+#[derive(PartialEq)]
+pub(crate) struct GridState {
+    roster_serial: u64,
+    healths: Vec<ServerHealth>,
+}
+
+impl GridState {
+    fn new(roster_serial: u64, healths: impl Iterator<Item = ServerHealth>) -> Self {
+        // Only a running manager knows for how long a server has been down.
+        let healths =
+            healths.map(|it| if it == ServerHealth::Dead { ServerHealth::Down } else { it });
+        Self { roster_serial, healths: healths.collect() }
+    }
+}
+
+impl GridStatus {
+    pub(crate) fn get_grid_state(&self) -> GridState {
+        GridState::new(self.roster_serial, self.servers.iter().map(|server| server.health))
+    }
+
+    pub(crate) fn mark_outdated(&mut self) {
+        (self.is_outdated, self.can_lose_two_racks, self.data_survives_two_racks) =
+            (true, false, false);
+    }
+}
+
+impl Manager {
+    pub(crate) fn get_grid_state(&self) -> GridState {
+        let (roster, state) = (self.pool.get_roster(), self.state.lock());
+        GridState::new(roster.serial, roster.servers.iter().map(|it| state.servers.get_health(it)))
+    }
+
+    pub(crate) fn publish_status(&self) {
+        let (roster, mut status) = (self.pool.get_roster(), self.get_status());
+        if self
+            .state
+            .lock()
+            .select_scan(&roster)
+            .is_none_or(|(scan, _)| scan.grid_state != status.get_grid_state())
+        {
+            status.mark_outdated();
+        }
+        let json = serde_json::to_string(&status).expect("a status serializes");
+        let status = PublishedStatus {
+            manager: self.credential.clone(),
+            is_outdated: status.is_outdated,
+            json,
+        };
+        let request = Request::PublishStatus(Arc::new(self.key.sign_record(status)));
+        for server in self.list_up_servers(&roster).into_iter().take(RELAY_SERVER_COUNT) {
+            drop(self.pool.send(server, Lane::Interactive, request.clone(), None));
+        }
+    }
+
+    /// Returns a status that more relays hold than can collude, so that it is no replay.
+    async fn fetch_published_status(&self) -> Option<GridStatus> {
+        let roster = self.pool.get_roster();
+        let relays = self.list_up_servers(&roster).into_iter().take(RELAY_SERVER_COUNT);
+        let replies = join_all(relays.map(|it| {
+            self.call_server(it, Lane::Interactive, Request::GetPublishedStatus, PROBE_TIMEOUT)
+        }));
+        let get_status =
+            |reply| if let Some(Reply::PublishedStatus(status)) = reply { status } else { None };
+        let statuses: Vec<_> = replies.await.into_iter().filter_map(get_status).collect();
+        let status = statuses.iter().find(|status| {
+            statuses.iter().filter(|other| other == status).count() > MAX_COLLUDING_SERVERS
+                && roster.is_valid_status(status)
+        })?;
+        serde_json::from_str(&status.json).ok()
+    }
+
+    /// Like [`Self::survey_grid`], but on a large grid it takes the counts from a running manager.
+    /// They are outdated if this probe finds the servers in another state than the manager's scan did.
+    pub async fn fetch_grid_status(&self) -> GridStatus {
+        self.run_survey(async || {
+            if !self.is_large_grid() {
+                return None;
+            }
+            let (mut status, mut probed) =
+                (self.fetch_published_status().await?, self.get_status());
+            if status.get_grid_state() != probed.get_grid_state()
+                || status.forked_files != probed.forked_files
+            {
+                status.mark_outdated();
+                for server in &mut probed.servers {
+                    if let Some(old) = status.servers.iter().find(|it| it.name == server.name) {
+                        (server.assigned_bytes, server.assigned_shares) =
+                            (old.assigned_bytes, old.assigned_shares);
+                    }
+                }
+                (status.roster_serial, status.servers) = (probed.roster_serial, probed.servers);
+                status.forked_files = probed.forked_files;
+            }
+            Some(status)
+        })
+        .await
+    }
+}

@@ -1,0 +1,119 @@
+//! On a large grid, repairs and `status` do not wait for a full scan.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use truckee_manager::{GridStatus, ManagerOptions};
+use truckee_protocol::{Refusal, Request};
+use truckee_testkit::{SimulatedGrid, run_simulation};
+use truckee_transport::{Caller, Handler, Outcome};
+
+use crate::support::*;
+
+const FILE_COUNT: usize = 40;
+
+fn build_options() -> ManagerOptions {
+    // One full scan at this rate is followed by a pause of hours.
+    ManagerOptions {
+        large_grid_shares: 0,
+        full_scan_entry_pause: Duration::from_secs(600),
+        ..build_manager_options()
+    }
+}
+
+async fn fetch_status(grid: &SimulatedGrid) -> GridStatus {
+    let command = SimulatedManager::create(grid, build_options());
+    let status = command.fetch_grid_status().await;
+    command.client.process.kill_process();
+    status
+}
+
+async fn start_managed_grid() -> (SimulatedGrid, Vec<ModeledFile>, SimulatedManager) {
+    let grid = start_grid(14, 14, 0);
+    let files = ModeledFile::create_many(&grid, FILE_COUNT, 100).await;
+    let manager = SimulatedManager::start_with_options(&grid, build_options());
+    sleep(Duration::from_secs(20)).await;
+    (grid, files, manager)
+}
+
+#[test]
+fn status_scans_only_without_a_manager() {
+    run_simulation(async {
+        let (grid, _files, manager) = start_managed_grid().await;
+        let counter =
+            RequestCounter::install(&grid, |_, it| matches!(it, Request::ListShares { .. }));
+        for has_manager in [true, false] {
+            let status = fetch_status(&grid).await;
+            assert!(status.can_lose_two_racks, "{}", status.describe_answer());
+            assert_eq!(status.files.by_survivable_failures, [(7, FILE_COUNT as u64)].into());
+            assert_eq!(counter.take_count() == 0, has_manager);
+            manager.client.process.kill_process();
+            sleep(Duration::from_secs(21)).await;
+        }
+    });
+}
+
+#[test]
+fn dead_servers_are_repaired_and_status_never_says_yes_too_early() {
+    run_simulation(async {
+        let (grid, files, manager) = start_managed_grid().await;
+        // Two relays keep returning the status from before the failure.
+        for server in 0..2 {
+            let first_response = Mutex::new(None);
+            let replay_status = move |handler: &dyn Handler, caller: &Caller, request: Request| {
+                let is_status = matches!(request, Request::GetPublishedStatus);
+                match handler.handle_request(caller, request) {
+                    Outcome::Ready(response) if is_status => {
+                        Outcome::Ready(first_response.lock().get_or_insert(response).clone())
+                    }
+                    outcome => outcome,
+                }
+            };
+            grid.set_interceptor(server, Some(Arc::new(replay_status)));
+        }
+        assert!(fetch_status(&grid).await.can_lose_two_racks);
+        (12..14).for_each(|server| grid.kill_server(server));
+        assert!(
+            fetch_status(&grid)
+                .await
+                .describe_answer()
+                .starts_with("Unknown: servers have changed")
+        );
+        sleep(REPAIR_DELAY + Duration::from_secs(3)).await;
+        assert!(manager.count_all_moves() > 0);
+        wait_until("status says yes", async || fetch_status(&grid).await.can_lose_two_racks).await;
+        assert!(survey_grid(&grid).await.can_lose_two_racks);
+        wait_until("no file is degraded", async || fetch_status(&grid).await.files.degraded == 0)
+            .await;
+        assert_eq!(fetch_status(&grid).await.files.total, FILE_COUNT as u64);
+        for modeled in &files {
+            modeled.assert_intact(&grid).await;
+        }
+    });
+}
+
+#[test]
+fn digests_of_liars_hide_no_share_that_a_creation_missed() {
+    run_simulation(async {
+        let (grid, _files, manager) = start_managed_grid().await;
+        let refuse_files = |handler: &dyn Handler, caller: &Caller, request: Request| match request
+        {
+            Request::File(..) if caller.is_writer => Outcome::Ready(Err(Refusal::Forbidden)),
+            request => handler.handle_request(caller, request),
+        };
+        set_server_states(&grid, &[10, 11, 12, 13], truckee_protocol::ServerState::Draining).await;
+        sleep(Duration::from_secs(100)).await;
+        let move_count = manager.count_all_moves();
+        grid.set_interceptor(0, Some(Arc::new(refuse_files)));
+        let modeled = ModeledFile::create(&grid, 100).await;
+        sleep(Duration::from_secs(60)).await;
+        grid.set_interceptor(0, None);
+        (1..3).for_each(|server| claim_equal_digests(&grid, server));
+        assert_eq!(survey_grid(&grid).await.files.degraded, 1);
+        sleep(Duration::from_secs(400)).await;
+        assert_eq!(manager.count_all_moves(), move_count + 1);
+        modeled.assert_intact(&grid).await;
+    });
+}
