@@ -113,8 +113,8 @@ impl File {
         let segments = encoding.locate_bytes(requested.start, requested.end);
         let mut first_chunk = segments.split_into_chunks(get_max_range_segments(&encoding)).next();
         let known_root = remote.get_highest_root();
-        if let Some((root, chunk)) = known_root.as_ref().zip(first_chunk)
-            && self.expects_cached_range(root, chunk).await
+        if let Some(chunk) = first_chunk
+            && self.expects_cached_range(known_root.as_ref(), chunk).await
         {
             first_chunk = None;
         }

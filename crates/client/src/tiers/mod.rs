@@ -65,11 +65,17 @@ impl File {
     /// Returns whether a freshness round should leave `range` to the caches, given the newest known `root`.
     pub(crate) async fn expects_cached_range(
         &self,
-        root: &Arc<SignedRoot>,
+        root: Option<&Arc<SignedRoot>>,
         range: SegmentRange,
     ) -> bool {
-        let (tiers, source) = (&self.shared.tiers, self.build_source(root, Lane::Interactive));
-        if self.count_range_bytes(range) < MIN_CACHED_BYTES || !self.uses_tiers(&source) {
+        let (tiers, byte_count) = (&self.shared.tiers, self.count_range_bytes(range));
+        if byte_count < MIN_CACHED_BYTES {
+            return false;
+        }
+        // Otherwise each node of a farm would get its first range from the servers.
+        let Some(root) = root else { return tiers.site_caches.has_usable_cache(byte_count) };
+        let source = self.build_source(root, Lane::Interactive);
+        if !self.uses_tiers(&source) {
             return false;
         }
         match (range.intersect(root.encoding.locate_bytes(0, root.size)), tiers.disk.get()) {

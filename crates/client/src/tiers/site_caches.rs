@@ -1,6 +1,7 @@
 //! Spreads ranges over the site caches, and goes to the servers when one is slow, dead or wrong.
 
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -55,6 +56,8 @@ struct CacheHealth {
     entry: ServerEntry,
     /// The start and the duration of the last suspension, unless a request has succeeded after it.
     suspension: Mutex<Option<(Instant, Duration)>>,
+    /// The first request also opens the connection, so it gets the longer hedge delay.
+    has_answered: AtomicBool,
     /// Only one request at a time races the servers, so that a saturated site link gets no double load.
     hedge_lock: tokio::sync::Mutex<()>,
 }
@@ -78,6 +81,7 @@ impl CacheHealth {
     }
 
     fn record_success(&self) {
+        self.has_answered.store(true, Ordering::Relaxed);
         self.suspension.lock().take_if(|(start_time, duration)| start_time.elapsed() >= *duration);
     }
 }
@@ -94,6 +98,7 @@ impl SiteCaches {
         let create_health = |entry: &ServerEntry| CacheHealth {
             entry: entry.clone(),
             suspension: Mutex::default(),
+            has_answered: AtomicBool::default(),
             hedge_lock: Default::default(),
         };
         Self([(); 2].map(|()| pool.list_site_caches().iter().map(create_health).collect()))
@@ -140,8 +145,9 @@ impl SiteCaches {
         let Some(cache) = cache else { return fallback.await };
 
         let start_time = Instant::now();
+        let delay_index = if cache.has_answered.load(Ordering::Relaxed) { size_class } else { 1 };
         let hedge_delay =
-            HEDGE_DELAYS[size_class] + remote.estimate_hedge_delay(&remote.get_placement());
+            HEDGE_DELAYS[delay_index] + remote.estimate_hedge_delay(&remote.get_placement());
         let run_hedge = async {
             sleep(hedge_delay).await;
             while remote.get_pool().is_busy(cache.entry.id)

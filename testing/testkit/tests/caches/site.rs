@@ -292,3 +292,23 @@ fn cached_history_is_served_only_to_those_whom_the_servers_would_serve() {
         assert!(request_range(&backup, retained_view, 256, false).await.is_err());
     });
 }
+
+#[test]
+fn thousand_clients_cost_the_servers_one_copy_and_their_rounds() {
+    run_simulation(async {
+        let fixture = Fixture::start(MIB / 4).await;
+        let cache = RunningCache::start(&fixture, 64 * MIB);
+        let read_file = async |_| {
+            let client = fixture.create_client(Role::Client, vec![cache.entry.clone()]);
+            let file = client.open_file(fixture.writer.get_capability()).await.unwrap();
+            // The client knows no root yet.
+            fixture.verify_with_rounds(&file, MIB / 4).await;
+            file.pin_latest().await.unwrap();
+        };
+        let reads = stream::iter(0..1000).for_each_concurrent(None, read_file);
+        let bytes_per_client =
+            fixture.measure_server_ratio(reads).await * (MIB / 4) as f64 / 1000.0;
+        println!("{bytes_per_client:.0} bytes for each client");
+        assert!(bytes_per_client < 16_000.0);
+    });
+}
