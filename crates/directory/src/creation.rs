@@ -78,12 +78,17 @@ pub(crate) struct PendingFile {
     directory: Directory,
     file: File,
     renewal: JoinHandle<()>,
-    should_delete_on_drop: bool,
+    pub(crate) should_delete_on_drop: bool,
 }
 
 impl PendingFile {
-    /// Records `file`, which has no version, in a version of `directory` that satisfies `check`.
-    pub(crate) async fn record_file(
+    /// Records `file`, which has no version, in `directory`.
+    pub(crate) async fn record_file(directory: &Directory, file: File) -> Result<Self> {
+        Self::record_file_if(directory, file, |_| Ok(())).await
+    }
+
+    /// Like [`Self::record_file`], in a version that satisfies `check`.
+    async fn record_file_if(
         directory: &Directory,
         file: File,
         check: impl Fn(&Tree) -> TreeResult<()> + Clone + Send + Sync + 'static,
@@ -107,6 +112,12 @@ impl PendingFile {
             }
         });
         Ok(Self { directory: directory.clone(), file, renewal, should_delete_on_drop: true })
+    }
+
+    /// Frees the file. If the grid is unavailable, another client does so later.
+    pub(crate) async fn discard_file(mut self) {
+        self.should_delete_on_drop = false;
+        let _ = self.directory.delete_pending_file(&self.file).await;
     }
 
     /// Removes the record of a file that is deleted. After a failure, a reclaimer does.
@@ -195,9 +206,8 @@ impl Creation {
     }
 
     /// Frees the file. If the grid is unavailable, another client does so later.
-    pub async fn discard_file(mut self) {
-        self.pending.should_delete_on_drop = false;
-        let _ = self.pending.directory.delete_pending_file(&self.pending.file).await;
+    pub async fn discard_file(self) {
+        self.pending.discard_file().await
     }
 
     async fn link_after_write<T>(self, result: Result<T>) -> Result<(Entry, T)> {
@@ -259,7 +269,7 @@ impl Directory {
             tree.check_active()?;
             Ok(precondition.check_entry(&checked_name, tree.get_entry(&checked_name)?.as_ref())?)
         };
-        let pending = PendingFile::record_file(self, file, check_name).await?;
+        let pending = PendingFile::record_file_if(self, file, check_name).await?;
         Ok(Creation { pending, name: name.to_vec(), kind, precondition, parent_names: None })
     }
 
@@ -288,6 +298,21 @@ impl Directory {
 
     /// Creates an empty subdirectory, unless `name` exists.
     pub async fn create_directory(
+        &self,
+        name: &[u8],
+        attributes: Attributes,
+    ) -> Result<(Entry, Self)> {
+        // The root changes now anyway. After a failure, the first change below it tries again.
+        let create_schedule = async {
+            if self.is_root() && self.is_writable() {
+                drop(self.get_schedule_file().await);
+            }
+        };
+        tokio::join!(biased; Box::pin(self.create_subdirectory(name, attributes)), create_schedule)
+            .0
+    }
+
+    async fn create_subdirectory(
         &self,
         name: &[u8],
         attributes: Attributes,

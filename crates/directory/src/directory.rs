@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicU64;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 use truckee_client::{Capability, Client, File, FileId, Version};
 use truckee_format::Entropy;
 
@@ -34,15 +35,24 @@ pub(crate) struct SharedDirectory {
     pub(crate) scheduled_purge_ms: AtomicU64,
     /// The same for the reclamation of unfinished creations.
     pub(crate) scheduled_reclamation_ms: AtomicU64,
+    pub(crate) schedule_file: OnceCell<Arc<Self>>,
 }
 
 impl SharedDirectory {
     pub(crate) fn new(file: File, client: &Client) -> Arc<Self> {
         let write_key = file.get_capability().get_write_key();
         let sealer = write_key.map(|key| Sealer::new(key, client.get_entropy().clone()));
-        let (location, scheduled_purge_ms, scheduled_reclamation_ms) = Default::default();
+        let (location, scheduled_purge_ms, scheduled_reclamation_ms, schedule_file) =
+            Default::default();
         let store = PageStore::new(file, client);
-        Arc::new(Self { store, sealer, location, scheduled_purge_ms, scheduled_reclamation_ms })
+        Arc::new(Self {
+            store,
+            sealer,
+            location,
+            scheduled_purge_ms,
+            scheduled_reclamation_ms,
+            schedule_file,
+        })
     }
 
     pub(crate) fn get_file_id(&self) -> FileId {
@@ -116,6 +126,10 @@ impl Directory {
     /// Returns the directory whose capability led to this one.
     pub fn get_root(&self) -> Self {
         self.with_shared(self.root.clone())
+    }
+
+    pub(crate) fn is_root(&self) -> bool {
+        Arc::ptr_eq(&self.shared, &self.root)
     }
 
     /// Returns whether the handle has a write capability.

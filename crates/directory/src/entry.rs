@@ -23,6 +23,7 @@ pub(crate) enum KeySpace {
     LastArrival = 6,
     PurgeProgress = 7,
     Receipt = 8,
+    ScheduleFile = 9,
 }
 
 impl KeySpace {

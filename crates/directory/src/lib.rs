@@ -47,6 +47,7 @@ mod rename;
 mod resolution;
 mod restore;
 mod schedule;
+mod schedule_file;
 mod snapshots;
 mod store;
 mod subtree_state;

@@ -11,8 +11,8 @@ use crate::tree::{Tree, TreeResult};
 use crate::{Directory, Entry, FileKind, MAX_LIST_ENTRIES, Result, TrashId, TrashedEntry};
 
 /// The key spaces whose records can own a file, in ascending order.
-pub(crate) const OWNING_KEY_SPACES: [KeySpace; 3] =
-    [KeySpace::Name, KeySpace::Trash, KeySpace::Creation];
+pub(crate) const OWNING_KEY_SPACES: [KeySpace; 4] =
+    [KeySpace::Name, KeySpace::Trash, KeySpace::Creation, KeySpace::ScheduleFile];
 
 /// The record through which a directory owns a file.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,6 +23,8 @@ pub enum Owner {
     Trash(TrashId),
     /// An unfinished creation. Its file may have no version.
     Creation,
+    /// The link to the file with the purge schedule that the directory has as a root.
+    Schedule,
 }
 
 /// A file that a directory is responsible for freeing.
@@ -30,7 +32,7 @@ pub enum Owner {
 pub struct OwnedFile {
     /// The write capability.
     pub capability: Capability,
-    /// The file's type. It is [`FileKind::File`] for every creation.
+    /// The file's type. It is [`FileKind::File`] for every creation and schedule.
     pub kind: FileKind,
     /// What owns it.
     pub owner: Owner,
@@ -69,6 +71,13 @@ impl Directory {
         } else if record.key[0] == KeySpace::Trash as u8 {
             let trashed = TrashedEntry::from_record(record, sealer)?;
             (trashed.entry, Owner::Trash(trashed.id))
+        } else if record.key[0] == KeySpace::ScheduleFile as u8 {
+            let capability = sealer.unseal_capability(&record.value)?;
+            return Ok(Some(OwnedFile {
+                capability,
+                kind: FileKind::File,
+                owner: Owner::Schedule,
+            }));
         } else {
             let secret = sealer.unseal_value::<CreationRecord>(&record.value)?.write_secret;
             let capability = Capability::Write(WriteKey::from_secret(secret));

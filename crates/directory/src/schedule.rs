@@ -1,13 +1,16 @@
-//! The schedule in which a root lists the directories below it that have trash or unfinished
+//! The schedule of the directories below a root that have trash or unfinished
 //! creations, so that finding the work costs one lookup and no walk.
 //!
 //! A directory is scheduled before the change that needs it, so a crash leaves nothing unscheduled.
+//! The records are in the root's schedule file. The root itself has those of earlier releases, and those
+//! that the file could not take.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
+use tokio::time::timeout;
 use truckee_format::encode_to_vec;
 
 use crate::creation::CREATION_LIFETIME_MS;
@@ -21,6 +24,8 @@ const CLOSURE_DELAY_MS: u64 = 30_000;
 /// The directories that are visited at once, so that one slow purge does not block the others.
 const MAX_CONCURRENT_DIRECTORIES: usize = 8;
 const SCHEDULE_PAGE_RECORD_COUNT: usize = 256;
+/// How long the root has to show that only its schedule file is unavailable.
+const ROOT_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 fn build_schedule_key(due_ms: u64, suffix: &[u8]) -> Vec<u8> {
     KeySpace::PurgeSchedule.build_key(&[&due_ms.to_be_bytes(), suffix].concat())
@@ -33,10 +38,26 @@ impl Directory {
         now_ms: u64,
         report: &mut PurgeReport,
     ) -> Result<()> {
+        let (result, schedule) = tokio::join!(biased; Box::pin(self.visit_due_directories(self, now_ms, report)), Box::pin(self.find_schedule_file()));
+        result?;
+        let visit_schedule = async {
+            let Some(schedule) = schedule? else { return Ok(()) };
+            Box::pin(self.visit_due_directories(&schedule, now_ms, report)).await
+        };
+        visit_schedule.await.or_else(|error| if error.is_deleted() { Ok(()) } else { Err(error) })
+    }
+
+    /// `schedule` is this root or its schedule file.
+    async fn visit_due_directories(
+        &self,
+        schedule: &Self,
+        now_ms: u64,
+        report: &mut PurgeReport,
+    ) -> Result<()> {
         let end_key = build_schedule_key(now_ms + 1, &[]);
         let (mut after, mut limit) = (KeySpace::PurgeSchedule.build_key(&[]), 1);
         loop {
-            let mut records = self.read_tree(|tree| tree.scan_values(&after, limit)).await?;
+            let mut records = schedule.read_tree(|tree| tree.scan_values(&after, limit)).await?;
             records.retain(|record| record.key < end_key);
             let Some(last) = records.last() else { return Ok(()) };
             // A short first scan keeps a purge without work cheap.
@@ -52,7 +73,8 @@ impl Directory {
             let visits = stream::iter(groups.into_values()).map(|records| async move {
                 let mut report = PurgeReport::default();
                 for record in records {
-                    let result = self.run_scheduled_purge(record, now_ms, &mut report).await;
+                    let result =
+                        self.run_scheduled_purge(schedule, record, now_ms, &mut report).await;
                     report.record_result(result.map(|()| 0));
                 }
                 report
@@ -65,6 +87,7 @@ impl Directory {
 
     async fn run_scheduled_purge(
         &self,
+        schedule: &Self,
         record: Record,
         now_ms: u64,
         report: &mut PurgeReport,
@@ -86,7 +109,7 @@ impl Directory {
             }
             tree.remove_value(&record.key)
         };
-        self.shared.store.change_tree(reschedule).await
+        schedule.shared.store.change_tree(reschedule).await
     }
 
     /// Builds the key that every client uses for this directory and the future time `due_ms`.
@@ -114,7 +137,7 @@ impl Directory {
 
     /// Makes the root's schedule cover a creation that begins now. The due time is rounded up, so all
     /// creations in this directory within one period share a record. Periods start at a different
-    /// time for each directory, which spreads the collectors' changes to the root.
+    /// time for each directory, which spreads the collectors' changes to the schedule.
     pub(crate) async fn schedule_reclamation(&self) -> Result<()> {
         let phase_ms = u64::from_le_bytes(self.get_id_prefix()) % CREATION_LIFETIME_MS;
         let latest_ms = self.fetch_time_ms().await? + 2 * CREATION_LIFETIME_MS;
@@ -134,15 +157,29 @@ impl Directory {
     }
 
     async fn add_to_schedule(&self, key: Vec<u8>) -> Result<()> {
-        if Arc::ptr_eq(&self.shared, &self.root) {
+        if self.is_root() {
             return Ok(());
         }
         let write_key = self.get_capability().get_write_key().expect("the caller checked it");
-        let value = self.get_root().get_sealer()?.seal_value(write_key.expose_secret());
+        let root = self.get_root();
+        let value = root.get_sealer()?.seal_value(write_key.expose_secret());
         let add_record = move |tree: &mut Tree| match tree.get_value(&key)? {
             Some(_) => Ok(()),
             None => tree.put_value(&key, value.clone()),
         };
+        let add_to_file = async {
+            root.get_schedule_file().await?.shared.store.change_tree(add_record.clone()).await
+        };
+        let Err(error) = add_to_file.await.map_err(Error::into_definite) else { return Ok(()) };
+        // During an outage, a write to the root would only add a second timeout.
+        if error.is_unavailable()
+            && !matches!(
+                timeout(ROOT_PROBE_TIMEOUT, Box::pin(root.get_file().get_status())).await,
+                Ok(Ok(_))
+            )
+        {
+            return Err(error);
+        }
         match self.root.store.change_tree(add_record).await {
             // This directory may have been moved out of a root that is purged since.
             Err(error) if matches!(error, Error::Removed) || error.is_deleted() => Ok(()),

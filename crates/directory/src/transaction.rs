@@ -179,7 +179,7 @@ impl Transaction {
                 client.allocate_file_with_keys(encoding, self.uses_reserve, generate_key).await;
         }
         let file = result?;
-        let record = PendingFile::record_file(&self.home, file.clone(), |_| Ok(())).await?;
+        let record = PendingFile::record_file(&self.home, file.clone()).await?;
         // Servers discard a file without a version, and no intent may name a file that can vanish.
         match file.commit(Edit::new()).await {
             Err(ClientError::Deleted | ClientError::Conflict { .. }) => return Ok(None),

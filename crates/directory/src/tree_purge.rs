@@ -262,7 +262,7 @@ impl<'a> TreeWalk<'a> {
                 self.home.delete_unfinished_file(&file.capability).await
             }
             (Pass::Delete, _) => delete_file(&open_file().await?).await,
-            (_, Owner::Creation) => Ok(()),
+            (_, Owner::Creation | Owner::Schedule) => Ok(()),
             _ => self.check_unused(&open_file().await?).await,
         }
     }

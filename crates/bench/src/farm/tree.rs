@@ -136,5 +136,5 @@ pub(super) async fn delete_tree(root: &Directory) -> Result<()> {
     for trashed in root.list_trash().await? {
         root.purge_entry(trashed.id).await?;
     }
-    Ok(root.get_file().delete().await.map(drop)?)
+    Ok(root.delete_root(root.get_file().get_status().await?.version).await?)
 }

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use truckee_client::Edit;
-use truckee_directory::{Attributes, FileKind};
+use truckee_directory::{Attributes, FileKind, Owner};
 
 use crate::directories::build_directories;
 use crate::options::GlobalOptions;
@@ -37,10 +37,14 @@ impl Arguments {
             let directory = directories.open_root(file.get_capability()).await?;
             ensure!(
                 directory.list_entries(&[], 1).await?.is_empty()
-                    && directory.list_owned_files().await?.is_empty(),
+                    && directory
+                        .list_owned_files()
+                        .await?
+                        .iter()
+                        .all(|it| it.owner == Owner::Schedule),
                 "the directory has entries, trash or uploads; use `rm -r` and `trash purge --all` first"
             );
-            Ok(file.commit(Edit::new().delete_file().if_version(status.version)).await.map(drop)?)
+            Ok(directory.delete_root(status.version).await?)
         })
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, bail, ensure};
 use futures::TryStreamExt;
 use truckee_client::FileId;
-use truckee_directory::{Directory, Entry, FileKind};
+use truckee_directory::{Directory, Entry, FileKind, Owner};
 use truckee_protocol::{Reply, Request, Role};
 use truckee_testkit::SimulatedGrid;
 use truckee_transport::Lane;
@@ -64,6 +64,14 @@ pub(super) async fn check_ownership(
                 false => owned.push((trashed.entry, TRASH_SUFFIX)),
             }
         }
+        let schedules = directory
+            .list_owned_files()
+            .await?
+            .into_iter()
+            .filter(|it| it.owner == Owner::Schedule);
+        owners.extend(
+            schedules.map(|it| (it.capability.get_file_id(), format!("{path} (schedule)"))),
+        );
         for (entry, suffix) in owned {
             let path = format!("{path}/{}{suffix}", Name::from_bytes(&entry.name));
             if let Some(other_path) = owners.insert(entry.file_id, path.clone()) {

@@ -22,7 +22,7 @@ async fn inspect_file(
         return Ok((file.get_status().await?.size, Vec::new()));
     }
     let mut files = directories.open_root(&capability).await?.list_owned_files().await?;
-    files.retain(|file| file.owner != Owner::Creation);
+    files.retain(|file| !matches!(file.owner, Owner::Creation | Owner::Schedule));
     Ok((0, files.into_iter().map(|file| (file.capability, file.kind)).collect()))
 }
 
