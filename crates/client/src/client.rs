@@ -71,6 +71,8 @@ pub(crate) struct ClientState {
     pub(crate) bypassed_servers: Mutex<BTreeSet<ServerId>>,
     /// It has one receiver for each creation that still has requests to its last servers.
     pub(crate) unfinished_creations: tokio::sync::watch::Sender<()>,
+    /// It has one receiver for each [`crate::CleanupGuard`].
+    pub(crate) cleanups: tokio::sync::watch::Sender<()>,
     pub(crate) submission_limit: crate::relay::SubmissionLimit,
     /// The quarantined servers that each server named at its last probe.
     pub(crate) reported_quarantines: Mutex<BTreeMap<ServerId, Vec<ServerId>>>,
@@ -154,6 +156,7 @@ impl Client {
             cache,
             bypassed_servers: Mutex::default(),
             unfinished_creations: Default::default(),
+            cleanups: Default::default(),
             submission_limit: Default::default(),
             asks_spare_share: Arc::default(),
             reported_quarantines: Mutex::default(),

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::Client;
@@ -24,7 +25,22 @@ impl Drop for SharedFile {
     }
 }
 
+/// Makes [`Client::flush_requests`] wait for a background task, until it is dropped.
+pub struct CleanupGuard(watch::Receiver<()>);
+
+impl CleanupGuard {
+    /// Waits until a flush has begun.
+    pub async fn wait_for_flush(&mut self) {
+        let _ = self.0.changed().await;
+    }
+}
+
 impl Client {
+    /// Registers deferred work that should precede the process's exit.
+    pub fn register_cleanup(&self) -> CleanupGuard {
+        CleanupGuard(self.0.cleanups.subscribe())
+    }
+
     /// Delivers the requests that no operation waited for: writes to the shares beyond a quorum, the root
     /// of each file's last write, staging discards and unpins. Call it before the process exits.
     ///
@@ -34,6 +50,8 @@ impl Client {
     /// An acknowledged write is durable without it. But if its root is never sent, the servers must
     /// recover it, which delays the file's next read by up to about a second.
     pub async fn flush_requests(&self) {
+        self.0.cleanups.send_replace(());
+        let _ = timeout(MAX_STRAGGLER_TIMEOUT, self.0.cleanups.closed()).await;
         // An exit within a commit for other writers would leave its proposal unfinished.
         let _drain =
             timeout(MAX_STRAGGLER_TIMEOUT, self.0.submission_limit.drain_submissions()).await;

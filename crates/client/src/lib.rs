@@ -69,6 +69,7 @@ pub use error::{Error, PendingWrite, Result};
 pub use extended_attributes::ExtendedAttributes;
 pub use extents::split_at_zeros;
 pub use file::{ContentId, File, FileStatus, ShareLocation};
+pub use flush::CleanupGuard;
 pub use lease::{Lease, LeaseHolder};
 pub use observer::{Observer, Operation};
 pub use prefetch::{PrefetchBudget, Prefetcher, ReadSource};

@@ -3,6 +3,7 @@
 use crate::backoff::Backoff;
 use crate::displacement::{Displacement, Purpose};
 use crate::page::DirectoryState;
+use crate::tree::{Tree, TreeResult};
 use crate::{Directory, Entry, Error, NewEntry, Precondition, Result};
 
 impl Directory {
@@ -15,16 +16,16 @@ impl Directory {
         entry: &NewEntry,
         precondition: Precondition,
     ) -> Result<Entry> {
-        self.store_entry(name, entry, precondition, false).await
+        self.store_entry(name, entry, precondition, |_| Ok(())).await
     }
 
-    /// With `has_creation_record`, the entry takes the file over from that record.
+    /// Like [`Self::insert_entry`], and applies `other_step` in the same change.
     pub(crate) async fn store_entry(
         &self,
         name: &[u8],
         entry: &NewEntry,
         precondition: Precondition,
-        has_creation_record: bool,
+        other_step: impl Fn(&mut Tree) -> TreeResult<()> + Clone + Send + Sync + 'static,
     ) -> Result<Entry> {
         let mut displacement =
             Displacement::new(self, name, precondition, Purpose::Replace(entry.kind))?;
@@ -33,18 +34,15 @@ impl Directory {
         loop {
             let target = displacement.find_target().await?;
             let mut transaction = displacement.plan_transaction(target).await?;
-            let (plan, entry, sealer) =
-                (displacement.clone(), stored.clone(), self.get_sealer()?.clone());
+            let (plan, entry, other_step) =
+                (displacement.clone(), stored.clone(), other_step.clone());
             transaction.add_step(self, move |tree| {
                 // Replacing the owner with a link to the same file would put a linked file in the trash.
                 if tree.get_entry(&plan.name)?.is_some_and(|old| old.file_id == entry.file_id) {
                     return Err(Error::AlreadyExists(plan.name.clone()).into());
                 }
                 plan.replace_entry(tree, &entry)?;
-                if has_creation_record {
-                    tree.remove_unclaimed_creation(&plan.name, entry.file_id, &sealer)?;
-                }
-                Ok(())
+                other_step(tree)
             });
             if displacement.commit_transaction(transaction).await? {
                 return self.build_found_entry(name, stored);

@@ -11,7 +11,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 use truckee_client::{Encoding, Error as ClientError, File, FileId, FileStatus, WriteReceipt};
-use truckee_format::encode_to_vec;
+use truckee_format::{WriteKey, encode_to_vec};
 
 use crate::directories::write_first_version;
 use crate::entry::{KeySpace, Sealer};
@@ -84,26 +84,16 @@ pub(crate) struct PendingFile {
 impl PendingFile {
     /// Records `file`, which has no version, in `directory`.
     pub(crate) async fn record_file(directory: &Directory, file: File) -> Result<Self> {
-        Self::record_file_if(directory, file, |_| Ok(())).await
+        let key = file.get_capability().get_write_key().expect("the file was just allocated");
+        let add_record = directory.plan_creation_record(key).await?;
+        directory.apply_change(add_record).await.map_err(Error::into_definite)?;
+        Ok(Self::from_recorded_file(directory, file))
     }
 
-    /// Like [`Self::record_file`], in a version that satisfies `check`.
-    async fn record_file_if(
-        directory: &Directory,
-        file: File,
-        check: impl Fn(&Tree) -> TreeResult<()> + Clone + Send + Sync + 'static,
-    ) -> Result<Self> {
+    pub(crate) fn from_recorded_file(directory: &Directory, file: File) -> Self {
         let write_key = file.get_capability().get_write_key().expect("the file was just allocated");
         let (key, secret) =
             (build_creation_key(write_key.get_file_id()), *write_key.expose_secret());
-        directory.schedule_reclamation().await?;
-        let (sealer, now_ms) = (directory.get_sealer()?.clone(), directory.fetch_time_ms().await?);
-        let record_key = key.clone();
-        let add_record = move |tree: &mut Tree| {
-            check(tree)?;
-            tree.put_creation(&record_key, secret, false, now_ms, &sealer)
-        };
-        directory.apply_change(add_record).await.map_err(Error::into_definite)?;
         let owner = directory.clone();
         let renewal = file.spawn_task(async move {
             loop {
@@ -111,7 +101,7 @@ impl PendingFile {
                 let _ = owner.renew_creation(key.clone(), secret).await;
             }
         });
-        Ok(Self { directory: directory.clone(), file, renewal, should_delete_on_drop: true })
+        Self { directory: directory.clone(), file, renewal, should_delete_on_drop: true }
     }
 
     /// Frees the file. If the grid is unavailable, another client does so later.
@@ -174,13 +164,32 @@ impl Creation {
         }
         // The change may commit even if this future is dropped.
         self.pending.should_delete_on_drop = false;
-        let capability = self.get_file().get_capability().clone();
-        let entry = NewEntry { kind: self.kind, capability, is_owner: true };
-        match self.pending.directory.store_entry(&self.name, &entry, self.precondition, true).await
-        {
+        match Box::pin(self.store_owning_entry()).await {
             Err(error) if !error.is_indeterminate() => Err(self.discard_after_error(error).await),
             result => result,
         }
+    }
+
+    /// Replaces the creation record with the entry. The same change records a spare, if one is due.
+    async fn store_owning_entry(&self) -> Result<Entry> {
+        let (directory, capability) =
+            (&self.pending.directory, self.get_file().get_capability().clone());
+        let (name, file_id, sealer) =
+            (self.name.clone(), capability.get_file_id(), directory.get_sealer()?.clone());
+        let spare = directory.start_spare();
+        let add_spare = match &spare {
+            Some(spare) => Some(directory.plan_creation_record(&spare.key).await?),
+            None => None,
+        };
+        let replace_record = move |tree: &mut Tree| {
+            add_spare.as_ref().map_or(Ok(()), |add_record| add_record(tree))?;
+            tree.remove_unclaimed_creation(&name, file_id, &sealer)
+        };
+        let entry = NewEntry { kind: self.kind, capability, is_owner: true };
+        let entry =
+            directory.store_entry(&self.name, &entry, self.precondition, replace_record).await?;
+        spare.into_iter().for_each(|spare| directory.keep_spare(spare));
+        Ok(entry)
     }
 
     /// Commits `attributes` and `data` as version 1, and calls [`Creation::link_file`].
@@ -263,18 +272,17 @@ impl Directory {
     ) -> Result<Creation> {
         validate_name(name)?;
         self.get_sealer()?;
-        let file = self.directories.allocate_with_encoding(encoding).await?;
         let checked_name = name.to_vec();
         let check_name = move |tree: &Tree| {
             tree.check_active()?;
             Ok(precondition.check_entry(&checked_name, tree.get_entry(&checked_name)?.as_ref())?)
         };
-        let pending = PendingFile::record_file_if(self, file, check_name).await?;
+        let pending = self.reserve_file(encoding, check_name).await?;
         Ok(Creation { pending, name: name.to_vec(), kind, precondition, parent_names: None })
     }
 
     /// Creates a file, or a symbolic link whose target is `data`, unless `name` exists. It takes
-    /// six or seven round trips. For a larger file, call [`Directory::store_file`].
+    /// three round trips, or two in a series. For a larger file, call [`Directory::store_file`].
     pub async fn create_file(
         &self,
         name: &[u8],
@@ -323,6 +331,18 @@ impl Directory {
         let file = creation.get_file().clone();
         let result = self.directories.format_directory(file, attributes, Some(&self.root)).await;
         creation.link_after_write(result).await
+    }
+
+    /// Schedules this directory, and returns the change that adds the creation record of `write_key`.
+    pub(crate) async fn plan_creation_record(
+        &self,
+        write_key: &WriteKey,
+    ) -> Result<impl Fn(&mut Tree) -> TreeResult<()> + Clone + Send + Sync + use<>> {
+        let (key, secret) =
+            (build_creation_key(write_key.get_file_id()), *write_key.expose_secret());
+        self.schedule_reclamation().await?;
+        let (sealer, now_ms) = (self.get_sealer()?.clone(), self.fetch_time_ms().await?);
+        Ok(move |tree: &mut Tree| tree.put_creation(&key, secret, false, now_ms, &sealer))
     }
 
     async fn renew_creation(&self, key: Vec<u8>, write_secret: [u8; 32]) -> Result<()> {

@@ -11,6 +11,7 @@ use truckee_format::Entropy;
 
 use crate::entry::{KeySpace, Sealer, StoredEntry};
 use crate::page::Record;
+use crate::reservation::CreationSeries;
 use crate::store::PageStore;
 use crate::tree::{Tree, TreeResult};
 use crate::{Directories, Entry, Error, FileKind, Result, validate_name};
@@ -35,6 +36,7 @@ pub(crate) struct SharedDirectory {
     pub(crate) scheduled_purge_ms: AtomicU64,
     /// The same for the reclamation of unfinished creations.
     pub(crate) scheduled_reclamation_ms: AtomicU64,
+    pub(crate) creation_series: CreationSeries,
     pub(crate) schedule_file: OnceCell<Arc<Self>>,
 }
 
@@ -51,6 +53,7 @@ impl SharedDirectory {
             location,
             scheduled_purge_ms,
             scheduled_reclamation_ms,
+            creation_series: CreationSeries::default(),
             schedule_file,
         })
     }

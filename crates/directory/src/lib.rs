@@ -44,6 +44,7 @@ mod path;
 mod purge;
 mod reclamation;
 mod rename;
+mod reservation;
 mod resolution;
 mod restore;
 mod schedule;

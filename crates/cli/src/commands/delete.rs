@@ -1,7 +1,6 @@
 //! `truckee delete`.
 
 use anyhow::{Result, ensure};
-use truckee_client::Edit;
 use truckee_directory::{Attributes, FileKind, Owner};
 
 use crate::directories::build_directories;

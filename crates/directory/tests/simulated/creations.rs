@@ -7,7 +7,7 @@ use futures::future::join_all;
 use tokio::time::sleep;
 use truckee_client::{Edit, Error as ClientError, File};
 use truckee_directory::Precondition::Absent;
-use truckee_directory::{Attributes, Error, FileKind};
+use truckee_directory::{Attributes, Directory, Error, FileKind};
 use truckee_testkit::run_simulation;
 
 use crate::faults::run_until_crash;
@@ -172,5 +172,78 @@ fn all_of_150_clients_create_their_file_in_one_directory() {
         };
         join_all((0..150).map(create)).await;
         assert_eq!(list_names(&directory).await.len(), 150);
+    });
+}
+
+/// Creates enough files for the directory to get a spare one.
+async fn create_series(directory: &Directory, prefix: &str) {
+    for index in 0..5 {
+        create_file(directory, &format!("{prefix}{index}")).await;
+    }
+}
+
+#[test]
+fn each_file_of_a_series_that_crashes_at_any_point_is_named_or_freed() {
+    run_simulation(async {
+        for write_count in (100..).step_by(7) {
+            let fixture = Fixture::start(write_count).await;
+            let directory = create_directory(&fixture.root, "shots").await;
+            let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+            let (parent, (sender, receiver)) =
+                (open_path(&root, "shots").await, std::sync::mpsc::channel());
+            let create = async move {
+                for name in [b"1", b"2", b"3", b"4", b"5"] {
+                    let creation =
+                        parent.begin_creation(name, FileKind::File, Absent).await.unwrap();
+                    sender.send((name, creation.get_file().get_capability().clone())).unwrap();
+                    creation.write_and_link(Attributes::default(), "data".into()).await.unwrap();
+                }
+            };
+            let has_finished = run_until_crash(&fixture, &client, write_count, create).await;
+            let (collector, later_root) = fixture.connect_later_client(3 * HOUR).await;
+            purge_trash(&later_root).await;
+            for (name, capability) in receiver.try_iter() {
+                let is_named = directory.find_entry(name).await.unwrap().is_some();
+                let file = collector.open_file(&capability).await.unwrap();
+                assert_ne!(is_named, is_deleted(&file).await, "after {write_count} writes");
+            }
+            assert!(list_creations(&directory).await.is_empty());
+            if has_finished {
+                assert!(write_count > 150);
+                break;
+            }
+        }
+    });
+}
+
+#[test]
+fn record_of_an_unused_spare_is_removed_after_a_pause_or_a_flush() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        for is_flushed in [false, true] {
+            create_series(&fixture.root, &is_flushed.to_string()).await;
+            assert_eq!(list_creations(&fixture.root).await.len(), 1);
+            match is_flushed {
+                true => fixture.root.get_directories().get_client().flush_requests().await,
+                false => sleep(Duration::from_secs(3)).await,
+            }
+            assert!(list_creations(&fixture.root).await.is_empty());
+        }
+    });
+}
+
+#[test]
+fn creation_with_a_spare_fails_if_its_name_exists() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (_client, other_root) = fixture.connect_client(LONG_RETENTION).await;
+        for (name, creator) in [("own", &fixture.root), ("other", &other_root)] {
+            create_series(&fixture.root, name).await;
+            create_file(creator, name).await;
+            let result = fixture.root.create_file(name.as_bytes(), Attributes::default(), "").await;
+            assert_error!(result, Error::AlreadyExists(_));
+            sleep(Duration::from_secs(3)).await;
+            assert!(list_creations(&fixture.root).await.is_empty());
+        }
     });
 }

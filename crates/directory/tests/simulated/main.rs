@@ -12,6 +12,7 @@ mod outcomes;
 mod renames;
 mod round_trips;
 mod scale;
+mod schedules;
 mod snapshots;
 mod support;
 mod transactions;

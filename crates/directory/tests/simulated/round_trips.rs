@@ -59,15 +59,23 @@ fn read_through_a_cached_path_takes_one_round_trip_and_is_never_stale() {
 }
 
 #[test]
-fn creation_in_a_series_takes_four_round_trips() {
+fn creation_takes_three_round_trips_and_two_in_a_series() {
     run_simulation(async {
         let fixture = start_uniform_fixture().await;
-        create_file(&fixture.root, "second").await;
-        for name in ["third", "fourth"] {
-            let start_time = Instant::now();
-            create_file(&fixture.root, name).await;
-            assert!(start_time.elapsed() < 5 * ROUND_TRIP, "{:?}", start_time.elapsed());
-            assert_eq!(read_path(&fixture.root, name).await.unwrap(), name);
+        let (root, client) = (&fixture.root, fixture.root.get_directories().get_client());
+        // The first creation also reads the servers' clocks.
+        create_file(root, "first").await;
+        let count_requests = || client.get_pool().get_traffic().request_count;
+        for (index, expected_count) in [3, 3, 2, 2, 2, 2].into_iter().enumerate() {
+            let (name, start_time, initial_count) =
+                (index.to_string(), Instant::now(), count_requests());
+            create_file(root, &name).await;
+            assert_eq!(start_time.elapsed().as_millis() / ROUND_TRIP.as_millis(), expected_count);
+            let request_count = count_requests() - initial_count;
+            assert!(expected_count > 2 || request_count <= 40, "{request_count} requests");
+        }
+        for name in list_names(root).await {
+            assert_eq!(read_path(root, &name).await.unwrap(), name);
         }
     });
 }
