@@ -154,6 +154,7 @@ impl Mount {
         let start_mount = || {
             let mut command = grid.build_command(&[&["mount", target], options].concat());
             command.arg(&mount_point).env("XDG_DATA_HOME", directory.path());
+            command.env("TRUCKEE_LOG", "info,truckee_mount::fuse::inode_pruner=debug");
             command.stderr(File::create(directory.path().join("log")).unwrap());
             spawn_mount_process(command, has_pid_namespace)
         };

@@ -6,8 +6,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use rustix::fs::{Mode, OFlags, mkdirat, open, openat, renameat};
 use rustix::io::Errno;
+use truckee_directory::{Directories, FileKind, NewEntry, Precondition};
 
 use crate::harness::{Mount, assert_errno, start_grid};
 use crate::shell::run_script;
@@ -153,4 +155,35 @@ fn linked_directory_has_its_own_parent_and_survives_removal_of_the_link() {
     assert_eq!(run_script(&top, "mv b/assets moved; cat moved/props/model"), "data");
     assert_eq!(run_script(&top, "rm -r moved b; echo * a/assets/*/*"), "a a/assets/props/model");
     grid.assert_contents(&format!("{root}/a/assets/props/model"), b"data\n");
+}
+
+#[test]
+fn kernel_forgets_unused_inodes_and_keeps_open_ones() {
+    const LINK_COUNT: usize = 20_000;
+    let (grid, root) = start_grid();
+    // Each link to a directory has its own inode, and needs no new file.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let directories = Directories::new(grid.connect_client(), Default::default());
+        let root = &directories.open_root(&root.parse().unwrap()).await.unwrap();
+        let link = &NewEntry {
+            kind: FileKind::Directory,
+            capability: root.get_capability().clone(),
+            is_owner: false,
+        };
+        let insert_link = async |index| {
+            root.insert_entry(format!("{index:05}").as_bytes(), link, Precondition::Absent).await
+        };
+        try_join_all((0..LINK_COUNT).map(insert_link)).await.unwrap();
+    });
+    let mount = Mount::start(&grid, &root, &[]);
+    let file = mount.open_or_create("open");
+    for index in 0..LINK_COUNT {
+        mount.get_path(&format!("{index:05}")).symlink_metadata().unwrap();
+    }
+    let descriptor_path = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&file));
+    assert_eq!(fs::read_link(descriptor_path).unwrap(), mount.get_path("open"));
+    let log = mount.read_log();
+    let last_count: usize =
+        log.rsplit("inode_count=").next().unwrap().lines().next().unwrap().parse().unwrap();
+    assert!(last_count < 18_000 || log.contains("needs Linux 6.18"), "{log}");
 }
