@@ -10,12 +10,15 @@ use truckee_manager::{Manager, ManagerOptions, SnapshotError, UnconfirmedServers
 use truckee_protocol::{CatalogError, SnapshotSchedule, validate_snapshot_name};
 
 use super::status::find_manager_config;
+use crate::copy::restore::restore_target;
+use crate::directories::TrashOptions;
 use crate::options::GlobalOptions;
 use crate::output::{print_json, print_line, print_message, print_table};
 use crate::runtime::{Threading, run_future};
 use crate::session::{Workload, connect_manager, run_client};
+use crate::target::Target;
 
-/// Creates, lists, deletes or schedules snapshots of the whole grid
+/// Creates, lists, restores, deletes or schedules snapshots of the whole grid
 ///
 /// Changing them needs a manager's credential: with a client's configuration, it uses the
 /// manager.toml beside it.
@@ -38,6 +41,21 @@ enum Action {
         /// Prints JSON
         #[arg(long)]
         json: bool,
+    },
+    /// Makes a file or a tree what it is in a snapshot, and prints each change
+    ///
+    /// Overwritten contents stay as versions, and entries that the snapshot lacks go to the trash.
+    /// Run it again to resume.
+    Restore {
+        /// A name from `snapshot list`
+        name: String,
+        /// A write capability, @FILE or ALIAS:path
+        target: Target,
+        /// Keeps the entries whose names the snapshot lacks
+        #[arg(long)]
+        keep_new: bool,
+        #[command(flatten)]
+        trash: TrashOptions,
     },
     /// Frees the versions that only this snapshot shows
     Delete {
@@ -102,6 +120,13 @@ impl Arguments {
             }
             Action::Delete { name } => {
                 change_catalog(options, async |manager| manager.delete_snapshot(&name).await)
+            }
+            Action::Restore { name, target, keep_new, trash } => {
+                run_client(options, Workload::Transfer, async |client| {
+                    let live = trash.build_directories(client);
+                    restore_target(&target, (live.open_snapshot(&name).await?, live), keep_new)
+                        .await
+                })
             }
             Action::List { json } => print_snapshots(&*fetch_catalog(options)?, json),
             Action::Schedule { hourly: None, daily: None } => {

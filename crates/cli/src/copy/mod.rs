@@ -1,14 +1,16 @@
 //! The engine of `cp` and `sync`: walks, reads and writes trees on local disks and grids.
 //!
-//! [`Copier`] and [`sync`] decide what to write. The other modules serve both.
+//! [`Copier`], [`restore`] and [`sync`] decide what to write. The other modules serve both.
 
 mod copier;
+mod differences;
 mod directory;
 mod extended_attributes;
 mod node;
 mod omissions;
 mod open_file;
 mod profile;
+pub mod restore;
 pub mod sync;
 mod upload;
 mod walk;

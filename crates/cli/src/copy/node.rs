@@ -120,6 +120,12 @@ impl Node {
         Ok((Self::Grid(directories.clone(), origin), target.list_names()?.pop()))
     }
 
+    pub fn from_directory(directory: &Directory) -> Self {
+        let capability = directory.get_capability().clone().into();
+        let origin = GridOrigin::Argument(capability, FileKind::Directory);
+        Self::Grid(directory.get_directories().clone(), origin)
+    }
+
     pub fn from_entry(parent: &Directory, entry: Entry) -> Self {
         Self::Grid(parent.get_directories().clone(), GridOrigin::Entry(entry.into()))
     }

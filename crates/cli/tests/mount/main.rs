@@ -37,6 +37,7 @@ mod shared_bases;
 mod sharing;
 mod shell;
 mod sizes;
+mod snapshot_restores;
 mod snapshots;
 mod sparse;
 mod system_calls;

@@ -49,7 +49,10 @@ impl VersionNode {
 
     /// Returns whether it is one version. An open descriptor can still write a file in the trash.
     pub(crate) fn is_immutable(&self) -> bool {
-        matches!(self, Self::Contents(EarlierContents { retained: Some(_), .. }))
+        matches!(
+            self,
+            Self::Contents(EarlierContents { retained: Some(_), .. }) | Self::Snapshot(_)
+        )
     }
 
     pub(super) fn get_file_id(&self) -> FileId {

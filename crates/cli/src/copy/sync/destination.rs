@@ -12,9 +12,7 @@ use parking_lot::Mutex;
 use tempfile::{NamedTempFile, TempPath};
 use tokio::task::spawn_blocking;
 use truckee_client::FileStatus;
-use truckee_directory::{
-    Attributes, Directories, Directory, Error, FileKind, SourceFingerprint, SyncTag,
-};
+use truckee_directory::{Attributes, Directories, Directory, Error, SourceFingerprint, SyncTag};
 
 use super::file::compute_local_fingerprint;
 use super::local_records::LocalRecords;
@@ -229,11 +227,7 @@ impl DestinationDirectory {
             Location::Local(LocalDirectory { path, .. }) => {
                 Some(Node::Local(path.clone(), path.metadata()?.into()))
             }
-            Location::Grid(directory) => {
-                let capability = directory.get_capability().clone().into();
-                let origin = GridOrigin::Argument(capability, FileKind::Directory);
-                Some(Node::Grid(directory.get_directories().clone(), origin))
-            }
+            Location::Grid(directory) => Some(Node::from_directory(directory)),
             Location::Missing => None,
         })
     }

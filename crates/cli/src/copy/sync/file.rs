@@ -15,12 +15,12 @@ use truckee_directory::{FileKind, Precondition, SourceFingerprint, SyncTag, is_r
 use truckee_format::encode_to_vec;
 
 use super::destination::{DestinationDirectory, History, LocalDirectory, Location};
-use super::differences::list_differences;
 use super::links::LINK_FINGERPRINT;
 use super::properties::{Properties, convert_time};
 use super::report::Action;
 use super::{Pair, Synchronizer};
 use crate::copy::Node;
+use crate::copy::differences::list_differences;
 use crate::copy::node::{Description, NodeVersion};
 use crate::copy::open_file::{Data, OpenFile, skip_holes, stream_pieces};
 use crate::copy::upload::find_custom_encoding;
@@ -370,14 +370,11 @@ impl Attempt<'_> {
         // A download would read each differing range twice.
         let is_exact =
             is_reusable && !(is_protected || parent.is_local || synchronizer.options.dry_run);
-        let ranges = Box::pin(list_differences(
-            source,
-            existing,
-            candidates,
-            is_exact,
-            &synchronizer.report,
-        ))
-        .await?;
+        let ranges =
+            Box::pin(list_differences(source, existing, candidates, is_exact, |byte_count| {
+                synchronizer.report.add_compared_bytes(byte_count)
+            }))
+            .await?;
         let is_equal = may_be_equal && ranges.is_empty();
         // The other names of a local file would get its new properties too.
         let is_shared = matches!(&old.version, NodeVersion::Local(metadata) if metadata.nlink() > 1)

@@ -3,7 +3,6 @@
 //! This file walks both trees. `journal/tree-sync.md` has the design.
 
 mod destination;
-mod differences;
 mod file;
 mod level_cache;
 mod links;

@@ -7,7 +7,6 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use truckee_format::{MAX_CHANGE_COUNT, SegmentRange};
 
-use super::report::Report;
 use crate::copy::open_file::{BLOCK_BYTES, Extent, OpenFile};
 
 /// Leaves room in a proposal for the last range, a truncation and the extended attributes.
@@ -59,7 +58,7 @@ pub async fn list_differences(
     existing: &OpenFile,
     candidates: &[Range<u64>],
     is_exact: bool,
-    report: &Report,
+    add_compared_bytes: impl Fn(u64),
 ) -> Result<Vec<Range<u64>>> {
     const ZEROS: &[u8] = &[0; BLOCK_BYTES];
     let clip_ranges = |ranges: &[Range<u64>], start: u64, end: u64| -> Vec<_> {
@@ -83,7 +82,7 @@ pub async fn list_differences(
             break;
         }
         let chunks = extents.each_mut().map(|extent| split_extent(extent, end - start));
-        report.add_compared_bytes(end - start);
+        add_compared_bytes(end - start);
         if chunks[0] == chunks[1] {
             continue;
         }

@@ -1,0 +1,94 @@
+//! Restores the bytes and attributes of one file.
+
+use std::path::Path;
+use std::time::SystemTime;
+
+use anyhow::Result;
+use truckee_client::{Edit, File};
+use truckee_directory::{Attributes, Directories, Entry, FileKind, Precondition, mark_rewritten};
+
+use super::{Pair, Restorer};
+use crate::copy::Node;
+use crate::copy::differences::list_differences;
+use crate::copy::extended_attributes::add_extended_attributes;
+use crate::copy::node::{Description, NodeVersion};
+use crate::copy::upload::find_custom_encoding;
+
+/// Returns `current` with the mode, owner and modification time of `source`.
+fn merge_attributes(current: Attributes, source: Attributes) -> Attributes {
+    let Attributes { mode, user_id, group_id, modification_time, .. } = source;
+    Attributes { mode, user_id, group_id, modification_time, ..current }
+}
+
+impl Restorer {
+    /// Gives `file` the attributes of `source`. If that is an earlier version of it, the servers also
+    /// restore its bytes, except those of a directory.
+    pub(super) async fn revert_file(
+        &self,
+        path: &Path,
+        source: &Description,
+        (directories, file): (&Directories, File),
+    ) -> Result<()> {
+        let current = Description::fetch_latest(file).await?;
+        let (NodeVersion::Grid(source_file, source_view), NodeVersion::Grid(file, view)) =
+            (&source.version, &current.version)
+        else {
+            unreachable!("both files are on the grid");
+        };
+        let (attributes, source_status) = (source.attributes, source_view.get_status());
+        let has_other_bytes = attributes.kind != FileKind::Directory
+            && source_file.get_capability().get_file_id() == file.get_capability().get_file_id()
+            && source_status.content_id != view.get_status().content_id;
+        let edit = Attributes::update_in_edit(Edit::new().retry_on_conflict(), move |current| {
+            *current = merge_attributes(*current, attributes);
+            current.change_time = SystemTime::now();
+        });
+        let edit = if has_other_bytes {
+            Box::pin(file.stage_restore(source_status.version, mark_rewritten(edit))).await?
+        } else if current.extended_attributes != source.extended_attributes {
+            let extended_attributes = source.extended_attributes.clone();
+            edit.update_extended_attributes(move |stored| {
+                stored.clone_from(&extended_attributes);
+                Ok(())
+            })
+        } else if current.attributes != merge_attributes(current.attributes, attributes) {
+            edit
+        } else {
+            return Ok(());
+        };
+        self.steps.record_step();
+        Box::pin(directories.commit_edit(file, edit)).await?;
+        self.report_change(if has_other_bytes { "update" } else { "attributes" }, path);
+        Ok(())
+    }
+
+    /// Returns whether the file of `entry` has the bytes of the source of `pair`.
+    pub(super) async fn has_source_bytes(&self, pair: &Pair<'_>, entry: &Entry) -> Result<bool> {
+        let nodes =
+            [self.to_snapshot_node(&pair.source), Node::from_entry(pair.parent, entry.clone())];
+        let (source, existing) = tokio::try_join!(nodes[0].open_file(0), nodes[1].open_file(0))?;
+        let size = source.description.size;
+        if size != existing.description.size {
+            return Ok(false);
+        }
+        let (_permit, range) = (self.engine.acquire_transfer_permit(size).await?, 0..size);
+        Ok(list_differences(&source, &existing, &[range], false, |_| {}).await?.is_empty())
+    }
+
+    /// Stores the source of `pair`, which has `size` bytes, as a new file.
+    pub(super) async fn copy_file(&self, pair: &Pair<'_>, size: u64) -> Result<()> {
+        let Pair { path, parent, .. } = pair;
+        let _permit = self.engine.acquire_transfer_permit(size).await?;
+        let node = self.to_snapshot_node(&pair.source);
+        let source = node.open_file(size).await?;
+        let (description, client) = (&source.description, parent.get_directories().get_client());
+        let custom_encoding = find_custom_encoding(&node, description);
+        let encoding = self.engine.choose_encoding(client, path, size, custom_encoding)?;
+        let settings = Edit::new().set_metadata(description.attributes.to_metadata());
+        let settings = add_extended_attributes(settings, description.extended_attributes.clone());
+        let slot = (*parent, &pair.source.name[..], Precondition::Absent);
+        self.engine.create_file(slot, &source, encoding, settings, || Ok(())).await?;
+        self.report_change("copy", path);
+        Ok(())
+    }
+}

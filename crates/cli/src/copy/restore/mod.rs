@@ -1,0 +1,258 @@
+//! The rules of `snapshot restore`: it reuses the files that still exist, and copies the others.
+//!
+//! This file walks the tree. `journal/snapshot-restore.md` has the design.
+
+mod contents;
+mod entries;
+mod locations;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use truckee_client::{Capability, FileId};
+use truckee_directory::{Attributes, Directories, Directory, Entry, FileKind};
+
+use self::locations::Locations;
+use super::{Ancestors, Engine, Node, Omissions};
+use crate::exit::{AppliedSteps, describe_error, is_outage};
+use crate::output::{escape_path, print_line, print_message};
+use crate::progress::Progress;
+use crate::target::Target;
+
+/// One walk of the tree. Each needs the results of the previous one in all directories.
+#[derive(Clone, Copy, PartialEq)]
+enum Pass {
+    Directories,
+    Files,
+    /// Restores links and the attributes of directories, and removes new entries.
+    Cleanup,
+}
+
+/// An entry of the snapshot, and the live directory that must have it.
+struct Pair<'a> {
+    path: PathBuf,
+    source: Entry,
+    parent: &'a Directory,
+    /// What `parent` had under the name when it was listed.
+    existing: Option<Entry>,
+}
+
+/// The state of one `snapshot restore` command.
+struct Restorer {
+    engine: Engine,
+    snapshot: Directories,
+    keeps_new_entries: bool,
+    locations: Locations,
+    /// The copy of each file of the snapshot that could not be reused.
+    copies: Mutex<HashMap<FileId, Capability>>,
+    failed_paths: Mutex<BTreeSet<PathBuf>>,
+    steps: AppliedSteps,
+}
+
+fn is_owned_directory(entry: &Entry) -> bool {
+    entry.kind == FileKind::Directory && !entry.is_link()
+}
+
+async fn list_entries(directory: &Directory) -> Result<BTreeMap<Vec<u8>, Entry>> {
+    let entries = directory.stream_entries().map_ok(|entry| (entry.name.clone(), entry));
+    Ok(entries.try_collect().await?)
+}
+
+/// Makes `target` in the layer `live` what it is in the layer `snapshot`.
+pub async fn restore_target(
+    target: &Target,
+    (snapshot, live): (Directories, Directories),
+    keeps_new_entries: bool,
+) -> Result<()> {
+    let origin = target.to_origin().resolve_capability(live.get_client()).await?;
+    ensure!(origin.get_write_key().is_some(), "a restore needs a write capability");
+    let restorer = Restorer {
+        engine: Engine::new(Progress::start("Restoring", None), Omissions::default(), None),
+        snapshot,
+        keeps_new_entries,
+        locations: Locations::default(),
+        copies: Mutex::default(),
+        failed_paths: Mutex::default(),
+        steps: AppliedSteps::default(),
+    };
+    let result = Box::pin(restorer.restore_argument(target, &origin, &live)).await;
+    let copied_bytes = ByteSize(restorer.engine.progress.get_bar().position());
+    restorer.engine.progress.hide_bar();
+    restorer.engine.omissions.print_warnings();
+    result.map_err(|error| restorer.steps.convert_error(error, true))?;
+    print_message(format_args!("copied: {copied_bytes}"));
+    let failure_count = restorer.failed_paths.lock().len();
+    ensure!(
+        failure_count == 0,
+        "the restore is incomplete; run it again to resume; failed entries: {failure_count}"
+    );
+    Ok(())
+}
+
+impl Restorer {
+    async fn restore_argument(
+        &self,
+        target: &Target,
+        origin: &Capability,
+        live: &Directories,
+    ) -> Result<()> {
+        let (node, _) = Node::open_argument(target, &self.snapshot).await?;
+        let names = target.list_names()?;
+        let Some((name, parent_names)) = names.split_last() else {
+            let path = Path::new(".");
+            if node.is_directory() {
+                let source = self.snapshot.open_root(origin).await?;
+                return self.restore_tree(path, &source, &live.open_root(origin).await?).await;
+            }
+            let file = live.get_client().open_file(origin).await?;
+            return self.revert_file(path, &node.fetch_description().await?, (live, file)).await;
+        };
+        let (source_parent, parent) = self.open_parents(origin, parent_names, live).await?;
+        let (source, existing) =
+            tokio::try_join!(source_parent.get_entry(name), parent.find_entry(name))?;
+        let path = PathBuf::from(OsStr::from_bytes(name));
+        let pair = Pair { path, source, parent: &parent, existing };
+        // An entry with another name in `parent` is outside the target.
+        self.locations.record_trash(&parent, |entry| entry.file_id == pair.source.file_id).await?;
+        match pair.source.kind {
+            _ if pair.source.is_link() => self.restore_link(&pair).await,
+            FileKind::Directory => {
+                let directory = self.restore_directory(&pair).await?;
+                let source = source_parent.open_directory(&pair.source).await?;
+                self.restore_tree(&pair.path, &source, &directory).await
+            }
+            _ => self.restore_file(&pair).await,
+        }
+    }
+
+    /// Opens the directory at `names` in the snapshot and in `live`, where it creates the missing ones.
+    async fn open_parents(
+        &self,
+        origin: &Capability,
+        names: &[Vec<u8>],
+        live: &Directories,
+    ) -> Result<(Directory, Directory)> {
+        let (mut source, mut directory) =
+            tokio::try_join!(self.snapshot.open_root(origin), live.open_root(origin))?;
+        for name in names {
+            source = source.open_directory(&source.get_entry(name).await?).await?;
+            directory = match directory.find_entry(name).await? {
+                Some(entry) => directory.open_directory(&entry).await?,
+                None => self.create_directory(&source, &directory, name).await?,
+            };
+        }
+        Ok((source, directory))
+    }
+
+    /// Creates an empty directory with the attributes of `source`.
+    async fn create_directory(
+        &self,
+        source: &Directory,
+        parent: &Directory,
+        name: &[u8],
+    ) -> Result<Directory> {
+        let attributes = Attributes::from_metadata(&source.get_file().get_status().await?.metadata);
+        self.steps.record_step();
+        Ok(Box::pin(parent.create_directory(name, attributes)).await?.1)
+    }
+
+    async fn restore_tree(&self, path: &Path, source: &Directory, root: &Directory) -> Result<()> {
+        let ancestors = Ancestors::default();
+        Box::pin(self.scan_locations(path, root, &ancestors)).await?;
+        for pass in [Pass::Directories, Pass::Files, Pass::Cleanup] {
+            Box::pin(self.visit_directory(pass, path, (source, root), &ancestors)).await?;
+        }
+        Ok(())
+    }
+
+    async fn visit_directory(
+        &self,
+        pass: Pass,
+        path: &Path,
+        (source, parent): (&Directory, &Directory),
+        ancestors: &Ancestors,
+    ) -> Result<()> {
+        let node = Node::from_directory(source);
+        let ancestors = ancestors.enter_directory(&node)?;
+        let (source_entries, mut new_entries) =
+            tokio::try_join!(list_entries(source), list_entries(parent))?;
+        let build_pair = |(name, source): (Vec<u8>, Entry)| {
+            let existing = new_entries.remove(&name);
+            Pair { path: path.join(OsStr::from_bytes(&name)), source, parent, existing }
+        };
+        let pairs = source_entries.into_iter().map(build_pair);
+        let (subdirectories, files) = pairs.partition(|pair| is_owned_directory(&pair.source));
+        let visit_file = async |pair: Pair| {
+            let result = match (pass, pair.source.is_link()) {
+                (Pass::Files, false) => Box::pin(self.restore_file(&pair)).await,
+                (Pass::Cleanup, true) => Box::pin(self.restore_link(&pair)).await,
+                _ => Ok(()),
+            };
+            self.report_result(&pair.path, parent, result).await
+        };
+        let visit_subdirectory = async |pair: Pair| {
+            let visit = async {
+                let directory = match pass {
+                    Pass::Directories => Box::pin(self.restore_directory(&pair)).await?,
+                    _ => {
+                        let entry = self.find_restored_entry(&pair);
+                        parent.open_directory(entry.context("another client has moved it")?).await?
+                    }
+                };
+                let directories = (&source.open_directory(&pair.source).await?, &directory);
+                Box::pin(self.visit_directory(pass, &pair.path, directories, &ancestors)).await
+            };
+            self.report_result(&pair.path, parent, visit.await).await
+        };
+        let walk = &self.engine.walk;
+        tokio::try_join!(
+            walk.visit_files(files, visit_file),
+            walk.visit_directories(subdirectories, visit_subdirectory)
+        )?;
+        if pass != Pass::Cleanup {
+            return Ok(());
+        }
+        // After a failure, a new entry may still own a file of the snapshot.
+        if !self.keeps_new_entries && self.failed_paths.lock().is_empty() {
+            let remove_entry = async |entry: Entry| {
+                let path = path.join(OsStr::from_bytes(&entry.name));
+                let result = self.remove_entry(&path, parent, &entry).await;
+                self.report_result(&path, parent, result).await
+            };
+            walk.visit_files(new_entries.into_values().collect(), remove_entry).await?;
+        }
+        let file = (parent.get_directories(), parent.get_file().clone());
+        Box::pin(self.revert_file(&path.join(""), &node.fetch_description().await?, file)).await
+    }
+
+    fn report_change(&self, verb: &str, path: &Path) {
+        // A closed standard output must not leave a tree half restored.
+        let line = format!("{verb} {}", escape_path(path));
+        _ = self.engine.progress.get_bar().suspend(|| print_line(line));
+    }
+
+    /// Prints the failure of the entry at `path`. It fails only if the root of `parent` is unavailable too.
+    async fn report_result(
+        &self,
+        path: &Path,
+        parent: &Directory,
+        result: Result<()>,
+    ) -> Result<()> {
+        let Err(error) = result else { return Ok(()) };
+        let error = error.context(format!("cannot restore '{}'", escape_path(path)));
+        if is_outage(&error) && Box::pin(parent.get_root().get_file().get_status()).await.is_err() {
+            return Err(error);
+        }
+        if self.failed_paths.lock().insert(path.into()) {
+            let message = format!("error: {}", describe_error(&error));
+            self.engine.progress.get_bar().suspend(|| print_message(message));
+        }
+        Ok(())
+    }
+}
