@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use truckee_filesystem_simulation::simulation::{run_seed, run_seeds};
+use truckee_filesystem_simulation::simulation::{FIRST_SNAPSHOT_SEED, run_seed, run_seeds};
 
 #[test]
 fn every_mix_is_linearizable_with_and_without_faults() {
@@ -14,6 +14,14 @@ fn every_mix_is_linearizable_with_and_without_faults() {
     let successful = statistics.0.values().filter(|counts| counts.success_count > 0);
     assert_eq!(successful.count(), 24, "a category of calls never succeeded:\n{statistics}");
     assert_eq!(summary.fault_counts.len(), 9, "a fault is missing: {:?}", summary.fault_counts);
+}
+
+#[test]
+fn snapshots_show_whole_renames_and_one_owner_of_each_file() {
+    let seeds = FIRST_SNAPSHOT_SEED..FIRST_SNAPSHOT_SEED + 18;
+    let summary = run_seeds(seeds, NonZeroUsize::new(2).unwrap(), |_| {});
+    assert_eq!(summary.failures, []);
+    assert!(summary.snapshot_count >= 18 * 7, "{} snapshots", summary.snapshot_count);
 }
 
 #[test]

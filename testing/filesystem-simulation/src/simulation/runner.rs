@@ -26,6 +26,8 @@ pub struct Report {
     pub faults: Vec<&'static str>,
     /// The bytes that clients and servers sent.
     pub sent_bytes: u64,
+    /// The snapshots whose trees were checked.
+    pub snapshot_count: usize,
 }
 
 /// The result of [`run_seeds`].
@@ -37,6 +39,8 @@ pub struct Summary {
     pub statistics: Statistics,
     /// How often those seeds injected each fault.
     pub fault_counts: BTreeMap<&'static str, u64>,
+    /// The snapshots that they checked.
+    pub snapshot_count: usize,
 }
 
 /// The model accepts `EBUSY` from any concurrent call, so this limits how many there are.
@@ -64,6 +68,7 @@ fn simulate_seed(seed: u64) -> anyhow::Result<Report> {
             history: scenario.recorder.get_history(),
             faults: scenario.faults.iter().map(Into::into).collect(),
             sent_bytes: scenario.grid.get_network().count_sent_bytes(),
+            snapshot_count: scenario.checked_snapshot_count,
         };
         anyhow::Ok((report, result))
     })?;
@@ -75,7 +80,7 @@ fn simulate_seed(seed: u64) -> anyhow::Result<Report> {
 
 /// Runs `seed`, and checks its history, its progress and the files on the servers.
 pub fn run_seed(seed: u64) -> anyhow::Result<Report> {
-    let Plan { mix, has_faults } = Plan::from_seed(seed);
+    let Plan { mix, has_faults, .. } = Plan::from_seed(seed);
     let suffix = if has_faults { "with faults" } else { "without faults" };
     simulate_seed(seed).with_context(|| format!("{mix:?} {suffix}"))
 }
@@ -91,10 +96,11 @@ pub fn run_seeds(
     let run_worker = || {
         while let Some(seed) = take_seed() {
             let message = match catch_unwind(|| run_seed(seed)) {
-                Ok(Ok(Report { mut history, faults, .. })) => {
+                Ok(Ok(Report { mut history, faults, snapshot_count, .. })) => {
                     history.retain(|operation| operation.conditions != Conditions::Sequential);
                     let mut summary = summary.lock();
                     summary.statistics.add_history(&history);
+                    summary.snapshot_count += snapshot_count;
                     faults.iter().for_each(|it| *summary.fault_counts.entry(it).or_default() += 1);
                     continue;
                 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use strum::VariantArray;
 use tempfile::TempDir;
 use tokio::time::sleep;
@@ -13,11 +13,13 @@ use truckee_testkit::{GridOptions, Latency, SimulatedGrid};
 use super::audit::{check_ownership, record_trash};
 use super::faults::{Fault, expire_creations, inject_fault};
 use super::machine::Machine;
+use super::snapshots::{FIRST_SNAPSHOT_SEED, Snapshots};
 use crate::checker::{Conditions, Id, ROOTS};
 use crate::workload::{COUNTER_NAME, Mix, Random, Recorder, SHARED_NAME};
 
 const ROUND_COUNT: usize = 4;
 const PROGRAMS_PER_ROUND: usize = 5;
+const SNAPSHOTS_PER_ROUND: usize = 2;
 /// The root of each machine. The first `MOUNT_COUNT` run programs, and the others run commands.
 const MACHINE_ROOTS: [Id; 5] = [ROOTS[0], ROOTS[1], ROOTS[0], ROOTS[0], ROOTS[1]];
 const MOUNT_COUNT: usize = 3;
@@ -35,6 +37,7 @@ const COLLECTION_DELAY: Duration = Duration::from_secs(75);
 pub(super) struct Plan {
     pub(super) mix: Mix,
     pub(super) has_faults: bool,
+    pub(super) has_snapshots: bool,
 }
 
 impl Plan {
@@ -42,7 +45,11 @@ impl Plan {
     pub(super) fn from_seed(seed: u64) -> Self {
         let mix_count = Mix::VARIANTS.len() as u64;
         let mix = Mix::VARIANTS[(seed % mix_count) as usize];
-        Self { mix, has_faults: !(seed / mix_count).is_multiple_of(3) }
+        Self {
+            mix,
+            has_faults: !(seed / mix_count).is_multiple_of(3),
+            has_snapshots: seed >= FIRST_SNAPSHOT_SEED,
+        }
     }
 }
 
@@ -51,6 +58,8 @@ pub(super) struct Scenario {
     pub(super) grid: SimulatedGrid,
     pub(super) recorder: Recorder,
     pub(super) faults: Vec<Fault>,
+    pub(super) checked_snapshot_count: usize,
+    snapshots: Snapshots,
     roots: Vec<Capability>,
     machines: Vec<Machine>,
     recovery_directory: TempDir,
@@ -68,6 +77,8 @@ impl Scenario {
             grid: SimulatedGrid::start(options),
             recorder: Recorder::default(),
             faults: Vec::new(),
+            checked_snapshot_count: 0,
+            snapshots: Snapshots::default(),
             roots: Vec::new(),
             machines: Vec::new(),
             recovery_directory: TempDir::with_prefix("truckee-recovery-")?,
@@ -117,14 +128,18 @@ impl Scenario {
         machine.run_until_killed(run_series).await;
     }
 
-    async fn run_round(&mut self) -> anyhow::Result<()> {
+    async fn run_round(&mut self, round_index: usize) -> anyhow::Result<()> {
         let (grid, mut random) = (&self.grid, self.grid.fork_generator());
         let fault_count = if self.plan.has_faults { random.generate_in(1..=2) } else { 0 };
         let faults =
             (0..fault_count).map(|_| inject_fault(grid, &self.machines, grid.fork_generator()));
         let may_outlast_leases = self.plan.has_faults && random.generate_bool(50);
         let workers = WORKER_MACHINES.map(|index| self.run_worker(index, may_outlast_leases));
-        let (faults, _) = join(join_all(faults), join_all(workers)).await;
+        let snapshots = (0..SNAPSHOTS_PER_ROUND).filter(|_| self.plan.has_snapshots).map(|index| {
+            let name = format!("{round_index}-{index}");
+            self.snapshots.create_concurrent_snapshot(grid, name, grid.fork_generator())
+        });
+        let (faults, ..) = join3(join_all(faults), join_all(workers), join_all(snapshots)).await;
         self.faults.extend(faults);
         for (index, root_id) in MACHINE_ROOTS.into_iter().enumerate() {
             if !self.machines[index].process.is_alive() {
@@ -142,10 +157,13 @@ impl Scenario {
         let conditions =
             if self.plan.has_faults { Conditions::Faulty } else { Conditions::Concurrent };
         self.recorder.set_conditions(conditions);
-        for _ in 0..ROUND_COUNT {
-            Box::pin(self.run_round()).await?;
+        for round_index in 0..ROUND_COUNT {
+            Box::pin(self.run_round(round_index)).await?;
         }
         sleep(RECOVERY_DELAY).await;
+        if self.plan.has_snapshots {
+            Box::pin(self.snapshots.create_sequential_snapshot(&self.grid, &self.roots)).await?;
+        }
         tracing::info!("running sequentially");
         self.recorder.set_conditions(Conditions::Sequential);
         for index in 0..self.machines.len() {
@@ -155,7 +173,7 @@ impl Scenario {
     }
 
     /// Reads everything through new clients, and compares it with the servers' files.
-    pub(super) async fn audit_grid(&self) -> anyhow::Result<()> {
+    pub(super) async fn audit_grid(&mut self) -> anyhow::Result<()> {
         expire_creations(&self.grid);
         sleep(COLLECTION_DELAY).await;
         let mut auditors = Vec::new();
@@ -175,6 +193,10 @@ impl Scenario {
         anyhow::ensure!(trash.is_empty(), "audit: expired trash is not purged: {trash:?}");
         let exit_errors = self.grid.take_exit_errors();
         anyhow::ensure!(exit_errors.is_empty(), "servers have exited: {exit_errors:?}");
+        if self.plan.has_snapshots {
+            self.checked_snapshot_count =
+                Box::pin(self.snapshots.check_snapshots(&self.grid, &self.roots)).await?;
+        }
         Ok(())
     }
 }

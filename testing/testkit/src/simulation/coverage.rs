@@ -38,6 +38,12 @@ pub enum Event {
     VersionRestored,
     /// The deletion of a retained version was acknowledged.
     VersionDeleted,
+    /// The creation of a snapshot was acknowledged.
+    SnapshotCreated,
+    /// A read returned a file as a snapshot shows it.
+    SnapshotRead,
+    /// The deletion of a snapshot was acknowledged.
+    SnapshotDeleted,
     /// A client was killed during its operations.
     ClientKilled,
     /// A writer proposed another writer's candidate again.
@@ -100,6 +106,11 @@ impl Event {
     /// Returns whether only the seeds from [`super::FIRST_RETENTION_SEED`] on reach the event.
     pub fn needs_retention(self) -> bool {
         matches!(self, Self::RetainedVersionRead | Self::VersionRestored | Self::VersionDeleted)
+    }
+
+    /// Returns whether only the seeds from [`super::FIRST_SNAPSHOT_SEED`] on reach the event.
+    pub fn needs_snapshots(self) -> bool {
+        matches!(self, Self::SnapshotCreated | Self::SnapshotRead | Self::SnapshotDeleted)
     }
 
     /// Returns whether only the simulation with unbounded old disks reaches the event.

@@ -16,6 +16,7 @@ mod recovery;
 mod retention;
 mod rollback_bound;
 mod runner;
+mod snapshots;
 mod workload;
 mod world;
 
@@ -25,7 +26,9 @@ use anyhow::Context;
 pub use coverage::{Coverage, Event};
 use futures::future::try_join_all;
 pub use managed::{run_managed_old_disk_seed, run_managed_seed};
-pub use plan::{FIRST_COMPARISON_SEED, FIRST_REMOVAL_RESERVE_SEED, FIRST_RETENTION_SEED};
+pub use plan::{
+    FIRST_COMPARISON_SEED, FIRST_REMOVAL_RESERVE_SEED, FIRST_RETENTION_SEED, FIRST_SNAPSHOT_SEED,
+};
 use plan::{Plan, Profile};
 pub use runner::{SeedFailure, Summary, run_seeds, run_seeds_with};
 use truckee_checker::check_history;
@@ -57,6 +60,7 @@ async fn run_plan(plan: Plan) -> anyhow::Result<Report> {
     // A safety violation is reported first, because it can explain a loss of liveness.
     check_history(&world.build_history(), world.get_level())?;
     world.observer.check_invariants(world.get_level())?;
+    world.check_snapshot_reads()?;
     liveness?;
     let coverage = Arc::as_ref(&world.coverage).lock().clone();
     Ok(Report { trace_digest: world.grid.get_network().get_trace_digest(), coverage })

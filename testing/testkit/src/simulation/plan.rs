@@ -52,6 +52,8 @@ pub(super) struct Plan {
     pub(super) uses_cache_leases: bool,
     /// Whether the workload retains, names, reads, restores and deletes versions.
     pub(super) retains_versions: bool,
+    /// Whether it creates, reads and deletes snapshots of the grid.
+    pub(super) uses_snapshots: bool,
     pub(super) faults: Vec<Fault>,
     /// The percentage of operations whose start triggers a fault.
     pub(super) fault_percent: u64,
@@ -68,6 +70,8 @@ pub const FIRST_REMOVAL_RESERVE_SEED: u64 = 1_000_000_000;
 pub const FIRST_RETENTION_SEED: u64 = 2_000_000_000;
 /// The servers and managers of lower seeds treat their grid as too small to compare digests.
 pub const FIRST_COMPARISON_SEED: u64 = 2_500_000_000;
+/// The workloads of lower seeds create no snapshot.
+pub const FIRST_SNAPSHOT_SEED: u64 = 3_000_000_000;
 
 /// Draws the lifetimes over a wide range, which is all that a server's clock rate can affect.
 fn generate_server_options(random: &mut Random, has_staged_writes: bool) -> ServerOptions {
@@ -174,6 +178,7 @@ impl Plan {
             allows_deletion: random.generate_bool(5),
             uses_leases: random.generate_bool(15),
             retains_versions: seed >= FIRST_RETENTION_SEED,
+            uses_snapshots: seed >= FIRST_SNAPSHOT_SEED,
             faults,
             fault_percent,
             max_fault_ms: random.choose_item(&[50, 2000, 20_000, 20_000]),

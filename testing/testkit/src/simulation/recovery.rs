@@ -99,6 +99,7 @@ pub(super) async fn check_progress(
     for write in open_writes.into_iter().filter(|write| write.file_index == file_index) {
         file.resolve_write(write).await?.context("resolving after the faults")?;
     }
+    Box::pin(file.check_snapshots()).await?;
     file.check_retained_versions().await
 }
 

@@ -169,6 +169,10 @@ impl RecordedFile<'_> {
         &self.actor.world
     }
 
+    pub(super) fn get_client(&self) -> &SimulatedClient {
+        &self.actor.client
+    }
+
     pub(super) fn get_file_id(&self) -> FileId {
         self.file.get_capability().get_file_id()
     }
@@ -224,6 +228,9 @@ impl RecordedFile<'_> {
             && random.generate_bool(30)
         {
             return self.resolve_write(write).await.map(drop);
+        }
+        if world.plan.uses_snapshots && random.generate_bool(25) {
+            return Box::pin(self.run_snapshot_operation(random)).await;
         }
         if world.plan.retains_versions && random.generate_bool(30) {
             return Box::pin(self.run_version_operation(random)).await;

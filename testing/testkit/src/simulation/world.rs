@@ -21,6 +21,7 @@ use truckee_quorum::Failure;
 use super::losses::Restoration;
 use super::observer::Observer;
 use super::retention::NamedVersions;
+use super::snapshots::GridSnapshot;
 use super::{Coverage, Event, Plan, Profile};
 use crate::{Coalition, DiskSnapshot, Node, Random, SimulatedGrid};
 
@@ -84,6 +85,7 @@ pub(super) struct State {
     pub(super) clients: Vec<(u64, Node)>,
     pub(super) open_writes: Vec<OpenWrite>,
     pub(super) named_versions: NamedVersions,
+    pub(super) grid_snapshots: Vec<GridSnapshot>,
     /// The client key of each write of an exclusive handle, by its start time.
     pub(super) exclusive_write_authors: BTreeMap<u64, PublicKey>,
     /// The handles that use cache leases, by file index and client number.

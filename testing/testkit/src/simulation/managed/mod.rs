@@ -219,6 +219,7 @@ async fn run_plan(plan: Plan) -> Result<Report> {
     let level = world.get_level();
     check_history(&world.build_history(), level)?;
     world.observer.check_invariants(level)?;
+    world.check_snapshot_reads()?;
     liveness?;
     let mut coverage = world.coverage.lock().clone();
     coverage.add_events(Event::PlacementChanged, placements.len() as u64);
