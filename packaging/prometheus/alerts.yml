@@ -41,6 +41,20 @@ groups:
         annotations:
           summary: A server has dropped or altered data
           runbook: docs/runbook.md#lying-server
+      - alert: TruckeeSnapshotOverdue
+        expr: truckee_manager_snapshot_due_timestamp_seconds < time()
+        for: 15m
+        annotations:
+          summary: The managers have not created a scheduled snapshot
+          runbook: docs/runbook.md#overdue-snapshot
+      - alert: TruckeeHistoryFillsGrid
+        expr: >-
+          max(truckee_manager_retained_bytes) > sum(truckee_server_free_bytes)
+          and sum(truckee_server_free_bytes) / sum(truckee_server_capacity_bytes) < 0.25
+        for: 15m
+        annotations:
+          summary: Under 25% of the grid is free, and snapshots and versions hold more than that
+          runbook: docs/runbook.md#full-disk
   - name: truckee-server
     rules:
       - alert: TruckeeServerDown

@@ -37,6 +37,23 @@ tests:
         eval_time: 130m
         exp_samples: [{labels: '{alertname="TruckeeScanStale"}', value: 1}]
 
+  - name: snapshots raise alerts only once they are overdue and the grid fills
+    interval: 1m
+    input_series:
+      - {series: truckee_manager_roster_serial, values: 1x80}
+      - {series: 'truckee_manager_snapshot_due_timestamp_seconds{instance="a"}', values: 3600x80}
+      - {series: 'truckee_manager_snapshot_due_timestamp_seconds{instance="b"}', values: NaN+0x80}
+      - {series: truckee_manager_retained_bytes, values: 40x80}
+      - {series: truckee_server_free_bytes, values: 30x59 20x20}
+      - {series: truckee_server_capacity_bytes, values: 100x80}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 60m, exp_samples: []}
+      - expr: *firing
+        eval_time: 80m
+        exp_samples:
+          - {labels: '{alertname="TruckeeSnapshotOverdue"}', value: 1}
+          - {labels: '{alertname="TruckeeHistoryFillsGrid"}', value: 1}
+
   - name: the servers' alerts need no manager
     interval: 1m
     input_series:

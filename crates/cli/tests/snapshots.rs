@@ -162,3 +162,20 @@ fn cp_and_sync_read_a_snapshot_even_into_the_same_tree() {
     assert_eq!(usage["entries"][0]["size"], scene.len());
     assert!(usage["entries"][0]["stored_bytes"].as_u64().unwrap() > 3 * scene.len() as u64);
 }
+
+#[test]
+fn status_shows_the_space_of_a_purged_file_until_its_snapshot_is_deleted() {
+    let grid = start_grid();
+    put_file(&grid, "main:scene", generate_data(1 << 20));
+    run_line(&grid, "snapshot create first").expect_text();
+    run_line(&grid, "rm main:scene --trash-retention 0s").expect_text();
+    let fetch_usage = || {
+        let status: Value = run_line(&grid, "status --json").expect_json();
+        [&status["snapshots"]["total"], &status["files"]["versions"]["stored_bytes"]]
+            .map(|value| value.as_u64().unwrap())
+    };
+    wait_until("status counts the snapshot", || matches!(fetch_usage(), [1, 3_000_000..5_000_000]));
+    assert!(run_line(&grid, "status").expect_text().contains("Snapshots: 1, the newest from 2"));
+    run_line(&grid, "snapshot delete first").expect_text();
+    wait_until("the space is free", || fetch_usage() == [0, 0]);
+}

@@ -50,6 +50,6 @@ pub use manager::Manager;
 pub use options::ManagerOptions;
 pub use plan::MoveReason;
 pub use rollbacks::ForkedFile;
-pub use snapshots::{SnapshotError, UnconfirmedServers};
+pub use snapshots::{SnapshotError, SnapshotSummary, UnconfirmedServers};
 pub use status::{GridStatus, RepairProgress, ServerHealth, ServerSummary};
 pub use version_counts::{UnrecoverableVersion, VersionCounts};

@@ -40,6 +40,7 @@ pub(crate) fn render_page(status: &GridStatus, progress: &RepairProgress) -> Str
                 table {
                     (render_row("Capacity", status.describe_capacity()))
                     (render_row("Versions", status.files.versions.describe_totals()))
+                    (render_row("Snapshots", status.snapshots.to_string()))
                     (render_row("Repair", status.describe_repair()))
                 }
                 div.columns { (render_files(&status.files)) (render_progress(progress)) }

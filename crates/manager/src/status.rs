@@ -8,7 +8,7 @@ use truckee_protocol::{ServerEntry, ServerState};
 
 use crate::rollbacks::{assess_sync_status, describe_sync_problem};
 use crate::servers::ServerTable;
-use crate::{FileCounts, ForkedFile, Manager, MoveReason};
+use crate::{FileCounts, ForkedFile, Manager, MoveReason, SnapshotSummary};
 
 /// A lower rate is the decaying average of repairs that have ended.
 const MIN_REPAIR_BYTES_PER_SECOND: u64 = 4096;
@@ -46,6 +46,8 @@ pub struct GridStatus {
     pub remaining_repair_seconds: Option<u64>,
     /// The files.
     pub files: FileCounts,
+    /// The snapshots.
+    pub snapshots: SnapshotSummary,
     /// The files with two histories, up to eight from each server.
     pub forked_files: Vec<ForkedFile>,
     /// The roster's servers.
@@ -327,6 +329,7 @@ impl Manager {
             unlisted_server_count: live_count.saturating_sub(listed_count),
             is_outdated: false,
             roster_serial: roster.serial,
+            snapshots: SnapshotSummary::from_catalog(&self.pool.get_catalog_cell().get_catalog()),
             files,
             forked_files,
             servers: roster.servers.iter().map(summarize_server).collect(),

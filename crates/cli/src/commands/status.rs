@@ -94,6 +94,9 @@ fn print_status(status: &GridStatus) -> Result<()> {
     if files.versions.total > 0 || files.versions.stored_bytes > 0 {
         print_line(format_args!("Versions: {}", files.versions.describe_totals()))?;
     }
+    if status.snapshots.total > 0 || status.snapshots.due_unix_ms.is_some() {
+        print_line(format_args!("Snapshots: {}", status.snapshots))?;
+    }
     if files.total > 0 {
         print_line("")?;
         let rows = files.by_durability.iter().map(|class| {

@@ -428,6 +428,7 @@ impl<'a> Batch<'a> {
         }
         if let [Step::Restore(root)] = &first.steps[..] {
             body.extended_attribute_bytes = root.extended_attribute_bytes;
+            body.content_root = root.content_root;
         }
         if let Some(head) = head
             && (first.list_change.is_some()

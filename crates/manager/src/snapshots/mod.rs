@@ -2,6 +2,7 @@
 
 mod consensus;
 mod schedule;
+mod summary;
 
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use truckee_protocol::{
 use truckee_quorum::{Failure, Unavailable};
 
 use self::consensus::GridState;
+pub use self::summary::SnapshotSummary;
 use crate::Manager;
 
 /// Covers the difference between the rates of this clock and a writer's.

@@ -24,10 +24,26 @@ fn get_kept_count(catalog: &Catalog, period: SnapshotPeriod) -> usize {
     }
 }
 
+pub(super) fn format_time(unix_ms: u64) -> String {
+    let time = UNIX_EPOCH + Duration::from_millis(unix_ms.min(MAX_UNIX_MS));
+    humantime::format_rfc3339_seconds(time).to_string()
+}
+
+/// Returns when the schedule of `catalog` requires its next snapshot, or 0 for a period's first one.
+pub(super) fn find_due_time_ms(catalog: &Catalog) -> Option<u64> {
+    let periods = [(SnapshotPeriod::Hourly, 3_600_000), (SnapshotPeriod::Daily, 86_400_000)];
+    let compute_due_time =
+        |(period, length_ms)| match catalog.last_scheduled_unix_ms[period as usize] {
+            0 => 0,
+            last_ms => (last_ms.min(MAX_UNIX_MS) + 1).next_multiple_of(length_ms),
+        };
+    let periods = periods.into_iter().filter(|(period, _)| get_kept_count(catalog, *period) > 0);
+    periods.map(compute_due_time).min()
+}
+
 /// Returns the name of the snapshot of `period` at `unix_ms`, such as `hourly-2027-01-09T14Z`.
 fn build_snapshot_name(period: SnapshotPeriod, unix_ms: u64) -> String {
-    let time = UNIX_EPOCH + Duration::from_millis(unix_ms.min(MAX_UNIX_MS));
-    let text = humantime::format_rfc3339_seconds(time).to_string();
+    let text = format_time(unix_ms);
     match period {
         SnapshotPeriod::Hourly => format!("hourly-{}Z", &text[.."YYYY-MM-DDTHH".len()]),
         SnapshotPeriod::Daily => format!("daily-{}", &text[.."YYYY-MM-DD".len()]),

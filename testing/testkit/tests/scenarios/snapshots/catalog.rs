@@ -136,5 +136,10 @@ fn two_managers_run_one_schedule() {
         delete_snapshot(&grid, expected[3]).await;
         sleep(Duration::from_mins(1)).await;
         assert_eq!(list_snapshot_names(&grid).await, expected[..3]);
+        let (manager, client) = create_manager(&grid);
+        client.fetch_catalog().await.unwrap();
+        let summary = manager.get_status().snapshots.to_string();
+        assert!(summary.starts_with("3, the newest from 2027-01-16T00:00:"), "{summary}");
+        assert!(summary.ends_with("the next is due at 2027-01-16T01:00:00Z"), "{summary}");
     });
 }
