@@ -175,7 +175,9 @@ impl File {
             match tokio::try_join!(history.fetch_list(&latest_root), history.fetch_fresh_time_ms())
             {
                 Ok((list, now_ms)) => {
+                    let catalog = self.shared.remote.get_pool().get_catalog_cell().get_catalog();
                     let entries = policy::list_unexpired_entries(&list, now_ms);
+                    let entries = entries.iter().filter_map(|it| catalog.prune_entry(it)).collect();
                     return Ok(Listing { latest_root, entries });
                 }
                 Err(error) => self.check_superseded(&latest_root, deadline, error)?,

@@ -30,7 +30,7 @@ impl Default for EvictionOrder {
 }
 
 impl EvictionOrder {
-    pub(super) fn record_lookup(&mut self, number: INodeNo) {
+    pub(crate) fn record_lookup(&mut self, number: INodeNo) {
         if self.numbers.put(number, ()).is_none() && self.numbers.len() > MAX_NODE_COUNT {
             self.new_node_count += 1;
             if self.new_node_count == EVICTION_INTERVAL {
@@ -39,7 +39,7 @@ impl EvictionOrder {
         }
     }
 
-    pub(super) fn remove_node(&mut self, number: INodeNo) {
+    pub(crate) fn remove_node(&mut self, number: INodeNo) {
         self.numbers.pop(&number);
     }
 

@@ -249,7 +249,7 @@ impl Volume {
     /// Drops `count` of the kernel's references to inode `number`.
     pub fn forget_lookups(&self, number: INodeNo, count: u64) {
         match is_version_number(number) {
-            true => self.version_nodes.lock().forget_lookups(number, count),
+            true => self.forget_version_lookups(number, count),
             false => self.nodes.lock().forget_lookups(number, count),
         }
     }

@@ -39,7 +39,16 @@ impl Volume {
     ) -> Result<FileAttr> {
         let (kind, attributes) = (node.get_kind(), node.fetch_attributes().await?);
         let number = self.version_nodes.lock().register_lookup(parent, name, node);
+        self.nodes.lock().eviction_order.record_lookup(number);
         Ok(self.convert_attributes(number, kind, attributes))
+    }
+
+    pub(super) fn forget_version_lookups(&self, number: INodeNo, count: u64) {
+        let mut table = self.version_nodes.lock();
+        table.forget_lookups(number, count);
+        if table.find_node(number).is_none() {
+            self.nodes.lock().eviction_order.remove_node(number);
+        }
     }
 
     /// Returns entries of `node`, which is inode `number`, that follow `after`, and whether they are the last.

@@ -48,6 +48,21 @@ fn snapshots_free_their_versions_in_any_order() {
 }
 
 #[test]
+fn verification_skips_the_version_of_a_deleted_snapshot() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, mut contents) = create_filled_file(&grid, 2 * MIB).await;
+        create_snapshot(&grid, "before").await;
+        write_random_bytes(&grid, &file, &mut contents, 0, 2 * MIB).await;
+        assert_eq!(file.verify(|_, _| {}).await.unwrap().retained_versions.len(), 1);
+        delete_snapshot(&grid, "before").await;
+        assert_eq!(count_stored_versions(&grid).await, 1);
+        let report = file.verify(|_, _| {}).await.unwrap();
+        assert!(report.is_healthy() && report.retained_versions.is_empty(), "{report:?}");
+    });
+}
+
+#[test]
 fn full_grid_refuses_a_new_snapshot_and_deletes_an_old_one() {
     run_simulation(async {
         let grid = start_grid(10, 0);
