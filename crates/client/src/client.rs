@@ -85,6 +85,7 @@ pub(crate) struct SharedFile {
     pub(crate) observer: ObserverCell,
     pub(crate) writer: OnceLock<Arc<Writer>>,
     pub(crate) forces_classic_proposals: Arc<AtomicBool>,
+    pub(crate) creates_scratch_file: Arc<AtomicBool>,
     pub(crate) identity: Arc<ClientIdentity>,
     pub(crate) history: Arc<HistoryCache>,
     pub(crate) version_settings: Arc<VersionSettings>,
@@ -265,6 +266,7 @@ impl Client {
             observer,
             writer: OnceLock::new(),
             forces_classic_proposals: Arc::default(),
+            creates_scratch_file: Arc::default(),
             identity: Arc::new(ClientIdentity::generate(
                 self.0.pool.clone(),
                 &self.0.entropy,

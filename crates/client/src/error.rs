@@ -165,8 +165,8 @@ pub enum Error {
         /// The snapshot's name.
         name: String,
     },
-    /// The file was created after the snapshot.
-    #[error("the file is not in the snapshot {name:?}: it was created later")]
+    /// The file was created after the snapshot, or is a scratch file.
+    #[error("the file is not in the snapshot {name:?}: it was created later, or is a scratch file")]
     NotInSnapshot {
         /// The snapshot's name.
         name: String,

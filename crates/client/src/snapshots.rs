@@ -1,9 +1,10 @@
 //! Lists the grid's snapshots, and opens files as one of them shows them.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tokio::time::Instant;
-use truckee_format::SignedRoot;
+use truckee_format::{SignedRoot, Stamp};
 use truckee_protocol::{Catalog, Snapshot};
 use truckee_quorum::{RemoteFile, TreeSource, fetch_catalog};
 use truckee_transport::{Lane, Pool};
@@ -108,6 +109,17 @@ impl Client {
 }
 
 impl File {
+    /// Makes a file from [`Client::allocate_file`] a scratch file, which no snapshot shows or retains. It
+    /// has no effect once the file has a version.
+    pub fn exclude_from_snapshots(&self) {
+        self.shared.creates_scratch_file.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns whether this client has seen a version of the file, and it is a scratch file.
+    pub fn is_scratch(&self) -> bool {
+        self.shared.remote.get_highest_root().is_some_and(|root| root.stamp == Stamp::SCRATCH)
+    }
+
     /// Returns the source of the blocks of `root`, if the handle reads a snapshot. Servers keep that
     /// version however the file changes.
     pub(crate) fn build_snapshot_source(

@@ -12,6 +12,8 @@ use crate::file_intent::FileState;
 const MAGIC: [u8; 4] = *b"tka\x01";
 /// The bit of the stored mode that holds [`Attributes::is_blind_write`].
 const BLIND_WRITE_BIT: u16 = 1 << 15;
+/// The same for [`Attributes::is_scratch_directory`].
+const SCRATCH_BIT: u16 = 1 << 14;
 
 /// What a file's bytes mean. It never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
@@ -44,6 +46,8 @@ pub struct Attributes {
     pub change_time: SystemTime,
     /// Whether a mount has written all of the contents without reading those that they replaced.
     pub is_blind_write: bool,
+    /// Whether no snapshot keeps the files that are created below it. Only its creation sets this.
+    pub is_scratch_directory: bool,
     /// When all of the contents were last replaced, if ever. Readers only compare it for equality.
     pub rewrite_time: Option<SystemTime>,
 }
@@ -93,6 +97,7 @@ impl Attributes {
             modification_time: time,
             change_time: time,
             is_blind_write: false,
+            is_scratch_directory: false,
             rewrite_time: None,
         }
     }
@@ -108,6 +113,7 @@ impl Attributes {
         let (magic, kind, mode, user_id, group_id, times) =
             StoredAttributes::deserialize(&mut metadata).ok()?;
         let [access_time, modification_time, change_time] = times.map(decode_time);
+        let is_scratch_directory = mode & SCRATCH_BIT != 0;
         let (mode, is_blind_write) = (mode & 0o7777, mode & BLIND_WRITE_BIT != 0);
         let attributes = Self {
             kind,
@@ -118,6 +124,7 @@ impl Attributes {
             modification_time,
             change_time,
             is_blind_write,
+            is_scratch_directory,
             rewrite_time: i128::deserialize(&mut metadata).ok().map(decode_time),
         };
         let unknown_bytes = if attributes.rewrite_time.is_some() { metadata } else { &[] };
@@ -129,6 +136,7 @@ impl Attributes {
         let times = [self.access_time, self.modification_time, self.change_time].map(encode_time);
         let mode =
             (self.mode & !BLIND_WRITE_BIT) | (BLIND_WRITE_BIT * u16::from(self.is_blind_write));
+        let mode = (mode & !SCRATCH_BIT) | (SCRATCH_BIT * u16::from(self.is_scratch_directory));
         let stored: StoredAttributes = (MAGIC, self.kind, mode, self.user_id, self.group_id, times);
         let mut metadata = encode_to_vec(&stored);
         metadata
@@ -139,6 +147,7 @@ impl Attributes {
     /// Returns `metadata` with these attributes. It keeps the transaction state and unknown fields.
     fn replace_in_metadata(mut self, metadata: &[u8]) -> Vec<u8> {
         let (previous, unknown_bytes) = Self::parse_metadata(metadata).unwrap_or_default();
+        self.is_scratch_directory = previous.is_scratch_directory;
         if !unknown_bytes.is_empty() {
             self.rewrite_time = self.rewrite_time.or(previous.rewrite_time);
         }

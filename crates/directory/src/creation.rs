@@ -278,6 +278,9 @@ impl Directory {
             Ok(precondition.check_entry(&checked_name, tree.get_entry(&checked_name)?.as_ref())?)
         };
         let pending = self.reserve_file(encoding, check_name).await?;
+        if kind == FileKind::File && self.is_scratch().await? {
+            pending.file.exclude_from_snapshots();
+        }
         Ok(Creation { pending, name: name.to_vec(), kind, precondition, parent_names: None })
     }
 
@@ -329,6 +332,8 @@ impl Directory {
         let creation =
             Box::pin(self.allocate_creation(name, kind, Precondition::Absent, encoding)).await?;
         let file = creation.get_file().clone();
+        let is_scratch_directory = attributes.is_scratch_directory || self.is_scratch().await?;
+        let attributes = Attributes { is_scratch_directory, ..attributes };
         let result = self.directories.format_directory(file, attributes, Some(&self.root)).await;
         creation.link_after_write(result).await
     }

@@ -49,6 +49,7 @@ mod resolution;
 mod restore;
 mod schedule;
 mod schedule_file;
+mod scratch;
 mod snapshots;
 mod store;
 mod subtree_state;

@@ -70,6 +70,7 @@ impl Directory {
             } else {
                 let attempt = async {
                     lease_result?;
+                    Box::pin(self.check_scratch_move(&source, destination)).await?;
                     // The transaction checks the target's leases too, but polling costs less.
                     if let Some(target) = target.as_ref().filter(|_| lease_wait.has_started()) {
                         destination.check_exclusive_lease(target).await?;

@@ -72,6 +72,11 @@ impl fmt::Display for Version {
 )]
 pub struct Stamp(pub u64);
 
+impl Stamp {
+    /// The stamp of every version of a scratch file. No snapshot's serial exceeds it, so none shows the file.
+    pub const SCRATCH: Self = Self(u64::MAX);
+}
+
 /// Which of a segment's N blocks a share holds.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,

@@ -145,6 +145,7 @@ impl From<DirectoryError> for Failure {
             DirectoryError::AlreadyExists(_) => (StatusCode::CONFLICT, "already_exists"),
             DirectoryError::IntoOwnSubtree
             | DirectoryError::OntoOwner(_)
+            | DirectoryError::ScratchFile(_)
             | DirectoryError::EntryChanged(_)
             | DirectoryError::Contended { .. }
             | DirectoryError::InUse => (StatusCode::CONFLICT, CONFLICT_CODE),

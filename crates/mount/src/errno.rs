@@ -60,6 +60,7 @@ impl From<DirectoryError> for Failure {
             DirectoryError::InvalidName(_)
             | DirectoryError::IntoOwnSubtree
             | DirectoryError::OntoOwner(_) => Errno::EINVAL,
+            DirectoryError::ScratchFile(_) => Errno::EXDEV,
             DirectoryError::NameTooLong(_) => Errno::ENAMETOOLONG,
             DirectoryError::EntryChanged(_) => Errno::ESTALE,
             DirectoryError::Contended { .. } | DirectoryError::InUse => Errno::EBUSY,

@@ -92,6 +92,7 @@ impl From<DirectoryError> for Exception {
             DirectoryError::NotEmpty(_) => Errno::NOTEMPTY,
             DirectoryError::NameTooLong(_) => Errno::NAMETOOLONG,
             DirectoryError::IntoOwnSubtree | DirectoryError::OntoOwner(_) => Errno::INVAL,
+            DirectoryError::ScratchFile(_) => Errno::XDEV,
             DirectoryError::InvalidName(_) => return Self(PyValueError::new_err(message)),
             DirectoryError::EntryChanged(_) | DirectoryError::Contended { .. } => {
                 return Self(ConflictError::new_err(message));

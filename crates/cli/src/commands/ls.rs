@@ -33,15 +33,31 @@ pub struct Arguments {
     snapshot: SnapshotOptions,
 }
 
-/// Returns `None` for an entry whose file is deleted.
-async fn fetch_status(directory: &Directory, entry: &Entry) -> Result<Option<FileStatus>, Error> {
-    match async { Ok(directory.open_file(entry).await?.get_status().await?) }.await {
-        Err(Error::Client(ClientError::Deleted)) => Ok(None),
-        result => result.map(Some),
+/// What `--long` adds to an entry.
+struct Details {
+    /// It is `None` for a deleted file, and for a scratch file in a snapshot.
+    status: Option<FileStatus>,
+    is_scratch: bool,
+}
+
+async fn fetch_details(directory: &Directory, entry: &Entry) -> Result<Details, Error> {
+    let fetch = async {
+        let file = directory.open_file(entry).await?;
+        let status = file.get_status().await?;
+        let is_scratch =
+            file.is_scratch() || Attributes::from_metadata(&status.metadata).is_scratch_directory;
+        Ok(Details { status: Some(status), is_scratch })
+    };
+    match fetch.await {
+        Err(Error::Client(ClientError::Deleted)) => Ok(Details { status: None, is_scratch: false }),
+        Err(Error::Client(ClientError::NotInSnapshot { .. })) => {
+            Ok(Details { status: None, is_scratch: true })
+        }
+        result => result,
     }
 }
 
-fn format_long_row(entry: &Entry, status: Option<FileStatus>) -> String {
+fn format_long_row(entry: &Entry, Details { status, is_scratch }: Details) -> String {
     let kind = match entry.kind {
         FileKind::File => '-',
         FileKind::Directory => 'd',
@@ -49,18 +65,22 @@ fn format_long_row(entry: &Entry, status: Option<FileStatus>) -> String {
     };
     let (role, name) = (if entry.is_owner { "owner" } else { "link" }, escape_name(&entry.name));
     let Some(FileStatus { size, metadata, .. }) = status else {
-        return format!("{kind}????????? {role:5} {:>13} {:20} {name}", "deleted", "");
+        let state = if is_scratch { "scratch" } else { "deleted" };
+        return format!("{kind}????????? {role:5} {state:>13} {:20} {name}", "");
     };
     let attributes = Attributes::from_metadata(&metadata);
     let format_bit = |(index, letter): (usize, char)| {
         if attributes.mode & (0o400 >> index) == 0 { '-' } else { letter }
     };
     let mode: String = "rwxrwxrwx".char_indices().map(format_bit).collect();
-    format!("{kind}{mode} {role:5} {size:13} {} {name}", format_time(attributes.modification_time))
+    let (time, suffix) =
+        (format_time(attributes.modification_time), if is_scratch { "  (scratch)" } else { "" });
+    format!("{kind}{mode} {role:5} {size:13} {time} {name}{suffix}")
 }
 
-fn add_status_fields(summary: &mut Value, status: Option<FileStatus>) {
-    summary["is_deleted"] = status.is_none().into();
+fn add_status_fields(summary: &mut Value, Details { status, is_scratch }: Details) {
+    summary["is_deleted"] = (status.is_none() && !is_scratch).into();
+    summary["is_scratch"] = is_scratch.into();
     if let Some(FileStatus { version, size, metadata, .. }) = status {
         let attributes = Attributes::from_metadata(&metadata);
         summary["version"] = version.0.into();
@@ -72,7 +92,7 @@ fn add_status_fields(summary: &mut Value, status: Option<FileStatus>) {
 
 impl Arguments {
     async fn format_entry(&self, directory: &Directory, entry: Entry) -> Result<String, Error> {
-        let status = if self.long { Some(fetch_status(directory, &entry).await?) } else { None };
+        let status = if self.long { Some(fetch_details(directory, &entry).await?) } else { None };
         if self.json {
             let mut summary = json!(entry.to_summary());
             status.into_iter().for_each(|status| add_status_fields(&mut summary, status));

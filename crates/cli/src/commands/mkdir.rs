@@ -20,6 +20,9 @@ pub struct Arguments {
     /// Makes missing parents too, and accepts an existing directory
     #[arg(long, short, requires = "target")]
     parents: bool,
+    /// Excludes the files that are created below it from all snapshots
+    #[arg(long, requires = "target", conflicts_with = "parents")]
+    scratch: bool,
     #[command(flatten)]
     encoding: EncodingOptions,
 }
@@ -48,7 +51,11 @@ impl Arguments {
                 directory
             } else {
                 let (parent, name) = target.require_parent(&directories).await?;
-                parent.create_directory(&name, Attributes::new(FileKind::Directory)).await?.1
+                let attributes = Attributes {
+                    is_scratch_directory: self.scratch,
+                    ..Attributes::new(FileKind::Directory)
+                };
+                parent.create_directory(&name, attributes).await?.1
             };
             purge_expired_trash(&directory).await;
             Ok(())

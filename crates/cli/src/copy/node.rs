@@ -83,7 +83,8 @@ pub async fn list_local_directory(path: PathBuf) -> Result<Children> {
 pub async fn list_grid_directory(directory: &Directory) -> Result<Children> {
     let build_child =
         |entry: Entry| (OsString::from_vec(entry.name.clone()), Node::from_entry(directory, entry));
-    Ok(directory.stream_entries().map_ok(build_child).try_collect().await?)
+    let entries = directory.stream_entries().try_collect().await?;
+    Ok(directory.omit_scratch_files(entries).await?.into_iter().map(build_child).collect())
 }
 
 impl GridOrigin {

@@ -116,3 +116,33 @@ fn mount_of_a_snapshot_repeats_reads_without_a_request() {
     grid.kill_servers(&grid.list_servers());
     assert_eq!(run_script(&mount.get_path(""), DESCRIBE_TREE), expected);
 }
+
+#[test]
+fn snapshot_omits_only_the_files_that_were_created_in_a_scratch_directory() {
+    let (grid, root) = start_grid();
+    grid.run(&["alias", "add", "main", &root]).expect_text();
+    let run_line = |line: &str| grid.run(&line.split(' ').collect::<Vec<_>>());
+    run_line("mkdir --scratch main:tmp").expect_text();
+    let mount = Mount::start(&grid, &root, &NO_RETENTION);
+    let directory = mount.get_path("");
+    run_script(&directory, "chmod 750 tmp; mkdir tmp/d; echo 1 | tee kept tmp/d/cache tmp/frame");
+    grid.run_with_input(&["put", "-", "main:tmp/put"], b"1").expect_text();
+    run_line("mv main:tmp/frame main:frame").expect_failure(1, "copy it instead");
+    run_script(&directory, "mv kept tmp/put tmp/d; mv tmp/frame .");
+    create_snapshot(&grid, "first");
+    run_script(&directory, "echo 2 | tee frame tmp/d/*");
+
+    for (options, expected) in [("", 3), (" --snapshot first", 1)] {
+        let listing = run_line(&format!("ls -l main:tmp/d{options}")).expect_text();
+        let marks: Vec<_> = listing.lines().map(|line| line.contains("scratch")).collect();
+        assert_eq!((marks, listing.matches("-rw").count()), (vec![true, false, true], expected));
+    }
+    run_line("get main:tmp/d/cache - --snapshot first").expect_failure(1, "scratch file");
+    run_line("cp -r main: copy --snapshot first").expect_text();
+    for path in [grid.get_path("copy"), mount.get_path(".snapshots/first")] {
+        assert_eq!(run_script(&path, "grep -r . frame tmp"), "frame:1\ntmp/d/kept:1");
+    }
+    run_line("snapshot restore first main:").expect_text();
+    assert_eq!(run_script(&directory, "cat frame tmp/d/*; mv tmp/d/kept ."), "1\n2\n1\n2");
+    assert!(run_line("ls -l main:").expect_text().ends_with("tmp  (scratch)"));
+}

@@ -1,10 +1,11 @@
 //! Takes one batch of edits through planning, coding and the decision of its version.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
-use truckee_format::{MAX_CHANGE_COUNT, SignedRoot, Version};
+use truckee_format::{MAX_CHANGE_COUNT, SignedRoot, Stamp, Version};
 use truckee_protocol::machine::writer::{AdmissionError, Event, LeasePolicy, Write};
 use truckee_protocol::{ClientId, get_root_version};
 use truckee_quorum::Unavailable;
@@ -413,6 +414,9 @@ impl<'a> Batch<'a> {
         let mut body = self.context.build_empty_body(head);
         (body.size, body.changes, body.deleted) = (plan.get_size(), changes, first.deletes_file);
         body.written_size = plan.get_written_size();
+        if head.is_none() && self.context.creates_scratch_file.load(Ordering::Relaxed) {
+            body.stamp = Stamp::SCRATCH;
+        }
         if let Some(metadata) = &metadata {
             body.metadata = self.context.encrypt_metadata(metadata);
         }

@@ -42,6 +42,7 @@ pub(super) struct WriteContext {
     /// It is sealed once, so that consecutive proposals need not repeat it on the wire.
     pub(super) writer_name: SealedName,
     forces_classic_proposals: Arc<AtomicBool>,
+    pub(super) creates_scratch_file: Arc<AtomicBool>,
     lease_slot: Arc<LeaseSlot>,
 }
 
@@ -63,6 +64,7 @@ impl WriteContext {
             settings,
             writer_name,
             forces_classic_proposals,
+            creates_scratch_file: shared.creates_scratch_file.clone(),
             lease_slot: shared.lease_slot.clone(),
         })
     }

@@ -145,6 +145,7 @@ impl SnapshotNode {
             )
         };
         let is_last = entries.len() < MAX_LIST_ENTRIES;
+        let entries = self.get_directory()?.omit_scratch_files(entries).await?;
         Ok(NamePage { names: entries.into_iter().map(describe_entry).collect(), is_last })
     }
 

@@ -24,7 +24,9 @@ impl Stamper {
     /// Any client can sign a root of its own file with any stamp, so it counts for at most the next serial.
     pub fn observe_stamp(&mut self, stamp: Stamp) {
         let next_serial = Stamp(self.catalog.serial.0.saturating_add(1));
-        self.observed_stamp = self.observed_stamp.max(stamp.min(next_serial));
+        if stamp != Stamp::SCRATCH {
+            self.observed_stamp = self.observed_stamp.max(stamp.min(next_serial));
+        }
     }
 
     /// Returns the least stamp of a new body.

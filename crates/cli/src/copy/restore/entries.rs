@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::Result;
 use truckee_directory::{Directory, Entry, FileKind, NewEntry, Precondition};
 
-use super::locations::ignore_new_file;
+use super::locations::ignore_absent_file;
 use super::{Pair, Restorer};
 use crate::copy::Node;
 use crate::copy::node::GridOrigin;
@@ -26,7 +26,7 @@ impl Restorer {
 
     async fn is_in_snapshot(&self, entry: &Entry) -> Result<bool> {
         let node = self.to_snapshot_node(entry);
-        Ok(ignore_new_file(Box::pin(node.fetch_description()).await)?.is_some())
+        Ok(ignore_absent_file(Box::pin(node.fetch_description()).await)?.is_some())
     }
 
     /// Returns the existing entry of `pair`, if an interrupted restore may have created it.
@@ -111,7 +111,7 @@ impl Restorer {
     pub(super) async fn restore_file(&self, pair: &Pair<'_>) -> Result<()> {
         let Pair { path, source, parent, .. } = pair;
         let node = self.to_snapshot_node(source);
-        let Some(description) = ignore_deleted(node.fetch_description().await)? else {
+        let Some(description) = ignore_absent_file(node.fetch_description().await)? else {
             return Ok(());
         };
         let revert_entry = async |entry: &Entry| {

@@ -29,8 +29,8 @@ pub(super) struct Location {
 #[derive(Default)]
 pub(super) struct Locations(parking_lot::Mutex<HashMap<FileId, Arc<Mutex<Location>>>>);
 
-/// Converts the error for a file that is newer than the snapshot to `None`.
-pub(super) fn ignore_new_file<T>(result: Result<T>) -> Result<Option<T>> {
+/// Converts the error for a file that the snapshot lacks to `None`.
+pub(super) fn ignore_absent_file<T>(result: Result<T>) -> Result<Option<T>> {
     let is_new = |error: &anyhow::Error| {
         matches!(find_cause(error), Some(Error::NotInSnapshot { .. }))
             || matches!(
@@ -124,7 +124,7 @@ impl Restorer {
             list_entries(&self.snapshot.open_root(directory.get_capability()).await?).await
         };
         let (old_entries, entries, mut children) = tokio::try_join!(
-            async { ignore_new_file(list_old_entries.await) },
+            async { ignore_absent_file(list_old_entries.await) },
             list_entries(directory),
             self.locations.record_trash(directory, |_| true)
         )?;

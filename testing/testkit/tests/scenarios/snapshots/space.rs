@@ -63,6 +63,27 @@ fn verification_skips_the_version_of_a_deleted_snapshot() {
 }
 
 #[test]
+fn scratch_file_is_not_retained_and_does_not_exclude_other_writes_of_its_process() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let client = grid.create_client();
+        let scratch = client.allocate_file(Default::default()).await.unwrap();
+        scratch.exclude_from_snapshots();
+        scratch.write(0, vec![1; 2 << 20]).await.unwrap();
+        let file = client.create_file(Default::default(), 0).await.unwrap();
+        file.exclude_from_snapshots();
+        file.write(0, "before").await.unwrap();
+        create_snapshot(&grid, "first").await;
+        scratch.write(0, vec![2; 2 << 20]).await.unwrap();
+        file.write(0, "later!").await.unwrap();
+        assert_eq!(count_stored_versions(&grid).await, 1);
+        assert_snapshot_contents(&grid, &file, "first", b"before").await;
+        let error = open_in_snapshot(&grid, &scratch, "first").await.err();
+        assert!(matches!(error, Some(truckee_client::Error::NotInSnapshot { .. })), "{error:?}");
+    });
+}
+
+#[test]
 fn full_grid_refuses_a_new_snapshot_and_deletes_an_old_one() {
     run_simulation(async {
         let grid = start_grid(10, 0);
