@@ -110,3 +110,20 @@ fn local_site_caches_serve_mounts_and_survive_a_kill() {
     grid.stop_servers();
     assert_eq!(list_caches().iter().filter(|cache| cache["pid"].is_null()).count(), 2);
 }
+
+#[test]
+fn reads_continue_while_the_file_system_of_the_cache_hangs() {
+    let (grid, root) = start_grid();
+    let data = create_asset(&grid, &root);
+    let cache_mount = Mount::start(&grid, &grid.run(&["mkdir"]).expect_text(), &[]);
+    let cache_directory = cache_mount.get_path("cache");
+    let mount =
+        Mount::start(&grid, "studio:", &["--cache-directory", cache_directory.to_str().unwrap()]);
+    cache_mount.signal_process(Signal::STOP);
+    let result = fs::read(mount.get_path("assets/big"));
+    cache_mount.signal_process(Signal::CONT);
+    assert!(result.unwrap() == data);
+    wait_until("the mount warns", || {
+        mount.read_log().contains("a read of the disk cache timed out")
+    });
+}
