@@ -44,6 +44,8 @@ pub struct HeadReply {
     pub is_root_durable: bool,
     /// Whether the share grants the request's cache lease.
     pub grants_cache_lease: bool,
+    /// The server's boot clock, by which a client detects that its own has stopped.
+    pub boot_time_ms: u64,
     /// How many segments of that version are not holes, if the share has applied it. It is unproven.
     pub segment_count: Option<u32>,
     /// The counter of the promised ballot, if the reply has a root and that ballot has no priority. It is

@@ -12,8 +12,8 @@ use tokio::time::{Instant, timeout};
 use truckee_format::{ShareIndex, SignedRoot, Version};
 use truckee_protocol::machine::lease::CacheLeaseHolder;
 use truckee_protocol::{
-    CacheLeaseId, CacheLeaseRequest, ClientId, FileRequest, HeadRequest, Notice, Placement, Reply,
-    Request, get_root_version,
+    BootTime, CacheLeaseId, CacheLeaseRequest, ClientId, FileRequest, HeadRequest, Notice,
+    Placement, Reply, Request, ServerId, get_root_version,
 };
 use truckee_transport::{Lane, NoticeSubscription};
 
@@ -65,7 +65,56 @@ impl RemoteFile {
     pub fn get_cached_root(&self) -> Option<Arc<SignedRoot>> {
         let slot = self.0.cache_lease.get().filter(|_| self.check_fork().is_ok())?;
         let root = self.get_readable_root()?;
-        slot.holder.lock().is_latest(root.version, self.0.pool.get_boot_time()).then_some(root)
+        let pause_time = self.0.pool.get_server_clocks().lock().get_last_pause_time();
+        let holder = &mut *slot.holder.lock();
+        holder.handle_pause(pause_time);
+        holder.is_latest(root.version, self.0.pool.get_boot_time()).then_some(root)
+    }
+
+    /// Precedes the use of a reply with the clock of `server`, in a round that began at `start_time`. A pause
+    /// that it shows ends the cache leases of all files.
+    pub(crate) fn record_server_clock(
+        &self,
+        server: ServerId,
+        boot_time_ms: u64,
+        start_time: BootTime,
+    ) {
+        let (pool, tolerated_liars) = (&self.0.pool, self.get_encoding().tolerated_liars());
+        let clocks = &mut pool.get_server_clocks().lock();
+        clocks.record_reading(
+            server,
+            boot_time_ms,
+            start_time..=pool.get_boot_time(),
+            tolerated_liars,
+        );
+    }
+
+    fn get_cache_lease_start(&self) -> Option<BootTime> {
+        let start_time = self.0.cache_lease.get()?.holder.lock().get_start_time();
+        self.get_cached_root().and(start_time)
+    }
+
+    /// Returns whether a freshness round of this file will probably confirm the cache lease of `other`.
+    pub fn can_confirm_lease(&self, other: &Self) -> bool {
+        let Some(start_time) = other.get_cache_lease_start() else { return false };
+        let placement = self.get_placement();
+        let shares = self.list_ranked_shares(&placement).into_iter();
+        let clocks = self.0.pool.get_server_clocks().lock();
+        let servers =
+            shares.take(placement.quorums.read.into()).map(|it| placement.get_member(it).server);
+        let known_clocks = servers.filter_map(|it| clocks.find_confirmed_time(&it, start_time));
+        known_clocks.count() > placement.encoding.tolerated_liars()
+    }
+
+    /// Returns whether `other` has a cache lease, and the clocks of this file's servers show no pause of the
+    /// client from its start until `time`. That takes a round of this file that has started after `time`.
+    pub fn has_confirmed_lease(&self, other: &Self, time: BootTime) -> bool {
+        let Some(start_time) = other.get_cache_lease_start() else { return false };
+        let placement = self.get_placement();
+        let servers = placement.members.iter().map(|member| member.server);
+        let [own_liars, other_liars] = [self, other].map(|it| it.get_encoding().tolerated_liars());
+        let clocks = self.0.pool.get_server_clocks().lock();
+        clocks.is_confirmed(start_time..=time, servers, own_liars.max(other_liars))
     }
 
     /// Returns the cached root without records, or else runs `read` and asks for a lease in its round.

@@ -11,7 +11,7 @@ use truckee_protocol::machine::reader::{
     HeadAnswer, ReadGoal, ReadPlan, Reader, ReaderAction, ReaderEvent,
 };
 use truckee_protocol::{
-    CacheLeaseRequest, FileRequest, HeadReply, HeadRequest, Omissions, Reply, ShareSet,
+    BootTime, CacheLeaseRequest, FileRequest, HeadReply, HeadRequest, Omissions, Reply, ShareSet,
     get_root_version,
 };
 use truckee_transport::Lane;
@@ -44,6 +44,7 @@ pub(crate) struct QuorumRead<'a> {
     cache_lease: Option<CacheLeaseRequest>,
     own_proposal: Option<Arc<SignedProposal>>,
     is_active_writer: bool,
+    start_time: BootTime,
     hedge_delay: Duration,
     timer: Option<(Timer, Instant)>,
 }
@@ -61,6 +62,7 @@ impl<'a> QuorumRead<'a> {
             let is_active_writer = own.is_active_writer(get_root_version(root.as_ref()));
             (root, own.proposal.clone(), is_active_writer)
         };
+        let start_time = file.get_pool().get_boot_time();
         let mut round = Round::new(file, Lane::Interactive, deadline);
         let placement = round.get_placement();
         round.wait_for_busy_servers(placement.quorums.read.into());
@@ -118,6 +120,7 @@ impl<'a> QuorumRead<'a> {
             cache_lease: file.get_cache_lease_request(),
             own_proposal,
             is_active_writer,
+            start_time,
             hedge_delay,
             timer: None,
         }
@@ -253,6 +256,7 @@ impl<'a> QuorumRead<'a> {
             grants_cache_lease,
             segment_count,
             ballot_counter,
+            boot_time_ms,
             report,
             data,
         } = *reply;
@@ -266,6 +270,8 @@ impl<'a> QuorumRead<'a> {
             self.file.record_segment_count(SegmentCountReport { index, version, segment_count });
         }
         self.ballot_counters.extend(ballot_counter.map(|counter| (index, counter)));
+        let server = self.round.get_placement().get_member(index).server;
+        self.file.record_server_clock(server, boot_time_ms, self.start_time);
         if let Some(lease) = self.cache_lease {
             let (placement, granted_version) =
                 (self.round.get_placement(), grants_cache_lease.then_some(version));

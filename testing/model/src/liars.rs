@@ -125,6 +125,7 @@ impl History {
                 Reply::Head(Box::new(HeadReply {
                     ballot_counter: None,
                     grants_cache_lease: false,
+                    boot_time_ms: 0,
                     segment_count: None,
                     version,
                     is_root_durable: true,

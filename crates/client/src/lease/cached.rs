@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use truckee_format::SignedRoot;
-use truckee_protocol::LeaseRequest;
+use truckee_protocol::{BootTime, LeaseRequest};
 use truckee_quorum::{LatestRead, Unavailable};
 
 use super::requests::run_round;
@@ -47,6 +47,17 @@ impl File {
     /// Returns a reader of the latest version if the client has a valid cache lease.
     pub fn get_cached_view(&self) -> Option<VersionView> {
         self.build_view(require_version(self.shared.remote.get_cached_root()).ok()?).ok()
+    }
+
+    /// Returns whether a freshness round of this file will probably confirm the cache lease of `other`.
+    pub fn can_confirm_lease(&self, other: &Self) -> bool {
+        self.shared.remote.can_confirm_lease(&other.shared.remote)
+    }
+
+    /// Returns whether `other` has a cache lease, and a round of this file since `time` has shown by the
+    /// servers' clocks that no hypervisor had paused this machine during it.
+    pub fn has_confirmed_lease(&self, other: &Self, time: BootTime) -> bool {
+        self.shared.remote.has_confirmed_lease(&other.shared.remote, time)
     }
 
     /// Ends other clients' cache leases, and needs a write capability. Every write does this itself,

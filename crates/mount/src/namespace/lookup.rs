@@ -181,16 +181,25 @@ impl Volume {
         let directory = parent.get_directory()?;
         let unleased_entry = (directory.find_last_seen_entry(name))
             .filter(|entry| !self.directories.get_client().has_cache_lease(entry.file_id));
-        // A file without a lease needs a round anyway. Including its directory spares `open` one.
-        let is_cached = unleased_entry.as_ref().is_none_or(|entry| entry.kind != FileKind::File);
-        let needs_lease = is_cached || !parent.has_cache_lease();
+        // A file without a lease needs a round anyway. That spares `open` one if it confirms the directory's
+        // lease, or else includes the directory.
+        let unleased_file = unleased_entry.as_ref().filter(|entry| entry.kind == FileKind::File);
+        let confirming_node = (unleased_file
+            .and_then(|entry| self.find_entry_node(&parent, entry)))
+        .filter(|node| node.file.can_confirm_lease(&parent.file));
+        let has_round = unleased_file.is_some();
+        let needs_lease = !has_round || confirming_node.is_some() || !parent.has_cache_lease();
         let directory = if needs_lease { &directory.to_cached() } else { directory };
+        let start_time = self.directories.get_client().get_pool().get_boot_time();
         let (result, (), ()) = tokio::join!(
             biased;
             self.fetch_current_child(directory, name),
             self.renew_path(caller, &parent, unleased_entry.as_ref().map(|entry| entry.file_id)),
             self.lease_scanned_entries(&parent, unleased_entry),
         );
+        let is_cached = !has_round
+            || confirming_node
+                .is_some_and(|it| !it.file.has_confirmed_lease(&parent.file, start_time));
         if needs_lease {
             parent.record_lease_outcome();
         }
@@ -216,7 +225,8 @@ impl Volume {
         Ok(file_attr)
     }
 
-    /// Repeats a cached lookup of the regular file `node` without leases, in one round, for its `open`.
+    /// Repeats a cached lookup of the regular file `node` in one round, for its `open`. It relies on the
+    /// directory's lease only if the servers' clocks in that round confirm it.
     ///
     /// If another client has taken the name from the file, it fails with `ESTALE`, and Linux walks the
     /// path once more. That walk cannot fail likewise: a directory gets no lease just after a change.
@@ -227,8 +237,9 @@ impl Volume {
         let Location { entry: (_, ref name), parent, .. } = *node.get_location();
         let is_node =
             |entry: Option<Entry>| entry.is_some_and(|entry| entry.file_id == node.get_file_id());
+        let parent = self.get_node(parent).ok();
         let check_entry = async {
-            let Ok(parent) = self.get_node(parent) else { return Ok(()) };
+            let Some(parent) = &parent else { return Ok(()) };
             let directory = parent.get_directory()?;
             let was_leased = !parent.state.lock().is_lease_declined;
             // This mount's own changes keep the directory's lease.
@@ -243,7 +254,16 @@ impl Volume {
         };
         let check_file =
             async { Ok::<_, Failure>(self.fetch_attributes(&node.file.to_uncached()).await?) };
-        tokio::try_join!(biased; check_entry, check_file).map(drop)
+        let Some(parent) = parent.as_ref().filter(|it| node.file.can_confirm_lease(&it.file))
+        else {
+            return tokio::try_join!(biased; check_entry, check_file).map(drop);
+        };
+        let start_time = self.directories.get_client().get_pool().get_boot_time();
+        check_file.await?;
+        match node.file.has_confirmed_lease(&parent.file, start_time) {
+            true => Ok(()),
+            false => check_entry.await,
+        }
     }
 
     /// Drops `count` of the kernel's references to inode `number`.

@@ -8,6 +8,7 @@ use tokio::time::sleep;
 use truckee_mount::{Creation, ThreadId, Volume};
 use truckee_testkit::run_simulation;
 
+use crate::process::Process;
 use crate::round_trips::count_round_trips;
 use crate::support::{Descriptor, Fixture};
 
@@ -105,6 +106,57 @@ fn open_checks_a_cached_lookup_in_one_round_trip() {
         assert_eq!(open_file().await.unwrap_err().0, Errno::ESTALE);
         // Linux repeats an open of `/proc/self/fd/N` without a lookup.
         open_file().await.unwrap();
+    });
+}
+
+async fn write_file(volume: &Volume, name: &str, value: u8) {
+    let file = Descriptor::create_file(volume, name, O_WRONLY).await;
+    file.write_bytes(0, vec![value; 100_000]).await.and(file.sync_file().await).unwrap();
+    file.release_file().await;
+}
+
+#[test]
+fn open_small_read_and_close_take_twelve_requests() {
+    run_simulation(async {
+        let fixture = Fixture::start().await;
+        let (writer, (reader, client)) =
+            (fixture.start_volume().await, fixture.start_observed_volume().await);
+        write_file(&writer, "idle", 1).await;
+        write_file(&writer, "edited", 1).await;
+        // Its writer keeps other clients from getting a cache lease.
+        let edited = Descriptor::open_file(&writer, "edited", O_WRONLY).await;
+        edited.write_bytes(0, "new").await.and(edited.sync_file().await).unwrap();
+        let count_requests = async |name| {
+            let first_count = client.get_pool().get_traffic().request_count;
+            Process::new(&reader, 2).read_file(name).await;
+            sleep(Duration::from_millis(100)).await;
+            client.get_pool().get_traffic().request_count - first_count
+        };
+        for name in ["idle", "edited"] {
+            count_requests(name).await;
+            sleep(IDLE_DURATION).await;
+            // The directory needs a new lease.
+            assert_eq!(count_requests(name).await, 18, "{name}");
+            assert_eq!(count_requests(name).await, 12, "{name}");
+        }
+    });
+}
+
+#[test]
+fn open_after_a_pause_of_the_clock_finds_a_save_by_rename() {
+    run_simulation(async {
+        let fixture = Fixture::start().await;
+        let (writer, (reader, client)) =
+            (fixture.start_volume().await, fixture.start_observed_volume().await);
+        write_file(&writer, "scene", 1).await;
+        write_file(&writer, "scene@", 2).await;
+        for _ in 0..2 {
+            sleep(IDLE_DURATION).await;
+            assert_eq!(Process::new(&reader, 2).read_file("scene").await[0], 1);
+        }
+        fixture.grid.get_network().stop_boot_clock(client.process.get_node(), IDLE_DURATION);
+        Process::new(&writer, 1).rename_file("scene@", "scene").await.unwrap();
+        assert_eq!(Process::new(&reader, 2).read_file("scene").await[0], 2);
     });
 }
 

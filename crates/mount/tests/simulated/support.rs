@@ -14,7 +14,7 @@ use truckee_directory::{Attributes, Directories, FileKind};
 use truckee_mount::{
     Creation, Kernel, LockKind, LockRequest, MountOptions, ProcessId, ThreadId, Volume,
 };
-use truckee_testkit::{GridOptions, Latency, SimulatedGrid};
+use truckee_testkit::{GridOptions, Latency, SimulatedClient, SimulatedGrid};
 
 pub const ROUND_TRIP: Duration = Duration::from_millis(20);
 /// In [`EmptyKernel`], a PID above this is a child of the PID that is lower by this.
@@ -81,7 +81,18 @@ impl Fixture {
     }
 
     pub async fn start_volume_with_kernel(&self, kernel: Arc<dyn Kernel>) -> Volume {
-        let root = connect_client(&self.grid).open_root(&self.root).await.unwrap();
+        self.start_volume_on_client(connect_client(&self.grid), kernel).await
+    }
+
+    /// Also returns the volume's client.
+    pub async fn start_observed_volume(&self) -> (Volume, SimulatedClient) {
+        let client = self.grid.create_client();
+        let directories = Directories::new((*client).clone(), Default::default());
+        (self.start_volume_on_client(directories, Arc::new(EmptyKernel)).await, client)
+    }
+
+    async fn start_volume_on_client(&self, client: Directories, kernel: Arc<dyn Kernel>) -> Volume {
+        let root = client.open_root(&self.root).await.unwrap();
         let options = MountOptions {
             recovery_directory: self.recovery_directory.path().into(),
             pins_open_files: false,

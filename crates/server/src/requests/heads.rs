@@ -71,6 +71,7 @@ impl LockedShare<'_> {
             version,
             is_root_durable,
             grants_cache_lease,
+            boot_time_ms: self.server.pool.get_boot_time().0.as_millis() as u64,
             segment_count: (self.store.get_applied_version() == version).then(|| {
                 (self.store.count_applied_records() as u32).saturating_sub(attribute_segment_count)
             }),

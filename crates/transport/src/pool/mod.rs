@@ -29,6 +29,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use truckee_format::SigningKey;
+use truckee_protocol::machine::lease::ServerClocks;
 use truckee_protocol::{
     BootTime, Request, Response, ServerEntry, ServerId, SignedCredential, VerifiedRoster,
 };
@@ -145,6 +146,7 @@ struct Peers {
     shared: Arc<Shared>,
     by_id: RwLock<BTreeMap<ServerId, Arc<Peer>>>,
     penalties: ServerPenalties,
+    server_clocks: Mutex<ServerClocks>,
     pause_log: OnceLock<Arc<Mutex<pauses::PauseLog>>>,
     pause_checks: Once,
 }
@@ -189,6 +191,7 @@ impl Pool {
             shared: Arc::new(shared),
             by_id: RwLock::default(),
             penalties: ServerPenalties::default(),
+            server_clocks: Mutex::default(),
             pause_log: OnceLock::new(),
             pause_checks: Once::new(),
         }))
@@ -342,6 +345,11 @@ impl Pool {
     /// Returns the record of the servers whose replies were useless.
     pub fn get_penalties(&self) -> &ServerPenalties {
         &self.0.penalties
+    }
+
+    /// Returns what the servers' clocks have shown of this machine's pauses.
+    pub fn get_server_clocks(&self) -> &Mutex<ServerClocks> {
+        &self.0.server_clocks
     }
 
     /// Returns whether `server` has just said that requests are waiting for their turn. It may lie.

@@ -3,6 +3,7 @@
 //! Two holders and a third client propose successive versions, amid restarts and one move. Liars grant
 //! every lease and vote for everything. W votes in one epoch count as a visible decision, under any
 //! ballots, which includes every fast, classic and recovered one. The holders' clocks run slow.
+//! They also stop, after which a lease counts only if the servers' clocks confirm it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use truckee_format::{
     Ballot, Hash, Proposal, ProposalBody, ProposalKind, ShareIndex, SignedProposal, SignedRoot,
     Version, WriteId,
 };
-use truckee_protocol::machine::lease::CacheLeaseHolder;
+use truckee_protocol::machine::lease::{CacheLeaseHolder, ServerClocks};
 use truckee_protocol::machine::share::{MemoryShare, ShareHost};
 use truckee_protocol::{
     BootTime, CACHE_LEASE_TERM, CacheGrants, CacheLeaseId, CacheLeaseRequest, ClientId,
@@ -21,7 +22,7 @@ use truckee_protocol::{
 };
 
 use super::{LeaseRunResult, Scheduler, build_placement};
-use crate::records::{FILE_ID, replace_quorums, sign_record};
+use crate::records::{FILE_ID, build_server_id, replace_quorums, sign_record};
 
 const STEP_COUNT: usize = 600;
 const VERSION_COUNT: u64 = 8;
@@ -61,6 +62,10 @@ pub enum CacheMutation {
     NoDelayAfterSmallerQuorum,
     /// A share forgets its grants when it installs a placement.
     MoveDiscardsGrants,
+    /// The clocks of f servers confirm a lease after a pause.
+    FewerConfirmingClocks,
+    /// A clock that was first read during a lease confirms it.
+    LateFirstReading,
 }
 
 #[derive(Clone, Copy)]
@@ -75,6 +80,10 @@ enum Step {
     Tick,
     Lose,
     Suspend,
+    /// A hypervisor stops the holders' clocks.
+    Pause,
+    /// A freshness round of any file.
+    ReadClocks,
     Restart,
     Install,
     /// A whole move, so that it often fits within one lease.
@@ -88,12 +97,17 @@ enum Message {
     Propose { version: usize, epoch: usize, lease: Option<CacheLeaseId> },
     Recall(CacheLeaseId),
     Release(CacheLeaseId),
+    AskClock { holder: usize, request_time: BootTime },
+    Clock { holder: usize, request_time: BootTime, server_time: BootTime },
 }
 
 struct Holder {
     machine: CacheLeaseHolder,
     known_version: Version,
     now: BootTime,
+    clocks: ServerClocks,
+    /// Its clock after the last pause.
+    resume_time: BootTime,
 }
 
 struct Run {
@@ -110,6 +124,8 @@ struct Run {
     /// The honest voters for each version and epoch.
     voters: BTreeMap<(usize, usize), BTreeSet<usize>>,
     decided_version: usize,
+    /// The clock of the honest servers.
+    server_time: BootTime,
 }
 
 fn build_versions(placement: &SignedPlacement) -> Vec<(Arc<SignedProposal>, Arc<SignedRoot>)> {
@@ -261,6 +277,25 @@ impl Run {
                 let id = self.erase_serial(id, CacheMutation::ReleaseWithoutSerial);
                 self.network.push((server, Message::Release(id)));
             }
+            Message::AskClock { holder, request_time } => {
+                // A liar hides every pause.
+                let server_time = match self.shares[server] {
+                    Some(_) => self.server_time,
+                    None => self.holders[holder].now,
+                };
+                self.network.push((server, Message::Clock { holder, request_time, server_time }));
+            }
+            Message::Clock { holder, request_time, server_time } => {
+                let (liar_count, time_ms) = (self.count_liars(), server_time.0.as_millis() as u64);
+                let Holder { machine, clocks, now, .. } = &mut self.holders[holder];
+                clocks.record_reading(
+                    build_server_id(server),
+                    time_ms,
+                    request_time..=*now,
+                    liar_count,
+                );
+                machine.handle_pause(clocks.get_last_pause_time());
+            }
             Message::Release(id) => {
                 let share = self.shares[server].as_mut().expect("only an honest share recalls");
                 share.update_cache_grants(|grants, _| {
@@ -353,12 +388,38 @@ impl Run {
         });
     }
 
-    fn advance_clocks(&mut self, duration: Duration, is_suspend: bool) {
+    fn advance_server_clocks(&mut self, duration: Duration) {
+        self.server_time = self.server_time + duration;
         for (_, now) in
             self.shares.iter_mut().flatten().filter_map(|it| it.cache_leases.as_deref_mut())
         {
             *now = *now + duration;
         }
+    }
+
+    fn pause_holders(&mut self) {
+        self.advance_server_clocks(CACHE_LEASE_TERM);
+        self.advance_clocks(Duration::from_millis(10), false);
+        self.holders.iter_mut().for_each(|it| it.resume_time = it.now);
+    }
+
+    /// Returns whether the lease of `holder` began after its last pause, or is confirmed since then.
+    fn is_lease_reliable(&self, holder: &Holder) -> bool {
+        let start_time = holder.machine.get_start_time().unwrap_or_default();
+        let first_time = if self.has_mutation(CacheMutation::LateFirstReading) {
+            holder.now
+        } else {
+            start_time
+        };
+        let liar_count = self.count_liars()
+            - usize::from(self.has_mutation(CacheMutation::FewerConfirmingClocks));
+        let servers = (0..self.shares.len()).map(build_server_id);
+        start_time >= holder.resume_time
+            || holder.clocks.is_confirmed(first_time..=holder.resume_time, servers, liar_count)
+    }
+
+    fn advance_clocks(&mut self, duration: Duration, is_suspend: bool) {
+        self.advance_server_clocks(duration);
         let rate_percent = match self.mutation {
             Some(CacheMutation::MonotonicClock) if is_suspend => 0,
             Some(CacheMutation::ExcessiveDrift) => 89,
@@ -390,6 +451,11 @@ impl Run {
             Step::Tick => self.advance_clocks(CACHE_LEASE_TERM / 2, false),
             Step::Lose => _ = self.scheduler.take_message(&mut self.network),
             Step::Suspend => self.advance_clocks(CACHE_LEASE_TERM, true),
+            Step::Pause => self.pause_holders(),
+            Step::ReadClocks => {
+                let request_time = self.holders[holder].now;
+                self.send_to_members(|_| Message::AskClock { holder, request_time })
+            }
             Step::Restart => self.restart_server(server),
             Step::Move => {
                 (0..self.shares.len()).for_each(|server| self.install_placement(server));
@@ -413,7 +479,7 @@ pub fn check_cache_leases(seed: u64, mutation: Option<CacheMutation>) -> LeaseRu
         (Sync, 10),
         (Tick, 2),
     ];
-    let faults = [Lose, Suspend, Restart, Install, Move].map(|fault| (fault, 1));
+    let faults = [Lose, Suspend, Restart, Install, Move, Pause, ReadClocks].map(|fault| (fault, 1));
     let mut scheduler = Scheduler::new(seed, &[&steps[..], &faults].concat());
     let (share_count, liar_count, write_quorums) = LAYOUTS[scheduler.choose_index(LAYOUTS.len())];
     let placements = [0, 1].map(|epoch| {
@@ -432,6 +498,8 @@ pub fn check_cache_leases(seed: u64, mutation: Option<CacheMutation>) -> LeaseRu
         machine: CacheLeaseHolder::new(holder),
         known_version: Version(0),
         now: BootTime::default(),
+        clocks: ServerClocks::default(),
+        resume_time: BootTime::default(),
     };
     let mut run = Run {
         scheduler,
@@ -443,12 +511,13 @@ pub fn check_cache_leases(seed: u64, mutation: Option<CacheMutation>) -> LeaseRu
         network: Vec::new(),
         voters: BTreeMap::new(),
         decided_version: 0,
+        server_time: BootTime::default(),
     };
     let mut use_count = 0;
     for _ in 0..STEP_COUNT {
         run.take_step();
-        for holder in run.holders.iter().filter(|it| it.machine.is_latest(it.known_version, it.now))
-        {
+        let leased = run.holders.iter().filter(|it| it.machine.is_latest(it.known_version, it.now));
+        for holder in leased.filter(|it| run.is_lease_reliable(it)) {
             if holder.known_version.0 < run.decided_version as u64 {
                 return Err("a cache lease is valid for a superseded version");
             }

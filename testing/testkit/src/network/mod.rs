@@ -118,6 +118,12 @@ impl SimulatedNetwork {
         self.0.lock().suspended_duration += duration;
     }
 
+    /// Like [`Self::suspend_machines`], but the boot clock of `node` stops, as a hypervisor's pause can make it.
+    pub fn stop_boot_clock(&self, node: Node, duration: Duration) {
+        self.suspend_machines(duration);
+        self.0.lock().nodes[node.0].stopped_duration += duration;
+    }
+
     /// Adds `delay` to everything that `node` sends or receives from now on.
     pub fn set_extra_delay(&self, node: Node, delay: Duration) {
         self.0.lock().nodes[node.0].extra_delay = delay;

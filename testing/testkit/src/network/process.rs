@@ -140,6 +140,9 @@ impl Network for Process {
 
     fn get_boot_time(&self) -> BootTime {
         let state = self.network.0.lock();
-        BootTime(state.start_time.elapsed() + state.suspended_duration)
+        BootTime(
+            state.start_time.elapsed() + state.suspended_duration
+                - state.nodes[self.node.0].stopped_duration,
+        )
     }
 }

@@ -28,6 +28,8 @@ pub(super) struct NodeState {
     pub(super) is_paused: bool,
     pub(super) has_power: bool,
     pub(super) extra_delay: Duration,
+    /// The time that its boot clock has missed.
+    pub(super) stopped_duration: Duration,
     /// The limit of each direction, if any.
     pub(super) bits_per_second: Option<u32>,
     /// Whether the limited link queues a whole window of each connection, so that they alternate in bursts.
@@ -51,6 +53,7 @@ impl NodeState {
             is_paused: false,
             has_power: true,
             extra_delay: Duration::ZERO,
+            stopped_duration: Duration::ZERO,
             bits_per_second: None,
             has_deep_queue: false,
             link_idle_times: [None; 2],

@@ -179,6 +179,37 @@ fn lease_ends_during_a_suspend() {
 }
 
 #[test]
+fn round_of_another_file_ends_a_lease_after_a_pause_of_the_clock() {
+    run_simulation(async {
+        let fixture = Fixture::start().await;
+        let (other, _) = create_filled_file(&fixture.grid, 100).await;
+        let other = fixture.client.open_file(other.get_capability()).await.unwrap();
+        other.get_status().await.and(fixture.cached.get_status().await).unwrap();
+        let node = fixture.client.process.get_node();
+        fixture.grid.get_network().stop_boot_clock(node, CACHE_LEASE_TERM);
+        let version = fixture.writer.write(0, "new").await.unwrap().version;
+        assert!(fixture.cached.get_cached_view().is_some(), "no server recalls an expired lease");
+        other.get_status().await.unwrap();
+        assert_eq!(fixture.cached.get_status().await.unwrap().version, version);
+    });
+}
+
+#[test]
+fn jumping_clocks_of_two_servers_end_no_lease() {
+    run_simulation(async {
+        let fixture = Fixture::start_with_lease().await;
+        for _ in 0..10 {
+            for server in fixture.grid.list_servers().into_iter().take(2) {
+                let node = fixture.grid.get_node(server);
+                fixture.grid.get_network().stop_boot_clock(node, Duration::from_millis(50));
+            }
+            fixture.cached.to_uncached().get_status().await.unwrap();
+        }
+        assert!(fixture.cached.get_cached_view().is_some());
+    });
+}
+
+#[test]
 fn four_declining_shares_cannot_deny_a_lease() {
     run_simulation(async {
         let fixture = Fixture::start().await;

@@ -11,6 +11,7 @@ const DRIFT_MARGIN: Duration = CACHE_LEASE_TERM.checked_div(10).expect("the divi
 
 #[derive(Clone, Debug, Default)]
 struct CacheLease {
+    start_time: BootTime,
     expiry: BootTime,
     epoch: Epoch,
     granting_shares: ShareSet,
@@ -49,7 +50,7 @@ impl CacheLeaseHolder {
         if self.get_valid_lease(now).is_none() {
             self.id.serial += 1;
             let expiry = now + (CACHE_LEASE_TERM - DRIFT_MARGIN);
-            self.lease = Some(CacheLease { expiry, ..CacheLease::default() });
+            self.lease = Some(CacheLease { start_time: now, expiry, ..CacheLease::default() });
         }
     }
 
@@ -77,6 +78,7 @@ impl CacheLeaseHolder {
         };
         if lease.epoch < placement.epoch {
             *lease = CacheLease {
+                start_time: lease.start_time,
                 expiry: lease.expiry,
                 epoch: placement.epoch,
                 ..CacheLease::default()
@@ -116,6 +118,18 @@ impl CacheLeaseHolder {
     /// Drops the lease or the open round that `id` covers. Only then may the client release `id`.
     pub fn handle_recall(&mut self, id: CacheLeaseId) {
         self.lease.take_if(|_| id.covers_lease(self.id));
+    }
+
+    /// Ends a lease or a round that began before `pause_time`, at which the client has detected a pause.
+    pub fn handle_pause(&mut self, pause_time: Option<BootTime>) {
+        if let Some(lease) = self.lease.as_mut().filter(|it| Some(it.start_time) <= pause_time) {
+            lease.expiry = lease.start_time;
+        }
+    }
+
+    /// Returns when the round of the last lease began.
+    pub fn get_start_time(&self) -> Option<BootTime> {
+        Some(self.lease.as_ref()?.start_time)
     }
 
     /// Drops the lease, and returns it if a share may still honour it.

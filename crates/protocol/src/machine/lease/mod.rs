@@ -2,8 +2,10 @@
 
 mod cache_holder;
 mod round;
+mod server_clocks;
 mod session;
 
 pub use cache_holder::CacheLeaseHolder;
 pub use round::{LeaseRound, LeaseRoundStep};
+pub use server_clocks::ServerClocks;
 pub use session::{LeaseAction, LeaseEvent, LeaseSession, LeaseTerms, RenewalVerdict};
