@@ -26,7 +26,7 @@ pub const MAX_READ_BYTES: u64 = 64 << 20;
 /// The requests of about 1 MiB that a long read keeps in flight.
 const READ_WINDOW: usize = 16;
 /// The longest read that relies on the servers' short retention of old versions instead of a pin.
-const MAX_UNPINNED_BYTES: u64 = 4 << 20;
+pub(crate) const MAX_UNPINNED_BYTES: u64 = 4 << 20;
 
 /// The longest read that may ask a spare share.
 const MAX_SPARE_SHARE_BYTES: u64 = 64 << 10;
@@ -72,6 +72,9 @@ impl File {
     /// Like [`File::read`], but returns only the bytes and the size. It does not wait for another
     /// client's edit in progress unless that changes the range or the size.
     pub async fn read_bytes(&self, offset: u64, length: u64) -> Result<(Bytes, u64)> {
+        if let Some(result) = self.read_beside_own_write(offset, length).await {
+            return result.map(|(view, data)| (data, view.status.size));
+        }
         let timer = self.shared.observer.start_timer();
         let result = self.read_latest_range(offset, length, ReadGoal::Bytes).await;
         let (root, data) = timer.record_result(Operation::Read, result)?;

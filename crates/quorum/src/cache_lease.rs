@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::{Instant, timeout};
-use truckee_format::{ShareIndex, SignedRoot, Version};
-use truckee_protocol::machine::lease::CacheLeaseHolder;
+use truckee_format::{SegmentRange, ShareIndex, SignedProposal, SignedRoot};
+use truckee_protocol::machine::lease::{CacheGrant, CacheLeaseHolder};
 use truckee_protocol::{
     BootTime, CacheLeaseId, CacheLeaseRequest, ClientId, FileRequest, HeadRequest, Notice,
     Placement, Reply, Request, ServerId, get_root_version,
@@ -61,14 +61,37 @@ impl RemoteFile {
         })
     }
 
-    /// Returns the latest root if a cache lease proves that it is the latest.
-    pub fn get_cached_root(&self) -> Option<Arc<SignedRoot>> {
+    /// Returns the readable root, if `is_usable` accepts it at the current time.
+    fn find_leased_root(
+        &self,
+        is_usable: impl FnOnce(&CacheLeaseHolder, &SignedRoot, BootTime) -> bool,
+    ) -> Option<Arc<SignedRoot>> {
         let slot = self.0.cache_lease.get().filter(|_| self.check_fork().is_ok())?;
         let root = self.get_readable_root()?;
         let pause_time = self.0.pool.get_server_clocks().lock().get_last_pause_time();
         let holder = &mut *slot.holder.lock();
         holder.handle_pause(pause_time);
-        holder.is_latest(root.version, self.0.pool.get_boot_time()).then_some(root)
+        is_usable(holder, &root, self.0.pool.get_boot_time()).then_some(root)
+    }
+
+    /// Returns the latest root if a cache lease proves that it is the latest.
+    pub fn get_cached_root(&self) -> Option<Arc<SignedRoot>> {
+        self.find_leased_root(|holder, root, now| holder.is_latest(root.version, now))
+    }
+
+    /// Returns the parent of this client's proposal in flight, if a cache lease proves that it has the latest
+    /// size and `segments`.
+    pub fn find_root_beside_own_write(&self, segments: SegmentRange) -> Option<Arc<SignedRoot>> {
+        let root = self.find_leased_root(|holder, root, now| {
+            let keeps_segments = |proposal: &SignedProposal| {
+                let mut changed = proposal.body.changes.iter().map(|it| it.node.get_segments());
+                (proposal.body.size, proposal.body.deleted) == (root.size, false)
+                    && changed.all(|it| it.intersect(segments).is_none())
+            };
+            !holder.is_latest(root.version, now)
+                && holder.find_only_successor(root.version, now).is_some_and(keeps_segments)
+        });
+        root.filter(|root| root.version == self.get_highest_version())
     }
 
     /// Precedes the use of a reply with the clock of `server`, in a round that began at `start_time`. A pause
@@ -179,8 +202,15 @@ impl RemoteFile {
             match round.receive_event(None).await {
                 // No root proves a higher version here, and it would suspend the lease.
                 Event::Reply(index, Reply::Head(head)) if head.version <= known_version => {
-                    let granted_version = head.grants_cache_lease.then_some(head.version);
-                    self.record_cache_answer(lease.id, (&placement, index), granted_version);
+                    let grant = CacheGrant {
+                        version: head.version,
+                        accepted: head.report.accepted.as_deref(),
+                    };
+                    self.record_cache_answer(
+                        lease.id,
+                        (&placement, index),
+                        head.grants_cache_lease.then_some(grant),
+                    );
                 }
                 Event::Ended => return,
                 _ => {}
@@ -199,14 +229,14 @@ impl RemoteFile {
         &self,
         id: CacheLeaseId,
         share: (&Placement, ShareIndex),
-        granted_version: Option<Version>,
+        grant: Option<CacheGrant>,
     ) {
-        self.get_cache_lease_slot().holder.lock().record_answer(id, share, granted_version);
+        self.get_cache_lease_slot().holder.lock().record_answer(id, share, grant);
     }
 
-    /// Call this before a proposal of `version` leaves. It returns the lease that the proposal names.
-    pub fn suspend_cache_lease(&self, version: Version) -> Option<CacheLeaseId> {
-        Some(self.0.cache_lease.get()?.holder.lock().suspend_lease(version))
+    /// Call this before `proposal` leaves. It returns the lease that it names.
+    pub fn suspend_cache_lease(&self, proposal: &Arc<SignedProposal>) -> Option<CacheLeaseId> {
+        Some(self.0.cache_lease.get()?.holder.lock().suspend_lease(proposal))
     }
 
     /// Ends the cache lease, so that no writer waits for a process that is about to exit.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use truckee_format::{SegmentRange, ShareIndex, SignedProposal, SignedRoot, Version};
 use truckee_protocol::machine::Timer;
+use truckee_protocol::machine::lease::CacheGrant;
 use truckee_protocol::machine::reader::{
     HeadAnswer, ReadGoal, ReadPlan, Reader, ReaderAction, ReaderEvent,
 };
@@ -273,9 +274,10 @@ impl<'a> QuorumRead<'a> {
         let server = self.round.get_placement().get_member(index).server;
         self.file.record_server_clock(server, boot_time_ms, self.start_time);
         if let Some(lease) = self.cache_lease {
-            let (placement, granted_version) =
-                (self.round.get_placement(), grants_cache_lease.then_some(version));
-            self.file.record_cache_answer(lease.id, (&placement, index), granted_version);
+            let grant = CacheGrant { version, accepted: report.accepted.as_deref() };
+            let (placement, grant) =
+                (self.round.get_placement(), grants_cache_lease.then_some(grant));
+            self.file.record_cache_answer(lease.id, (&placement, index), grant);
         }
         let has_data = data.is_some();
         // A root may still be on its way to a share that holds its proposal.

@@ -4,7 +4,9 @@ use std::fmt::Debug;
 
 use clap::ValueEnum;
 use rayon::prelude::*;
-use truckee_model::{LeaseRunResult, check_cache_leases, check_lock_leases};
+use truckee_model::{
+    LeaseRunResult, check_cache_leases, check_lock_leases, check_paused_cache_leases,
+};
 
 const SEED_COUNT: u64 = 50_000;
 
@@ -33,4 +35,9 @@ fn shared_and_exclusive_leases_exclude_each_other() {
 #[test]
 fn cache_leases_are_never_stale() {
     check_machines_and_mutations(check_cache_leases);
+}
+
+#[test]
+fn cache_leases_that_clocks_confirm_after_a_pause_are_never_stale() {
+    check_machines_and_mutations(check_paused_cache_leases);
 }

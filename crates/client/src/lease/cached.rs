@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use truckee_format::SignedRoot;
+use bytes::Bytes;
+use truckee_format::{MAX_FILE_BYTES, SignedRoot};
 use truckee_protocol::{BootTime, LeaseRequest};
 use truckee_quorum::{LatestRead, Unavailable};
 
 use super::requests::run_round;
 use crate::file::require_version;
+use crate::read::{MAX_UNPINNED_BYTES, clip_range};
 use crate::{Error, File, Operation, Result, VersionView};
 
 /// Which reads of a handle use cache leases. Each value includes those before it.
@@ -77,6 +79,27 @@ impl File {
             return read().await;
         }
         self.shared.remote.read_cached(self.shared.identity.get_client_id(), read).await
+    }
+
+    /// Reads up to `length` bytes at `offset` with no freshness round, if only this client's write in flight
+    /// suspends the cache lease, and that changes neither them nor the size.
+    pub(crate) async fn read_beside_own_write(
+        &self,
+        offset: u64,
+        length: u64,
+    ) -> Option<Result<(VersionView, Bytes)>> {
+        let (remote, bytes) = (&self.shared.remote, clip_range(offset, length, MAX_FILE_BYTES));
+        if !self.uses_read_leases() || length > MAX_UNPINNED_BYTES || self.get_read_key().is_err() {
+            return None;
+        }
+        let segments = self.get_encoding().locate_bytes(bytes.start, bytes.end);
+        let view = self.build_view(remote.find_root_beside_own_write(segments)?).ok()?;
+        let timer = self.shared.observer.start_timer();
+        match Box::pin(view.read(offset, length)).await {
+            // The servers may have dropped the replaced version.
+            Err(_) if remote.get_highest_version() > view.get_status().version => None,
+            result => Some(timer.record_result(Operation::Read, result).map(|data| (view, data))),
+        }
     }
 
     pub(crate) async fn fetch_root_in_scope(&self, scope: CacheScope) -> Result<Arc<SignedRoot>> {

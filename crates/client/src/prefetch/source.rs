@@ -42,6 +42,9 @@ impl ReadSource {
         let length = bytes.end - bytes.start;
         match self {
             Self::Latest(file) => {
+                if let Some(result) = file.read_beside_own_write(bytes.start, length).await {
+                    return result;
+                }
                 // Servers send and prove a hash for each requested segment, also past the end.
                 let size = file.shared.remote.get_highest_root().map_or(u64::MAX, |root| root.size);
                 let likely_end = size.max(bytes.start).saturating_add(GROWTH_ALLOWANCE_BYTES);

@@ -109,7 +109,7 @@ impl Exchange {
         self.cached_proof = cache.find_tree_proof(file_id, sent.get_parent_tree_root(), changes);
         self.cached_tree_root = None;
         let prover_count = if changes.is_empty() { 0 } else { PROVER_COUNT };
-        let cache_lease = self.remote.suspend_cache_lease(sent.proposal.body.version);
+        let cache_lease = self.remote.suspend_cache_lease(&sent.proposal);
         // The client's link may be the limit, so the fastest servers get their records first.
         let ranked_shares = self.remote.list_ranked_shares(&placement);
         let parent_siblings = self.remote.get_own_siblings(sent.parent.as_ref());

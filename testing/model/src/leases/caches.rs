@@ -13,7 +13,7 @@ use truckee_format::{
     Ballot, Hash, Proposal, ProposalBody, ProposalKind, ShareIndex, SignedProposal, SignedRoot,
     Version, WriteId,
 };
-use truckee_protocol::machine::lease::{CacheLeaseHolder, ServerClocks};
+use truckee_protocol::machine::lease::{CacheGrant, CacheLeaseHolder, ServerClocks};
 use truckee_protocol::machine::share::{MemoryShare, ShareHost};
 use truckee_protocol::{
     BootTime, CACHE_LEASE_TERM, CacheGrants, CacheLeaseId, CacheLeaseRequest, ClientId,
@@ -42,7 +42,7 @@ pub enum CacheMutation {
     MonotonicClock,
     /// The holder's clock is slower than the margin allows.
     ExcessiveDrift,
-    /// A share grants while it holds a proposal.
+    /// A holder ignores the proposal that a grantor holds.
     GrantWithProposal,
     /// A share grants before it votes in the epoch.
     GrantBeforeHandover,
@@ -62,6 +62,11 @@ pub enum CacheMutation {
     NoDelayAfterSmallerQuorum,
     /// A share forgets its grants when it installs a placement.
     MoveDiscardsGrants,
+}
+
+/// An unsafe way to confirm a lease after a pause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum ClockMutation {
     /// The clocks of f servers confirm a lease after a pause.
     FewerConfirmingClocks,
     /// A clock that was first read during a lease confirms it.
@@ -92,19 +97,39 @@ enum Step {
 
 #[derive(Clone, Copy)]
 enum Message {
-    Ask { id: CacheLeaseId, epoch: usize },
-    Answer { id: CacheLeaseId, epoch: usize, granted_version: Option<Version> },
-    Propose { version: usize, epoch: usize, lease: Option<CacheLeaseId> },
+    Ask {
+        id: CacheLeaseId,
+        epoch: usize,
+    },
+    /// A grant has the versions of the root and of the last accepted proposal.
+    Answer {
+        id: CacheLeaseId,
+        epoch: usize,
+        grant: Option<[Version; 2]>,
+    },
+    Propose {
+        version: usize,
+        epoch: usize,
+        lease: Option<CacheLeaseId>,
+    },
     Recall(CacheLeaseId),
     Release(CacheLeaseId),
-    AskClock { holder: usize, request_time: BootTime },
-    Clock { holder: usize, request_time: BootTime, server_time: BootTime },
+    AskClock {
+        holder: usize,
+        request_time: BootTime,
+    },
+    Clock {
+        holder: usize,
+        request_time: BootTime,
+        server_time: BootTime,
+    },
 }
 
 struct Holder {
     machine: CacheLeaseHolder,
     known_version: Version,
     now: BootTime,
+    proposed_versions: BTreeSet<usize>,
     clocks: ServerClocks,
     /// Its clock after the last pause.
     resume_time: BootTime,
@@ -124,6 +149,8 @@ struct Run {
     /// The honest voters for each version and epoch.
     voters: BTreeMap<(usize, usize), BTreeSet<usize>>,
     decided_version: usize,
+    /// Whether shares take every proposal for the requester's, as with two copies of one machine.
+    confuses_writers: bool,
     /// The clock of the honest servers.
     server_time: BootTime,
 }
@@ -186,12 +213,23 @@ impl Run {
         }
     }
 
-    fn grant_lease(&mut self, server: usize, id: CacheLeaseId, epoch: Epoch) -> Option<Version> {
-        let Some(share) = &mut self.shares[server] else { return Some(Version(0)) };
+    fn grant_lease(
+        &mut self,
+        server: usize,
+        id: CacheLeaseId,
+        epoch: Epoch,
+    ) -> Option<[Version; 2]> {
+        let Some(share) = &mut self.shares[server] else { return Some([Version(0); 2]) };
+        // Every ballot names client 0.
+        let accepted_version =
+            share.get_acceptor().accepted.map_or(Version(0), |it| it.body.version);
+        let proposed_versions = &self.holders[id.holder as usize].proposed_versions;
+        let is_writer =
+            proposed_versions.contains(&(accepted_version.0 as usize)) || self.confuses_writers;
+        let client_id = ClientId((!is_writer).into());
         let (connection_id, request) =
-            (ConnectionId(id.holder), CacheLeaseRequest { id, client_id: ClientId(1) });
+            (ConnectionId(id.holder), CacheLeaseRequest { id, client_id });
         let skips_checks = match self.mutation {
-            Some(CacheMutation::GrantWithProposal) => share.get_machine().check_vote(epoch).is_ok(),
             Some(CacheMutation::GrantBeforeHandover) => share.get_acceptor().accepted.is_none(),
             _ => false,
         };
@@ -200,7 +238,7 @@ impl Run {
                 .update_cache_grants(|grants, now| grants.add_grant(connection_id, request, now)),
             false => share.get_machine().grant_cache_lease(epoch, connection_id, request),
         };
-        is_granted.then(|| get_root_version(share.latest_root.as_ref()))
+        is_granted.then(|| [get_root_version(share.latest_root.as_ref()), accepted_version])
     }
 
     /// Offers `version` to `server` as a proposal, as its hashes or in a recovery.
@@ -250,20 +288,28 @@ impl Run {
     fn deliver_message(&mut self, (server, message): (usize, Message)) {
         match message {
             Message::Ask { id, epoch } => {
-                let granted_version = self.grant_lease(server, id, self.placements[epoch].epoch);
-                self.network.push((server, Message::Answer { id, epoch, granted_version }));
+                let grant = self.grant_lease(server, id, self.placements[epoch].epoch);
+                self.network.push((server, Message::Answer { id, epoch, grant }));
             }
-            Message::Answer { id, epoch, granted_version } => {
+            Message::Answer { id, epoch, grant } => {
                 let epoch = if self.has_mutation(CacheMutation::MixedEpochs) { 0 } else { epoch };
                 let mut placement = self.placements[epoch].clone();
                 if self.has_mutation(CacheMutation::SmallerQuorum) {
                     placement = replace_quorums(&placement, |quorums| quorums.read -= 1);
                 }
                 let index = ShareIndex((server % placement.members.len()) as u8);
+                let ignores_proposal = self.has_mutation(CacheMutation::GrantWithProposal);
+                let grant = grant.map(|[version, accepted_version]| {
+                    let accepted = self.versions[..accepted_version.0 as usize].last();
+                    CacheGrant {
+                        version,
+                        accepted: accepted.map(|it| &*it.0).filter(|_| !ignores_proposal),
+                    }
+                });
                 let holder = &mut self.holders[id.holder as usize];
                 holder.known_version =
-                    holder.known_version.max(granted_version.unwrap_or_default());
-                holder.machine.record_answer(id, (&placement, index), granted_version);
+                    holder.known_version.max(grant.map_or(Version(0), |it| it.version));
+                holder.machine.record_answer(id, (&placement, index), grant);
             }
             Message::Propose { version, epoch, lease } => {
                 self.request_vote(server, (version, epoch), lease)
@@ -321,11 +367,16 @@ impl Run {
 
     fn propose_version(&mut self) {
         let version = self.versions.len().min(self.decided_version + 1);
-        let awaited_version =
-            if self.has_mutation(CacheMutation::NoSuspension) { 0 } else { version };
+        let (skips_suspension, proposal) =
+            (self.has_mutation(CacheMutation::NoSuspension), &self.versions[version - 1].0);
         let holder = self.holders.get_mut(self.scheduler.choose_index(HOLDER_COUNT + 1));
-        let lease =
-            holder.map(|holder| holder.machine.suspend_lease(Version(awaited_version as u64)));
+        let lease = holder.map(|holder| {
+            holder.proposed_versions.insert(version);
+            match skips_suspension {
+                true => holder.machine.clone().suspend_lease(proposal),
+                false => holder.machine.suspend_lease(proposal),
+            }
+        });
         let lease = lease.map(|id| self.erase_serial(id, CacheMutation::ProposalWithoutSerial));
         self.send_to_members(|epoch| Message::Propose { version, epoch, lease });
     }
@@ -404,15 +455,12 @@ impl Run {
     }
 
     /// Returns whether the lease of `holder` began after its last pause, or is confirmed since then.
-    fn is_lease_reliable(&self, holder: &Holder) -> bool {
+    fn is_lease_reliable(&self, holder: &Holder, mutation: Option<ClockMutation>) -> bool {
         let start_time = holder.machine.get_start_time().unwrap_or_default();
-        let first_time = if self.has_mutation(CacheMutation::LateFirstReading) {
-            holder.now
-        } else {
-            start_time
-        };
+        let first_time =
+            if mutation == Some(ClockMutation::LateFirstReading) { holder.now } else { start_time };
         let liar_count = self.count_liars()
-            - usize::from(self.has_mutation(CacheMutation::FewerConfirmingClocks));
+            - usize::from(mutation == Some(ClockMutation::FewerConfirmingClocks));
         let servers = (0..self.shares.len()).map(build_server_id);
         start_time >= holder.resume_time
             || holder.clocks.is_confirmed(first_time..=holder.resume_time, servers, liar_count)
@@ -428,7 +476,7 @@ impl Run {
         self.holders.iter_mut().for_each(|it| it.now = it.now + duration * rate_percent / 100);
     }
 
-    fn take_step(&mut self) {
+    fn take_step(&mut self, has_used_lease: bool) {
         let server = self.scheduler.choose_index(self.shares.len());
         let holder = self.scheduler.choose_index(HOLDER_COUNT);
         match self.scheduler.choose_step() {
@@ -451,6 +499,8 @@ impl Run {
             Step::Tick => self.advance_clocks(CACHE_LEASE_TERM / 2, false),
             Step::Lose => _ = self.scheduler.take_message(&mut self.network),
             Step::Suspend => self.advance_clocks(CACHE_LEASE_TERM, true),
+            // Earlier ones would only keep the run from using a lease.
+            Step::Pause | Step::ReadClocks if !has_used_lease => self.take_step(false),
             Step::Pause => self.pause_holders(),
             Step::ReadClocks => {
                 let request_time = self.holders[holder].now;
@@ -468,6 +518,20 @@ impl Run {
 
 /// Runs the holders' and the shares' machines for cache leases of one file.
 pub fn check_cache_leases(seed: u64, mutation: Option<CacheMutation>) -> LeaseRunResult {
+    run_seed(seed, mutation, None, &[])
+}
+
+/// Like [`check_cache_leases`], and also stops the holders' clocks.
+pub fn check_paused_cache_leases(seed: u64, mutation: Option<ClockMutation>) -> LeaseRunResult {
+    run_seed(seed, None, mutation, &[(Step::Pause, 1), (Step::ReadClocks, 1)])
+}
+
+fn run_seed(
+    seed: u64,
+    mutation: Option<CacheMutation>,
+    clock_mutation: Option<ClockMutation>,
+    clock_steps: &[(Step, u32)],
+) -> LeaseRunResult {
     use Step::*;
     let steps = [
         (Deliver, 60),
@@ -479,8 +543,8 @@ pub fn check_cache_leases(seed: u64, mutation: Option<CacheMutation>) -> LeaseRu
         (Sync, 10),
         (Tick, 2),
     ];
-    let faults = [Lose, Suspend, Restart, Install, Move, Pause, ReadClocks].map(|fault| (fault, 1));
-    let mut scheduler = Scheduler::new(seed, &[&steps[..], &faults].concat());
+    let faults = [Lose, Suspend, Restart, Install, Move].map(|fault| (fault, 1));
+    let mut scheduler = Scheduler::new(seed, &[&steps[..], &faults, clock_steps].concat());
     let (share_count, liar_count, write_quorums) = LAYOUTS[scheduler.choose_index(LAYOUTS.len())];
     let placements = [0, 1].map(|epoch| {
         let servers = Vec::from_iter([epoch * share_count].into_iter().chain(1..share_count));
@@ -498,6 +562,7 @@ pub fn check_cache_leases(seed: u64, mutation: Option<CacheMutation>) -> LeaseRu
         machine: CacheLeaseHolder::new(holder),
         known_version: Version(0),
         now: BootTime::default(),
+        proposed_versions: BTreeSet::new(),
         clocks: ServerClocks::default(),
         resume_time: BootTime::default(),
     };
@@ -511,17 +576,28 @@ pub fn check_cache_leases(seed: u64, mutation: Option<CacheMutation>) -> LeaseRu
         network: Vec::new(),
         voters: BTreeMap::new(),
         decided_version: 0,
+        confuses_writers: seed.is_multiple_of(7),
         server_time: BootTime::default(),
     };
     let mut use_count = 0;
     for _ in 0..STEP_COUNT {
-        run.take_step();
-        let leased = run.holders.iter().filter(|it| it.machine.is_latest(it.known_version, it.now));
-        for holder in leased.filter(|it| run.is_lease_reliable(it)) {
-            if holder.known_version.0 < run.decided_version as u64 {
-                return Err("a cache lease is valid for a superseded version");
+        run.take_step(use_count > 0);
+        for holder in run.holders.iter().filter(|it| run.is_lease_reliable(it, clock_mutation)) {
+            let Holder { ref machine, known_version, now, ref proposed_versions, .. } = *holder;
+            let missed_count = run.decided_version.saturating_sub(known_version.0 as usize);
+            let is_own = missed_count == 1 && proposed_versions.contains(&run.decided_version);
+            if machine.find_only_successor(known_version, now).is_some()
+                && missed_count > 0
+                && !is_own
+            {
+                return Err("a suspended cache lease hides another client's version");
             }
-            use_count += 1;
+            if machine.is_latest(known_version, now) {
+                if missed_count > 0 {
+                    return Err("a cache lease is valid for a superseded version");
+                }
+                use_count += 1;
+            }
         }
     }
     Ok(use_count)

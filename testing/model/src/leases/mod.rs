@@ -15,7 +15,9 @@ use rand::{RngExt, SeedableRng};
 use truckee_format::{Encoding, ShareIndex};
 use truckee_protocol::{Epoch, Incarnation, Member, Placement, Quorums, ShareSet, SignedPlacement};
 
-pub use self::caches::{CacheMutation, check_cache_leases};
+pub use self::caches::{
+    CacheMutation, ClockMutation, check_cache_leases, check_paused_cache_leases,
+};
 pub use self::locks::{LockMutation, check_lock_leases};
 use crate::records::{FILE_ID, build_server_id, replace_quorums};
 

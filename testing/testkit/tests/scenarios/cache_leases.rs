@@ -1,11 +1,12 @@
 //! Cached reads send nothing and are never stale, and writers pay a bounded price for them.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use truckee_client::{CACHE_LEASE_TERM, Encoding, File, LeaseMode};
+use truckee_client::{CACHE_LEASE_TERM, Edit, Encoding, File, LeaseMode};
 use truckee_protocol::{
     CacheLeaseId, CacheLeaseRequest, ClientId, FileRequest, HeadRequest, Request,
 };
@@ -137,6 +138,72 @@ fn own_write_suspends_the_lease_until_its_acknowledgement() {
         assert!(fixture.cached.get_cached_view().is_some());
         fixture.measure_write(&fixture.writer).await;
     });
+}
+
+#[test]
+fn busy_exclusive_writer_reads_other_ranges_without_rounds() {
+    run_simulation(async {
+        let fixture = Fixture::start().await;
+        let file = &fixture.cached;
+        let _lease = file.acquire_lease(LeaseMode::Exclusive).await.unwrap();
+        let acknowledged_value = Cell::new(0u64);
+        let write_forever = async {
+            for value in 1u64.. {
+                file.write(0, value.to_le_bytes().repeat(512)).await.unwrap();
+                acknowledged_value.set(value);
+            }
+        };
+        let count_slow_reads = async {
+            let mut slow_counts = [0; 2];
+            for _ in 0..300 {
+                sleep(ROUND_TRIP * 13 / 10).await;
+                for (offset, slow_count) in [0, 8192].into_iter().zip(&mut slow_counts) {
+                    let (start_time, min_value) = (Instant::now(), acknowledged_value.get());
+                    let data = file.read_bytes(offset, 8).await.unwrap().0;
+                    assert!(
+                        offset > 0 || u64::from_le_bytes(data[..].try_into().unwrap()) >= min_value
+                    );
+                    *slow_count += u32::from(!start_time.elapsed().is_zero());
+                }
+            }
+            slow_counts
+        };
+        tokio::select! {
+            () = write_forever => unreachable!(),
+            [written_count, other_count] = count_slow_reads => {
+                assert!(written_count == 300 && other_count <= 10, "{written_count}, {other_count}");
+            }
+        }
+    });
+}
+
+#[test]
+fn write_after_a_break_is_not_hidden_from_a_writer_with_a_proposal_in_flight() {
+    for (is_isolated, delay_ms) in
+        [false, true].into_iter().flat_map(|it| [1, 7].map(|ms| (it, ms)))
+    {
+        run_simulation(async {
+            let fixture = Fixture::start().await;
+            let file = &fixture.cached;
+            let _lease = file.acquire_lease(LeaseMode::Exclusive).await.unwrap();
+            file.write(8192, "old").await.unwrap();
+            file.read_bytes(8192, 3).await.unwrap();
+            let break_and_write = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                let request_count = fixture.count_requests(file.read_bytes(8192, 3)).await;
+                assert_eq!((request_count, file.get_cached_view().is_some()), (0, false));
+                if is_isolated {
+                    fixture.isolate_holder();
+                }
+                fixture.writer.break_leases().await.unwrap();
+                let edit = Edit::new().write(8192, "new").retry_on_conflict();
+                fixture.writer.commit(edit).await.unwrap();
+                file.read_bytes(8192, 3).await.ok().map(|(data, _)| data)
+            };
+            let data = tokio::join!(file.write(0, vec![1; 4096]), break_and_write).1;
+            assert_eq!(data, (!is_isolated).then(|| "new".into()));
+        });
+    }
 }
 
 #[test]

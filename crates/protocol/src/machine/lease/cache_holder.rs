@@ -1,8 +1,9 @@
 //! A client's side of cache leases. [`crate::CacheGrants`] is the share's side.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use truckee_format::{ShareIndex, Version};
+use truckee_format::{ShareIndex, SignedProposal, Version};
 
 use crate::{BootTime, CACHE_LEASE_TERM, CacheLeaseId, Epoch, Placement, ShareSet};
 
@@ -18,8 +19,19 @@ struct CacheLease {
     declining_shares: ShareSet,
     /// Whether R shares have granted it. Until then its round is open.
     is_granted: bool,
-    /// No version above this one is decided while the lease lasts.
-    max_version: Version,
+    /// While the lease lasts, only the holder's proposals decide a version above this one.
+    granted_version: Version,
+    /// The highest version that they may decide.
+    proposed_version: Version,
+}
+
+/// What a share held when it granted a lease.
+#[derive(Clone, Copy, Debug)]
+pub struct CacheGrant<'a> {
+    /// The version of its latest root.
+    pub version: Version,
+    /// Its last accepted proposal.
+    pub accepted: Option<&'a SignedProposal>,
 }
 
 /// The cache lease that all of one client's handles to one file share.
@@ -28,12 +40,21 @@ pub struct CacheLeaseHolder {
     /// The identifier of the last round.
     id: CacheLeaseId,
     lease: Option<CacheLease>,
+    /// The highest version that the holder has proposed.
+    own_version: Version,
+    /// Its proposal of that version, unless it has sent several bodies.
+    own_proposal: Option<Arc<SignedProposal>>,
 }
 
 impl CacheLeaseHolder {
     /// Creates a holder without a lease. `holder` must be random.
     pub fn new(holder: u64) -> Self {
-        Self { id: CacheLeaseId { holder, serial: 0 }, lease: None }
+        Self {
+            id: CacheLeaseId { holder, serial: 0 },
+            lease: None,
+            own_version: Version(0),
+            own_proposal: None,
+        }
     }
 
     fn get_valid_lease(&self, now: BootTime) -> Option<&CacheLease> {
@@ -42,7 +63,15 @@ impl CacheLeaseHolder {
 
     /// Returns whether no version above `version` is decided. Read `now` after the cached version.
     pub fn is_latest(&self, version: Version, now: BootTime) -> bool {
-        self.get_valid_lease(now).is_some_and(|lease| version >= lease.max_version)
+        self.get_valid_lease(now)
+            .is_some_and(|lease| version >= lease.granted_version.max(lease.proposed_version))
+    }
+
+    /// Returns the holder's proposal of the successor of `version`, if nothing else above `version` is decided.
+    pub fn find_only_successor(&self, version: Version, now: BootTime) -> Option<&SignedProposal> {
+        let is_only = version >= self.get_valid_lease(now)?.granted_version
+            && self.own_version.0.checked_sub(1) == Some(version.0);
+        self.own_proposal.as_deref().filter(|_| is_only)
     }
 
     /// Opens a round before any of its requests leaves, unless a lease is valid or suspended.
@@ -64,12 +93,13 @@ impl CacheLeaseHolder {
         self.lease.as_ref().map_or(self.id.serial == 0, |lease| lease.is_granted)
     }
 
-    /// Records the answer of a share to the request for `id`: its latest version if it has granted.
+    /// Records the answer of a share to the request for `id`. A proposal that it holds may already
+    /// have its vote, so the holder's own suspends the lease, and another client's undecided one voids the grant.
     pub fn record_answer(
         &mut self,
         id: CacheLeaseId,
         (placement, index): (&Placement, ShareIndex),
-        granted_version: Option<Version>,
+        grant: Option<CacheGrant>,
     ) {
         let is_open = self.get_open_round() == Some(id);
         let Some(lease) = self.lease.as_mut().filter(|it| is_open && it.epoch <= placement.epoch)
@@ -81,12 +111,24 @@ impl CacheLeaseHolder {
                 start_time: lease.start_time,
                 expiry: lease.expiry,
                 epoch: placement.epoch,
+                proposed_version: lease.proposed_version,
                 ..CacheLease::default()
             };
         }
-        let Some(version) = granted_version else { return lease.declining_shares.insert(index) };
+        let Some(CacheGrant { version, accepted }) = grant else {
+            return lease.declining_shares.insert(index);
+        };
+        if let Some(pending) = accepted.filter(|it| it.body.version > version) {
+            if pending.body.version < self.own_version {
+                lease.granted_version = lease.granted_version.max(pending.body.version);
+            } else if self.own_proposal.as_ref().is_some_and(|own| own.body == pending.body) {
+                lease.proposed_version = self.own_version;
+            } else {
+                return lease.declining_shares.insert(index);
+            }
+        }
         lease.granting_shares.insert(index);
-        lease.max_version = lease.max_version.max(version);
+        lease.granted_version = lease.granted_version.max(version);
         lease.is_granted = placement.quorums.is_read_quorum(lease.granting_shares);
     }
 
@@ -107,11 +149,16 @@ impl CacheLeaseHolder {
         })
     }
 
-    /// Suspends the lease until the client knows `version`, which it is about to propose, and cancels
-    /// an open round. Returns the lease that the proposal names.
-    pub fn suspend_lease(&mut self, version: Version) -> CacheLeaseId {
-        self.lease.take_if(|lease| !lease.is_granted);
-        self.lease.iter_mut().for_each(|lease| lease.max_version = lease.max_version.max(version));
+    /// Suspends the lease or the open round until the client knows the version of `proposal`, which it is
+    /// about to send. Returns the lease that the proposal names.
+    pub fn suspend_lease(&mut self, proposal: &Arc<SignedProposal>) -> CacheLeaseId {
+        let version = proposal.body.version;
+        self.lease.iter_mut().for_each(|it| it.proposed_version = it.proposed_version.max(version));
+        if version > self.own_version {
+            (self.own_version, self.own_proposal) = (version, Some(proposal.clone()));
+        } else {
+            self.own_proposal.take_if(|own| own.body != proposal.body);
+        }
         self.id
     }
 

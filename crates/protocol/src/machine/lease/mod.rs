@@ -5,7 +5,7 @@ mod round;
 mod server_clocks;
 mod session;
 
-pub use cache_holder::CacheLeaseHolder;
+pub use cache_holder::{CacheGrant, CacheLeaseHolder};
 pub use round::{LeaseRound, LeaseRoundStep};
 pub use server_clocks::ServerClocks;
 pub use session::{LeaseAction, LeaseEvent, LeaseSession, LeaseTerms, RenewalVerdict};

@@ -2,7 +2,7 @@
 
 use super::{ShareHost, ShareMachine};
 use crate::{
-    CacheLeaseId, CacheLeaseRequest, ConnectionId, Epoch, Refusal, SignedPlacement,
+    CacheLeaseId, CacheLeaseRequest, ClientId, ConnectionId, Epoch, Refusal, SignedPlacement,
     get_root_version,
 };
 
@@ -15,6 +15,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
     /// Returns whether the share grants `request` with its current latest root.
     ///
     /// A held proposal may already have this share's vote, so the lease could not stop its decision.
+    /// Only its writer, which knows what it changes, can use such a lease.
     pub fn grant_cache_lease(
         &mut self,
         epoch: Epoch,
@@ -23,8 +24,10 @@ impl<H: ShareHost> ShareMachine<'_, H> {
     ) -> bool {
         let acceptor = self.host.get_acceptor();
         let latest_version = get_root_version(acceptor.latest_root);
-        acceptor.accepted.is_none_or(|held| held.body.version <= latest_version)
-            && self.check_vote(epoch).is_ok()
+        acceptor.accepted.is_none_or(|held| {
+            held.body.version <= latest_version
+                || ClientId::from_ballot(&held.ballot) == request.client_id
+        }) && self.check_vote(epoch).is_ok()
             && self
                 .host
                 .update_cache_grants(|grants, now| grants.add_grant(connection_id, request, now))
