@@ -77,6 +77,11 @@ pub fn apply_changes(parent_root: &Hash, changes: &[Change], proof: &TreeProof) 
 
 /// The requests and the replies of one hedged fetch.
 trait HedgedFetch {
+    /// Returns the segments whose records it fetches, if any.
+    fn find_range(&self) -> Option<SegmentRange> {
+        None
+    }
+
     fn count_missing_replies(&self) -> usize;
     /// `is_first` marks one of the shares that are asked together.
     fn build_request(&mut self, index: ShareIndex, is_first: bool) -> FileRequest;
@@ -116,6 +121,10 @@ struct RangeFetch<'a> {
 }
 
 impl HedgedFetch for RangeFetch<'_> {
+    fn find_range(&self) -> Option<SegmentRange> {
+        Some(self.collector.get_range())
+    }
+
     fn count_missing_replies(&self) -> usize {
         self.collector.count_missing_shares()
     }
@@ -168,9 +177,11 @@ impl RemoteFile {
                 round.wait_for_busy_servers(fetch.count_missing_replies());
             }
             let placement = round.get_placement();
-            let ranking = self.rank_shares(
+            let ranking = self.rank_shares_for_range(
                 &placement,
                 placement.get_all_shares().difference(source.excluded.union(usable)),
+                // A transfer keeps its shares, so that their servers read sequentially.
+                fetch.find_range().filter(|_| lane != Lane::Bulk),
             );
             let hedge_delay = ranking.get_hedge_delay()
                 + if lane == Lane::Bulk { BULK_HEDGE_DELAY } else { Duration::ZERO };

@@ -67,7 +67,8 @@ impl<'a> QuorumRead<'a> {
         let mut round = Round::new(file, Lane::Interactive, deadline);
         let placement = round.get_placement();
         round.wait_for_busy_servers(placement.quorums.read.into());
-        let ranking = file.rank_shares(&placement, placement.get_all_shares());
+        let range = query.map(|query| query.range);
+        let ranking = file.rank_shares_for_range(&placement, placement.get_all_shares(), range);
         let hedge_delay = file.begin_hedged_round(&ranking);
         // A share omits a root that the reader has, which would hide another root of that version.
         let compares_roots = goal != ReadGoal::Blocks && file.is_root_comparison_due();
@@ -87,7 +88,6 @@ impl<'a> QuorumRead<'a> {
             };
             round.send_request(*index, FileRequest::ReadHead(request));
         }
-        let range = query.map(|query| query.range);
         let answers = ReadAnswers::new(placement.epoch, known_root.clone());
         let has_spare = goal != ReadGoal::Blocks
             && query.is_some_and(|query| query.asks_spare_share)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::Instant;
-use truckee_format::ShareIndex;
+use truckee_format::{SegmentRange, ShareIndex};
 use truckee_protocol::{Placement, ShareSet};
 
 use crate::RemoteFile;
@@ -22,6 +22,8 @@ const ROUNDS_PER_HEDGE: u32 = 5;
 const MAX_HEDGE_BURST: u32 = 8;
 /// The further hedges that take the delay to its longest.
 const HEDGE_RAMP_LENGTH: u32 = 16;
+/// Long reads that start within one multiple of this prefer the same shares.
+const STRIPE_BYTES: u64 = 1 << 20;
 
 /// Which shares a handle asks last, and how often it has hedged.
 pub(crate) struct SharePenalties {
@@ -118,6 +120,23 @@ impl RemoteFile {
     }
 
     pub(crate) fn rank_shares(&self, placement: &Placement, candidates: ShareSet) -> Ranking {
+        self.rank_shares_for_range(placement, candidates, None)
+    }
+
+    /// Like [`Self::rank_shares`]. A long `range` prefers other shares for each mebibyte of the file, because
+    /// k servers would limit the rate of concurrent reads.
+    pub(crate) fn rank_shares_for_range(
+        &self,
+        placement: &Placement,
+        candidates: ShareSet,
+        range: Option<SegmentRange>,
+    ) -> Ranking {
+        let segment_bytes = placement.encoding.segment_bytes() as u64;
+        let range = range.filter(|it| it.count_segments() * segment_bytes > STRIPE_BYTES / 3);
+        let stripe_index = range.map_or(0, |it| it.start * segment_bytes / STRIPE_BYTES);
+        let first_share = (self.0.first_share
+            + stripe_index as usize * placement.encoding.needed_shares())
+            % placement.members.len();
         let estimate_latency =
             |index: ShareIndex| self.0.pool.estimate_latency(placement.get_member(index).server);
         let mut shares: Vec<_> =
@@ -148,7 +167,7 @@ impl RemoteFile {
                 latency.filter(|latency| *latency > hedge_delay),
                 penalty,
                 latency.filter(|latency| *latency > slow_latency),
-                (index.as_usize() + total - self.0.first_share) % total,
+                (index.as_usize() + total - first_share) % total,
             )
         });
         ranking.shares = shares.into_iter().map(|share| share.0).collect();

@@ -132,6 +132,25 @@ fn distant_reader_with_leases_fetches_around_its_misses() {
 }
 
 #[test]
+fn scattered_long_reads_use_all_servers() {
+    run_simulation(async {
+        let fixture = Fixture::start(NEAR_ROUND_TRIP, 10 * MIB).await;
+        let (grid, file) = (&fixture.grid, reopen_file(&fixture.grid, &fixture.writer).await);
+        let get_sent_bytes =
+            |server| grid.get_network().get_traffic(grid.get_node(server)).sent_bytes;
+        let first_counts =
+            Vec::from_iter(grid.list_servers().into_iter().map(|it| (it, get_sent_bytes(it))));
+        for index in (0..10).rev() {
+            file.read(index * MIB, MIB).await.unwrap();
+        }
+        for (server, first_count) in first_counts {
+            let byte_count = get_sent_bytes(server) - first_count;
+            assert!(byte_count < 2 * MIB, "a server has sent {byte_count} bytes");
+        }
+    });
+}
+
+#[test]
 fn fetched_bytes_do_not_hide_a_write() {
     run_simulation(async {
         let fixture = Fixture::start(DISTANT_ROUND_TRIP, MIB).await;
