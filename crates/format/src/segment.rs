@@ -20,19 +20,6 @@ pub struct EncodedSegments {
 }
 
 impl EncodedSegments {
-    /// Joins the segments of `parts`, in order.
-    pub fn concatenate_parts(parts: &[Self]) -> Self {
-        let join_share = |index: usize| {
-            Vec::from_iter(parts.iter().map(|part| &part.shares[index][..])).concat().into()
-        };
-        Self {
-            leaves: parts.iter().flat_map(|part| &part.leaves).copied().collect(),
-            shares: (0..parts.first().map_or(0, |part| part.shares.len()))
-                .map(join_share)
-                .collect(),
-        }
-    }
-
     /// Removes and returns the first `segment_count` segments, without copying their records.
     pub fn take_segments(&mut self, segment_count: usize) -> Self {
         let byte_count = segment_count * (self.shares[0].len() / self.leaves.len());

@@ -6,11 +6,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
-use truckee_format::{Change, EncodedSegments, SegmentRange, SignedRoot, compute_changes};
+use truckee_format::{Change, ReadKey, SegmentRange, SignedRoot, compute_changes};
 use truckee_protocol::get_max_range_segments;
-use truckee_quorum::TreeSource;
+use truckee_quorum::{RemoteFile, TreeSource};
 use truckee_transport::Lane;
 
 use super::StagedBlocks;
@@ -24,8 +23,6 @@ use crate::range_reader::RangeReader;
 const MAX_CONCURRENT_READS: usize = 128;
 /// The batches of a large edit that are coded at once, each as a task.
 const MAX_ENCODER_COUNT: usize = 8;
-/// An edit with few batches codes each as tasks of this size. That outweighs the copy that joins them.
-const PART_BYTES: usize = 128 << 10;
 
 /// The data of one proposal.
 pub(super) struct EncodedPlan {
@@ -75,54 +72,6 @@ fn list_batches(runs: &[SegmentRange], max_count: u64) -> Vec<Vec<SegmentRange>>
     batches
 }
 
-/// Starts a task that codes `plaintext` as the segments `indexes`.
-fn spawn_encoder(
-    context: &WriteContext,
-    indexes: Vec<u64>,
-    plaintext: Bytes,
-) -> impl Future<Output = EncodedSegments> + use<> {
-    let (remote, key) = (context.remote.clone(), context.key.get_read_key().clone());
-    let task = context.remote.get_pool().get_runtime(Lane::Bulk).spawn(async move {
-        remote.get_codec().encode_scattered(&key, remote.get_entropy(), &indexes, &plaintext)
-    });
-    task.map(|result| result.expect("the encoder does not panic"))
-}
-
-/// Like [`spawn_encoder`], with a task for each [`PART_BYTES`].
-fn spawn_part_encoders(
-    context: &WriteContext,
-    indexes: &[u64],
-    mut plaintext: Bytes,
-) -> impl Future<Output = EncodedSegments> + use<> {
-    let segment_bytes = context.remote.get_encoding().segment_bytes();
-    let tasks = indexes.chunks(PART_BYTES.div_ceil(segment_bytes)).map(|part| {
-        spawn_encoder(context, part.to_vec(), plaintext.split_to(part.len() * segment_bytes))
-    });
-    join_all(Vec::from_iter(tasks)).map(|parts| EncodedSegments::concatenate_parts(&parts))
-}
-
-/// Starts to code one batch of an edit that has `edit_segment_count` segments in all.
-fn encode_batch(
-    context: &WriteContext,
-    indexes: Vec<u64>,
-    plaintext: Bytes,
-    edit_segment_count: u64,
-) -> impl Future<Output = EncodedSegments> + use<> {
-    let (remote, key) = (&context.remote, context.key.get_read_key());
-    let batch_count = edit_segment_count / get_max_range_segments(&remote.get_encoding());
-    if plaintext.len() > 2 * PART_BYTES
-        && batch_count < MAX_ENCODER_COUNT as u64 / 2
-        && remote.get_pool().get_runtime(Lane::Bulk).metrics().num_workers() > 1
-    {
-        spawn_part_encoders(context, &indexes, plaintext).boxed().left_future()
-    } else if batch_count > 1 {
-        spawn_encoder(context, indexes, plaintext).boxed().left_future()
-    } else {
-        ready(remote.get_codec().encode_scattered(key, remote.get_entropy(), &indexes, &plaintext))
-            .right_future()
-    }
-}
-
 /// Codes `plan`, which follows `head` and has `layout`. Records that do not fit inline are staged.
 pub(super) async fn encode_plan(
     context: &WriteContext,
@@ -145,8 +94,18 @@ pub(super) async fn encode_plan(
         let joined =
             if let [only] = &plaintexts[..] { only.clone() } else { plaintexts.concat().into() };
         let indexes: Vec<_> = chunks.iter().flat_map(|chunk| chunk.start..chunk.end).collect();
-        encode_batch(context, indexes, joined, segment_count)
-            .map(|batch| (chunks, plaintexts, batch))
+        let encode = move |remote: &RemoteFile, key: &ReadKey| {
+            let batch =
+                remote.get_codec().encode_scattered(key, remote.get_entropy(), &indexes, &joined);
+            (chunks, plaintexts, batch)
+        };
+        if segment_count < 2 * batch_segment_count {
+            return ready(encode(remote, key.get_read_key())).left_future();
+        }
+        let runtime = remote.get_pool().get_runtime(Lane::Bulk);
+        let (remote, key) = (remote.clone(), key.get_read_key().clone());
+        let task = runtime.spawn(async move { encode(&remote, &key) });
+        task.map(|result| result.expect("the encoder does not panic")).right_future()
     };
     let batches = stream::iter(list_batches(&data_runs, batch_segment_count));
     let mut encoders = batches.map(start_encoder).buffered(MAX_ENCODER_COUNT);
