@@ -20,6 +20,6 @@ whether a page is dirty, so that unlock would no longer acknowledge its owner's 
 
 **Cost.** An unlock of a file with a writable mapping drops its cached pages, and commits if any was dirty. SQLite in WAL mode
 pays that for its `-shm` file in each transaction.
-Writers are 12 to 35 times slower with `synchronous=NORMAL`, and readers up to 90 times.
+Writers are 12 to 35 times slower with `synchronous=NORMAL`, and readers were up to 90 times. [Readers now need no round trip](../edit-round-trips.md#sqlite-in-wal-mode).
 
 **Test.** `lock_ends::overlapping_unlocks_publish_mapped_stores` and the two `downgrade_` tests in `crates/mount/tests/simulated`.
