@@ -88,11 +88,13 @@ impl Manager {
                     sleep(self.options.get_probe_interval()).await;
                 }
             };
+            self.state.lock().is_evacuating = true;
             tokio::select! {
                 biased;
                 () = wait_for_change => {}
                 () = self.evacuate_servers(&servers) => {}
             }
+            self.state.lock().is_evacuating = false;
         }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use truckee_protocol::{PublishedStatus, Reply, Request};
+use truckee_protocol::{PublishedStatus, Reply, Request, VerifiedRoster};
 use truckee_transport::Lane;
 
 use crate::inventory::MAX_COLLUDING_SERVERS;
@@ -43,14 +43,21 @@ impl Manager {
         GridState::new(roster.serial, roster.servers.iter().map(|it| state.servers.get_health(it)))
     }
 
+    fn has_current_scan(&self, roster: &VerifiedRoster, status: &GridStatus) -> bool {
+        let state = self.state.lock();
+        state.select_scan(roster).is_some_and(|(scan, _)| {
+            // A server that has failed and returned since may have missed creations.
+            let mut records =
+                roster.servers.iter().map(|entry| state.servers.get_record(&entry.id));
+            let start_time = Some(scan.end_time - scan.duration);
+            scan.grid_state == status.get_grid_state()
+                && !records.any(|record| record.is_up() && record.last_probe_failure > start_time)
+        })
+    }
+
     pub(crate) fn publish_status(&self) {
         let (roster, mut status) = (self.pool.get_roster(), self.get_status());
-        if self
-            .state
-            .lock()
-            .select_scan(&roster)
-            .is_none_or(|(scan, _)| scan.grid_state != status.get_grid_state())
-        {
+        if !self.has_current_scan(&roster, &status) {
             status.mark_outdated();
         }
         let json = serde_json::to_string(&status).expect("a status serializes");

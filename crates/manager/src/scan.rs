@@ -86,6 +86,10 @@ impl Manager {
                 &self.scan_request,
             )
             .await;
+            // A full scan would take a third of the time of the task that also runs the evacuation.
+            while self.state.lock().is_evacuating {
+                sleep(self.options.get_probe_interval()).await;
+            }
         }
     }
 

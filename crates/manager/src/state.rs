@@ -22,6 +22,7 @@ pub(crate) struct State {
     pub(crate) has_restored_quarantines: bool,
     /// Whether any server has reported small reads or edits in the last probe.
     pub(crate) has_clients: bool,
+    pub(crate) is_evacuating: bool,
     pub(crate) queue: RepairQueue,
     /// A uniform sample of this manager's files, for audits and rebalancing.
     pub(crate) sample: Vec<FileState>,
@@ -46,6 +47,7 @@ impl State {
             managers: BTreeMap::new(),
             has_restored_quarantines: false,
             has_clients: false,
+            is_evacuating: false,
             queue: RepairQueue::default(),
             sample: Vec::new(),
             deleted_sample: Vec::new(),

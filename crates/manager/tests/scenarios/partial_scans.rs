@@ -117,3 +117,42 @@ fn digests_of_liars_hide_no_share_that_a_creation_missed() {
         modeled.assert_intact(&grid).await;
     });
 }
+
+#[test]
+fn status_is_unknown_after_an_outage_that_no_scan_has_covered() {
+    run_simulation(async {
+        let (grid, _files, _manager) = start_managed_grid().await;
+        let delay_listing = |handler: &dyn Handler, caller: &Caller, request: Request| match request
+        {
+            Request::ListFilteredShares { .. } => {
+                Outcome::Pending(Box::pin(std::future::pending()))
+            }
+            request => handler.handle_request(caller, request),
+        };
+        grid.set_interceptor(0, Some(Arc::new(delay_listing)));
+        (12..14).for_each(|server| grid.kill_server(server));
+        sleep(Duration::from_secs(2)).await;
+        grid.start_stopped_servers();
+        sleep(Duration::from_secs(5)).await;
+        let status = fetch_status(&grid).await;
+        assert!(status.servers.iter().all(|it| it.health == truckee_manager::ServerHealth::Up));
+        assert!(status.is_outdated && !status.can_lose_two_racks);
+    });
+}
+
+#[test]
+fn long_backlog_of_small_files_is_repaired() {
+    run_simulation(async {
+        let grid = start_grid(12, 12, 0);
+        let files = ModeledFile::create_many(&grid, 600, 100).await;
+        (0..2).for_each(|server| grid.kill_server(server));
+        let options = ManagerOptions { repair_window: Duration::ZERO, ..build_options() };
+        let manager = SimulatedManager::start_with_options(&grid, options);
+        sleep(4 * REPAIR_DELAY).await;
+        wait_until_healthy(&grid).await;
+        assert_eq!(manager.get_progress().failed_repairs, 0);
+        for modeled in files.iter().step_by(10) {
+            modeled.assert_intact(&grid).await;
+        }
+    });
+}
