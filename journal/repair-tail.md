@@ -74,3 +74,18 @@ a move never speeds up. Each row is one run, on different machines:
 
 Over the whole repair that is 31.5 ms, or twice the healthy figure, so the target is missed. The repair also ends more slowly. Not tried: pacing the walk's requests for
 hashes, writing scattered groups directly instead of through the log, and sending a target the writer's proposals so that it needs no later pass.
+
+## Ninth shares first, and pacing by latency
+
+On 16 local servers the doubling needed neither a disk nor a network. Files with eight servers had an edit p99 of 12.5 ms during repair, those with nine 9.3, and those with ten 7.2.
+Every target ran at the pacer's floor of 7 MiB/s with its loop 17% busy, because eight fetch durations exceed that rate's interval once a fetch takes 6.5 ms.
+
+| Change | Reason | Cost |
+|---|---|---|
+| A manager's trial read asks for no roots | It made the writers of degraded files send a quarter more requests | That read can wait 400 ms |
+| A file with eight voters gets one share, and returns to the queue | Its edits stop waiting for the slowest server in half the time | A second placement, so only for shares of 2 MiB. A file with seven still gets all at once |
+| A large share goes to the target with the fewest copies | Some targets had two copies while others had none | |
+| The rebuild thread has a nice value of 10 | On one core it made the loop wait for 8% of the time. `SCHED_IDLE` could starve an urgent copy | |
+| The rate falls from 36 to 7 MiB/s as small requests are delayed, by the rule that paces bulk writes | The floor was also the ceiling | A target sees only its own clients. Sources slow it only through the fetch's duration, and a server that starts during a repair has no usual latency to compare with |
+
+In the simulator a busy catch-up now runs at over 30 MiB/s instead of 7.

@@ -154,7 +154,10 @@ impl Repair<'_> {
         damaged_nodes: &[NodeId],
     ) -> RepairResult {
         remote.remember_root(root);
-        let _pin = self.needs_pin(root).then(|| VersionPin::request(remote, root));
+        // A member falls behind when its file is busy.
+        let is_member =
+            self.hosted.lock(self.server).get_membership_state() != MembershipState::Target;
+        let _pin = (is_member || self.needs_pin(root)).then(|| VersionPin::request(remote, root));
         let list = self.prepare_retained_list(remote, root).await?;
         let mut source = TreeSource::from_root(Some(root), Lane::Bulk, FETCH_TIMEOUT);
         source.excluded =
