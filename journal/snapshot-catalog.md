@@ -36,3 +36,8 @@ A first version put the serial in the `Welcome` frame. Those 8 bytes shifted the
 - **A deletion needs space** if it retains its parent. The model found the refusal on full disks, and it stays: the alternative drops a snapshot's version.
 - Stamping in the client's driver missed empty versions and recovered sessions. It is in the writer's state machine, so the model covers it.
 - A list keeps a deleted snapshot's entry until the file's next write, and `check --verify` tried to read it. Seed 3000000030 of the managed simulation found that. Readers now filter the list by their catalog.
+
+## Cost for edits
+
+[One snapshot in 16 s](../docs/snapshots.md#cost) raised the p99 of writes by 18%, and doubled their p99.9. Each of the 64 files has one first write, which is 2% of that run's
+writes, and so lies above the p99. At one snapshot an hour they would be 0.01%. No run of an hour was made, and none separates those writes from the copy-on-write of later ones.
