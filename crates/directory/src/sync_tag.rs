@@ -17,16 +17,17 @@ pub type SourceFingerprint = [u8; 12];
 /// edits preserve it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SyncTag {
-    /// The low bits of the version. Metadata has no room for all of them.
+    /// The low bits of the version, XORed with the digest of the file's entry. Metadata has no room for more.
     version_bits: u32,
     /// The source's contents.
     pub source: SourceFingerprint,
 }
 
 impl SyncTag {
-    /// Returns the tag for the edit that becomes `version`.
-    pub fn new(version: Version, source: SourceFingerprint) -> Self {
-        Self { version_bits: version.0 as u32, source }
+    /// Returns the tag for the edit that becomes `version`. `entry_digest` identifies the file's
+    /// directory and name, so that a rename invalidates the tag.
+    pub fn new(version: Version, entry_digest: u32, source: SourceFingerprint) -> Self {
+        Self { version_bits: version.0 as u32 ^ entry_digest, source }
     }
 
     /// Splits the tag from the `fields` that follow the attributes.
@@ -43,9 +44,10 @@ impl SyncTag {
         Self::split_fields(Attributes::parse_metadata(metadata)?.1).0
     }
 
-    /// Returns the tagged version, given the `status` whose metadata has the tag.
-    pub fn get_version(&self, status: &FileStatus) -> Version {
-        let distance = (status.version.0 as u32).wrapping_sub(self.version_bits);
+    /// Returns the tagged version, given the `status` whose metadata has the tag. Another `entry_digest`
+    /// gives a version at a random distance, or 0.
+    pub fn get_version(&self, status: &FileStatus, entry_digest: u32) -> Version {
+        let distance = (status.version.0 as u32).wrapping_sub(self.version_bits ^ entry_digest);
         Version(status.version.0.saturating_sub(distance.into()))
     }
 
@@ -74,7 +76,7 @@ mod tests {
     fn tag_survives_edits_and_leaves_room_for_the_transaction_state() {
         let attributes = Attributes { user_id: Some(1), group_id: Some(2), ..Default::default() };
         let version = Version((1 << 33) - 1);
-        let tag = SyncTag::new(version, [7; 12]);
+        let tag = SyncTag::new(version, 99, [7; 12]);
         let first_metadata = SyncTag::default().replace_in_metadata(attributes, &[]);
         let metadata = touch_metadata(&tag.replace_in_metadata(attributes, &first_metadata));
         assert!(metadata.len() + SUFFIX_BYTES <= MAX_METADATA_BYTES);
@@ -82,6 +84,6 @@ mod tests {
         assert_eq!(SyncTag::from_metadata(&attributes.to_metadata()), None);
         let (later_version, content_id) = (Version(version.0 + 5), ContentId::EMPTY);
         let status = FileStatus { version: later_version, size: 0, metadata, content_id };
-        assert_eq!(tag.get_version(&status), version);
+        assert_eq!(tag.get_version(&status, 99), version);
     }
 }

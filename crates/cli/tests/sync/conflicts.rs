@@ -87,3 +87,16 @@ fn only_delete_removes_entries_and_the_trash_restores_them() {
     grid.assert_contents("main:old/file", b"input");
     grid.assert_contents("main:extra", b"input");
 }
+
+#[test]
+fn copy_that_a_user_has_renamed_over_another_is_refused() {
+    let grid = start_grid();
+    write_file(&grid, "tree/file", "draft");
+    write_file(&grid, "other/file", "final");
+    run_lines(
+        &grid,
+        &["sync tree main:tree", "sync other main:other", "mv main:other/file main:tree/file"],
+    );
+    run_line(&grid, "sync tree main:tree").expect_failure(3, "refused entries: 1");
+    grid.assert_contents("main:tree/file", b"final");
+}

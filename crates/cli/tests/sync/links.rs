@@ -86,3 +86,26 @@ fn links_in_the_destination_are_replaced_and_not_followed() {
     grid.assert_contents("main:outside/model", b"input");
     assert_eq!(fs::read(grid.get_path("outside/model")).unwrap(), b"outside/model");
 }
+
+#[test]
+fn link_that_the_source_lacks_keeps_its_contents() {
+    let grid = start_grid();
+    write_file(&grid, "tree/d/b", "old");
+    fs::hard_link(grid.get_path("tree/d/b"), grid.get_path("tree/a")).unwrap();
+    run_lines(&grid, &["sync tree main:"]);
+    fs::remove_dir_all(grid.get_path("tree")).unwrap();
+    write_file(&grid, "tree/a", "unrelated");
+    run_lines(&grid, &["sync tree main:"]);
+    grid.assert_contents("main:a", b"unrelated");
+    grid.assert_contents("main:d/b", b"old");
+}
+
+#[test]
+fn new_hard_links_are_deleted_without_a_conflict() {
+    let grid = start_grid();
+    write_file(&grid, "tree/d/b", "old");
+    fs::hard_link(grid.get_path("tree/d/b"), grid.get_path("tree/a")).unwrap();
+    let removals = ["rm main:d/b main:a", "sync main: output --delete"];
+    run_lines(&grid, &[["sync tree main:", "sync main: output"], removals].concat());
+    assert!(!grid.get_path("output/a").exists());
+}

@@ -275,6 +275,13 @@ impl DestinationDirectory {
         Ok(())
     }
 
+    /// Returns the value that binds a [`SyncTag`] to the entry `name`.
+    pub fn compute_entry_digest(&self, name: &OsStr) -> u32 {
+        let file_id = self.get_grid_directory().map(Directory::get_file_id);
+        let digest = super::file::compute_digest(&(file_id, name.as_bytes()));
+        u32::from_le_bytes(*digest.first_chunk().expect("a digest has 12 bytes"))
+    }
+
     /// Returns the history of the file `name`, whose current state is `description`.
     pub async fn fetch_history(&self, name: &OsStr, description: &Description) -> Result<History> {
         let (file, status) = match (&description.version, &self.location) {
@@ -287,8 +294,8 @@ impl DestinationDirectory {
         let Some(tag) = SyncTag::from_metadata(&status.metadata) else {
             return Ok(History::Unrecorded);
         };
-        // Naming a version, a rename and a fence make versions that change nothing.
-        let tagged_status = match tag.get_version(status) {
+        // Naming a version and a fence make versions that change nothing.
+        let tagged_status = match tag.get_version(status, self.compute_entry_digest(name)) {
             version if version == status.version => return Ok(History::Unmodified(tag.source)),
             version
                 if status.version.0 - version.0 >= truckee_format::HISTORY_LENGTH

@@ -191,6 +191,16 @@ impl Synchronizer {
         Ok(build_precondition(Some(existing), state.as_ref().map(|state| &state.0)))
     }
 
+    /// Replaces `pair.existing` with a copy of `source`.
+    pub(super) async fn copy_open_file(
+        &self,
+        parent: &DestinationDirectory,
+        pair: &Pair,
+        source: &OpenFile,
+    ) -> Result<()> {
+        Attempt { synchronizer: self, parent, pair }.write_new_file(source, None).await
+    }
+
     /// Returns the change, or `None` if the copy was up to date.
     pub(super) async fn sync_file(
         &self,
@@ -216,6 +226,10 @@ impl Synchronizer {
 }
 
 impl Attempt<'_> {
+    fn build_tag(&self, version: Version, source: SourceFingerprint) -> SyncTag {
+        SyncTag::new(version, self.parent.compute_entry_digest(&self.pair.name), source)
+    }
+
     fn build_properties(&self, source: &Description) -> Properties {
         let properties = Properties::from_source(source, self.parent.is_local);
         let path = self.parent.path.join(&self.pair.name);
@@ -282,7 +296,7 @@ impl Attempt<'_> {
                 if !is_changed && history == History::Unmodified(fingerprint) => {}
             (Location::Grid(directory), NodeVersion::Grid(file, view)) => {
                 let base = view.get_status().version;
-                let tag = SyncTag::new(Version(base.0 + 1), fingerprint);
+                let tag = self.build_tag(Version(base.0 + 1), fingerprint);
                 let edit = properties.build_edit(Some(existing), tag, false).if_version(base);
                 synchronizer.report.steps.record_step();
                 match directory.get_directories().commit_edit(file, edit).await {
@@ -385,6 +399,9 @@ impl Attempt<'_> {
             return Box::pin(self.sync_properties(new, old, history)).await;
         }
         ensure!(!is_protected, ChangedDestination::default());
+        if let Some(owner @ Node::Grid(..)) = &pair.existing {
+            Box::pin(synchronizer.detach_extra_links(owner, existing)).await?;
+        }
         match (&parent.location, &old.version) {
             _ if synchronizer.options.dry_run
                 || !is_reusable
@@ -394,7 +411,7 @@ impl Attempt<'_> {
             }
             (Location::Grid(directory), NodeVersion::Grid(file, view)) => {
                 let base = view.get_status().version;
-                let tag = SyncTag::new(Version(base.0 + 1), compute_fingerprint(new));
+                let tag = self.build_tag(Version(base.0 + 1), compute_fingerprint(new));
                 let settings = self.build_properties(new).build_edit(Some(old), tag, true);
                 let settings = settings.if_version(base).retain_parent(Retention::Always);
                 let edit = synchronizer
@@ -456,7 +473,7 @@ impl Attempt<'_> {
             description.size,
             custom_encoding,
         )?;
-        let tag = SyncTag::new(Version(1), compute_fingerprint(description));
+        let tag = self.build_tag(Version(1), compute_fingerprint(description));
         let settings = self.build_properties(description).build_edit(None, tag, false);
         let slot =
             (directory, pair.name.as_bytes(), build_precondition(pair.existing.as_ref(), existing));

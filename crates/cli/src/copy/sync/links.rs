@@ -3,7 +3,7 @@
 //! Of the names that one file has in the source, only its *primary* name gets a copy. The others become
 //! links to that copy after the walk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
@@ -16,7 +16,8 @@ use tokio::sync::OnceCell;
 use truckee_client::FileId;
 use truckee_directory::{Directory, NewEntry, Precondition, SourceFingerprint};
 
-use super::destination::{DestinationDirectory, Location};
+use super::destination::{DestinationDirectory, History, Location};
+use super::local_records::LocalRecords;
 use super::report::Action;
 use super::{Pair, Synchronizer};
 use crate::copy::node::{Description, GridOrigin};
@@ -104,7 +105,7 @@ async fn find_grid_node(root: &Directory, path: &Path) -> Result<Node> {
 }
 
 /// Returns the node at `path` below `root`.
-async fn find_node(root: &Node, path: &Path) -> Result<Node> {
+pub(super) async fn find_node(root: &Node, path: &Path) -> Result<Node> {
     match root {
         _ if path.as_os_str().is_empty() => Ok(root.clone()),
         Node::Local(root, _) => {
@@ -114,6 +115,27 @@ async fn find_node(root: &Node, path: &Path) -> Result<Node> {
             find_grid_node(&directories.open_root(&origin.get_capability()?).await?, path).await
         }
     }
+}
+
+/// Renews the records of the local files at `paths`, whose new links have changed their change times.
+fn record_linked_files(paths: impl Iterator<Item = PathBuf>) -> Result<()> {
+    let mut directories = BTreeMap::<_, Vec<_>>::new();
+    for path in paths {
+        if let (Some(parent), Some(name), Ok(metadata)) =
+            (path.parent(), path.file_name(), path.symlink_metadata())
+        {
+            directories.entry(parent.to_owned()).or_default().push((name.to_owned(), metadata));
+        }
+    }
+    for (directory, files) in directories {
+        let mut records = LocalRecords::open(&directory, false)?;
+        for (name, metadata) in files {
+            if let History::Unmodified(source) = records.get_history(&name, &metadata) {
+                records.record_file(&name, &metadata, source, false)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 fn is_read_only_link(node: &Node) -> bool {
@@ -220,6 +242,14 @@ impl Synchronizer {
             }
         };
         let directories = std::mem::take(&mut *self.links.deferred_directories.lock());
-        self.engine.walk.visit_directories(directories, finish_directory).await
+        let links = directories.iter().flat_map(|directory| &directory.links);
+        let primary_paths = BTreeSet::from_iter(links.map(|(_, primary)| primary.clone()));
+        self.engine.walk.visit_directories(directories, finish_directory).await?;
+        match &self.destination_root.location {
+            Location::Local(root) if !self.options.dry_run => {
+                record_linked_files(primary_paths.iter().map(|path| root.path.join(path)))
+            }
+            _ => Ok(()),
+        }
     }
 }

@@ -3,6 +3,7 @@
 //! This file walks both trees. `journal/tree-sync.md` has the design.
 
 mod destination;
+mod extra_links;
 mod file;
 mod level_cache;
 mod links;
@@ -66,6 +67,7 @@ struct Synchronizer {
     destination_root: Arc<DestinationDirectory>,
     level_cache: LevelCache,
     links: Links,
+    destination_links: extra_links::DestinationLinks,
     report: Report,
 }
 
@@ -123,6 +125,7 @@ pub async fn sync_tree(
         destination_root: root.into(),
         level_cache: LevelCache::default(),
         links: Links::default(),
+        destination_links: Default::default(),
         report,
     });
     let root = &synchronizer.destination_root;

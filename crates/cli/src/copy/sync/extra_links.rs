@@ -1,0 +1,83 @@
+//! Keeps the contents of the links in a grid's destination that the source lacks.
+//!
+//! A file on a grid is updated in place, which would also change what those links show.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use truckee_client::FileId;
+use truckee_directory::Error;
+
+use super::links::find_node;
+use super::report::Action;
+use super::{Pair, Synchronizer};
+use crate::copy::open_file::OpenFile;
+use crate::copy::{Ancestors, Node, Walk};
+use crate::exit::{find_cause, ignore_deleted};
+
+type LinkPaths = BTreeMap<Option<FileId>, Vec<PathBuf>>;
+/// The links below the destination, by their file. The first update in place causes their scan.
+pub type DestinationLinks = OnceCell<LinkPaths>;
+
+async fn find_link_paths(root: Node) -> Result<LinkPaths> {
+    let paths = Mutex::new(LinkPaths::new());
+    let visit_entry = |path: &Path, node: Result<&Node>| {
+        if let Some(link) = ignore_deleted(node)?.filter(|node| node.is_link()) {
+            paths.lock().entry(link.get_file_id()).or_default().push(path.into());
+        }
+        Ok(())
+    };
+    Walk::default().scan_tree(&root, Path::new(""), &Ancestors::default(), &visit_entry).await?;
+    Ok(paths.into_inner())
+}
+
+fn is_missing_entry(error: &anyhow::Error) -> bool {
+    let kind = find_cause(error).map(io::Error::kind);
+    matches!(kind, Some(ErrorKind::NotFound | ErrorKind::NotADirectory))
+        || matches!(find_cause(error), Some(Error::NotFound(_) | Error::NotDirectory))
+}
+
+impl Synchronizer {
+    /// Replaces each such link to `owner`, which is open as `contents`, with a copy.
+    pub(super) async fn detach_extra_links(&self, owner: &Node, contents: &OpenFile) -> Result<()> {
+        if self.options.delete || !self.source_root.is_directory() {
+            return Ok(());
+        }
+        let scan_destination = async || {
+            let root = self.destination_root.to_node()?.context("the destination is missing")?;
+            // A walk is not `Send`, unlike the task of a file.
+            let runtime = tokio::runtime::Handle::current();
+            tokio::task::spawn_blocking(move || runtime.block_on(find_link_paths(root))).await?
+        };
+        let links = self.destination_links.get_or_try_init(scan_destination).await?;
+        for path in links.get(&owner.get_file_id()).map_or(&[][..], Vec::as_slice) {
+            match find_node(&self.source_root, path).await {
+                Err(error) if is_missing_entry(&error) => {
+                    self.detach_link(path, owner, contents).await?
+                }
+                result => _ = result?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn detach_link(&self, path: &Path, owner: &Node, contents: &OpenFile) -> Result<()> {
+        let mut parent = self.destination_root.clone();
+        for name in path {
+            let Some(child) = parent.find_child(name).await? else { break };
+            if child.is_link() && child.get_file_id() == owner.get_file_id() {
+                let pair = Pair { name: name.into(), source: owner.clone(), existing: Some(child) };
+                self.copy_open_file(&parent, &pair, contents).await?;
+                return self.report_action(path, Action::Update);
+            } else if child.is_link() || !child.is_directory() {
+                break;
+            }
+            parent = parent.open_child(name, Some(&child), None).await?.into();
+        }
+        Ok(())
+    }
+}
