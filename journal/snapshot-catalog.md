@@ -41,3 +41,8 @@ A first version put the serial in the `Welcome` frame. Those 8 bytes shifted the
 
 [One snapshot in 16 s](../docs/snapshots.md#cost) raised the p99 of writes by 18%, and doubled their p99.9. Each of the 64 files has one first write, which is 2% of that run's
 writes, and so lies above the p99. At one snapshot an hour they would be 0.01%. No run of an hour was made, and none separates those writes from the copy-on-write of later ones.
+
+## What the simulations detect
+
+A reader that takes a transaction's outcome from the live decision record shows half a rename. With that mutation, 8 of 150 seeds of the file system simulation found a file with
+two owners or none. The 18 seeds of its test found none, so the directory tests pause a rename at each millisecond, and fail on it.
