@@ -49,3 +49,17 @@ Bytes that a new mount process received for a 32 MiB file, from `mount/disk_cach
 | 113.9% | 112.7% | 0.13% | 0.28% | 0.24% |
 
 One test seemed to show a warm cache missing. It was counting the hedged replies of the previous read.
+
+The following are from a development build on a machine with a load average of 60 to 140, so they need repeating on an idle one.
+
+| One mount at 800 operations a second, 5 s | Cache off | Cache on |
+|---|---|---|
+| Studio mix, CPU in us, six pairs | 807 to 1,020 | 787 to 1,017; within 4% in each pair |
+| Its read p50 in ms, three pairs with the cache second | 5.1, 6.0, 7.0 | 6.5, 7.8, 10.5 |
+| The same in three quieter pairs, with the cache first | 1.07, 0.94, 1.12 | 1.20, 0.98, 1.14 |
+| Only reads, uniform offsets, CPU in us | 754, 644, 620 | 804, 680, 720 |
+
+The mix's median was higher with the cache in all six pairs. The cause is not known. Each file uses the cache until its fourth version, which weighs on so short a run.
+
+A warm `dd` of 400 MiB ran at 410 to 640 MB/s with `--pin` or read leases, far below a local file in the page cache. Copies and zeroing took 34% of the
+mount's CPU, hashing 18%, decoding 6% and decryption 6%. Separate arrays for the k records would save one copy.

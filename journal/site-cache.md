@@ -38,3 +38,14 @@ for one range at a time, avoids the cache only if they win, and waits up to 10 s
 
 The first real run had 200 `get` commands read 32 MiB, and the servers sent 3.5 times the file, although the simulation showed 1.14. The simulated
 clients had all asked for the status first. `get` does not, and its first round carried 256 KiB. A client with site caches now leaves that range to them too.
+
+`scripts/benchmark-caches`, with two cold site caches and 12 servers on one machine, counts the record bytes that the servers send:
+
+| Clients | File | Multiple of its size |
+|---|---|---|
+| 200 `get` commands, 50 at once | 32 MiB | 1.15 |
+| 200 pinned mounts, 50 at once | 32 MiB | 1.15 |
+| 1,000 `get` commands, 200 at once | 8 MiB | 2.28 |
+
+That is 1.1 copies plus 7 to 10 kB for each client, probably the pages of the small directory, which no cache holds. In the simulation, 1,000 simultaneous clients
+also cost 8 kB each for their rounds. So 1,000 clients stay under twice the size for a file of over 20 MiB (computed).
