@@ -697,11 +697,11 @@ mod tests {
         for grant_count in [0, 16, 17, 18, MAX_FILE_LEASES as u64] {
             let (mut table, mut leases) = (LeaseTable::default(), Vec::new());
             for index in 1..=grant_count {
-                let client_id = ClientId(index * 997 % 4099);
+                let client_id = ClientId(index * 997 % 8209);
                 let claim = Arc::new(LeaseClaim { client_id, ..template.clone() });
                 let caller = LeaseCaller { key: claim.credential.key, is_writer: index % 500 == 0 };
                 let (fence_version, time) =
-                    (Version(index * 31 % 4099), Duration::from_millis(index));
+                    (Version(index * 31 % 8209), Duration::from_millis(index));
                 table.acquire_lease(file_id, caller, (&claim, fence_version), time).unwrap();
                 leases.push(RecordedLease {
                     claim: RecordedLease::normalize_claim(&claim),
