@@ -36,5 +36,8 @@ The price is the age of the answer. A share that a running server lacks shows on
 A manager's credential is now verified once for each roster, which halves the signatures of a move. The slots, the start rate and a target's three small copies limited the rate before CPU did, so tiny shares take a part of each.
 Applying that to every queue broke `--repair-window`, since all files started before the first had paced the next, and made rebalancing overshoot with 203 moves. It now needs a backlog of 256 files.
 
+On 12 local servers and a loaded machine, single runs gave 128 moves a second before (3,000 files), and 416 (70,000) and 607 (24,000) afterwards. The servers' CPU time for a move fell from 27 to 13 ms.
+The target of 2,000 is missed.
+
 Each file still has its own Paxos round and handover: 81 of the remaining requests are members asking each other, each with two placements in both directions. A profile of a server shows about a quarter in signatures, and much of the rest
 in copying and decoding placements. The next steps are one signature for a batch of decisions, and a handover that compares digests. Both change the protocol, and neither was tried.

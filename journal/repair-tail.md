@@ -88,4 +88,4 @@ Every target ran at the pacer's floor of 7 MiB/s with its loop 17% busy, because
 | The rebuild thread has a nice value of 10 | On one core it made the loop wait for 8% of the time. `SCHED_IDLE` could starve an urgent copy | |
 | The rate falls from 36 to 7 MiB/s as small requests are delayed, by the rule that paces bulk writes | The floor was also the ceiling | A target sees only its own clients. Sources slow it only through the fetch's duration, and a server that starts during a repair has no usual latency to compare with |
 
-In the simulator a busy catch-up now runs at over 30 MiB/s instead of 7.
+In the simulator a busy catch-up now runs at over 30 MiB/s instead of 7. Neither that rate nor the effect of these changes on edit p99 has been measured on real processes.
