@@ -291,6 +291,17 @@ impl OpenFile {
         }
     }
 
+    /// Returns whether a rewrite separates `pass` from the cached pages of its inode. `sendfile` would copy
+    /// its extents from those, with no request.
+    fn has_rewritten_pages(&self, pass: &Pass) -> bool {
+        let pages = self.session.inspect_state(|state| state.find_page_view(self.node.number));
+        pages.is_some_and(|pages| {
+            (pass.is_superseded || !self.session.is_current(pages.get_status()))
+                && pages.get_status().content_id != pass.view.get_status().content_id
+                && get_rewrite_time(&pages) != get_rewrite_time(&pass.view)
+        })
+    }
+
     fn begin_pass(view: &VersionView, epoch: Epoch) -> Pass {
         Pass {
             view: view.clone(),
@@ -431,6 +442,9 @@ impl OpenFile {
                     }
                 }
             };
+        if !pass.has_data && self.has_rewritten_pages(&pass) {
+            return Err(Errno::ESTALE.into());
+        }
         pass.epoch = epoch;
         if pass.is_superseded {
             result = match pass.get_own_version()? {

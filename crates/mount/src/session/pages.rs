@@ -121,6 +121,14 @@ impl State {
         }
     }
 
+    /// Returns the pinned version of the pages of `inode`.
+    pub(crate) fn find_page_view(&self, inode: INodeNo) -> Option<VersionView> {
+        match self.pages.get(&inode)?.pinned_reader.as_ref()?.get_source() {
+            ReadSource::Pinned(pin) => Some(pin.to_view()),
+            ReadSource::Latest(_) => None,
+        }
+    }
+
     fn is_changing(&self) -> bool {
         self.exclusive_lease.is_some() || !self.queue.is_empty()
     }

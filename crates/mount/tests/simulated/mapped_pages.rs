@@ -1,7 +1,7 @@
 //! Cached pages beside writes, locks and saves of other descriptors.
 
 use bytes::Bytes;
-use fuser::{Errno, OpenFlags, WriteFlags};
+use fuser::{Errno, OpenFlags, Whence, WriteFlags};
 use libc::{O_APPEND, O_RDONLY, O_RDWR, O_WRONLY};
 
 use crate::page_cache::{SECOND, TwoMounts, run_with_page_cache};
@@ -145,6 +145,22 @@ fn first_fstat_after_an_open_fails_beside_a_stalled_copy_of_cached_pages() {
             assert_eq!(copied.read_pages(1, 4096).await.unwrap(), "ld");
         });
     }
+}
+
+#[test]
+fn extents_of_a_rewrite_are_not_listed_beside_older_pages() {
+    run_with_page_cache(async |mounts| {
+        let [copier, other] = [1, 2].map(|pid| Process::new(&mounts.local, pid));
+        let copied = copier.open_file("file", O_RDONLY).await.unwrap();
+        let cached = other.open_file("file", O_RDONLY).await.unwrap();
+        read_page(other, &cached).await;
+        mounts.write_remotely("file", 1, "x").await;
+        assert_eq!(cached.seek_extent(0, Whence::Data).await, Ok(0));
+        Process::new(&mounts.remote, 3).write_file("file", "longer").await.unwrap();
+        assert_eq!(copied.seek_extent(0, Whence::Hole).await, Err(Errno::ESTALE));
+        let reopened = copier.open_file("file", O_RDONLY).await.unwrap();
+        assert_eq!(reopened.seek_extent(0, Whence::Hole).await, Ok(6));
+    });
 }
 
 #[test]
