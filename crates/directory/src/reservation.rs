@@ -15,8 +15,9 @@ use crate::creation::{PendingFile, build_creation_key};
 use crate::tree::{Tree, TreeResult};
 use crate::{Directory, Error, Result};
 
-/// A creation within this time of the previous one continues a series. An older spare is freed.
-const MAX_SERIES_INTERVAL: Duration = Duration::from_secs(2);
+/// A creation within this time of the previous one continues a series. An older spare is freed, before
+/// other clients get cache leases that this change would recall.
+const MAX_SERIES_INTERVAL: Duration = Duration::from_millis(500);
 /// The creation of a series that first records a spare. An unused spare costs one more change.
 const MIN_SERIES_LENGTH: usize = 3;
 

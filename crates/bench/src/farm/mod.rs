@@ -124,6 +124,7 @@ pub async fn run_farm(
     let reads_assets = options.loads.iter().any(|load| load.kind == LoadKind::Assets);
     let asset_count = if reads_assets { options.asset_count.get() } else { 0 };
     tree::fill_tree(root, options, asset_count).await.context("cannot prepare the files")?;
+    root.get_directories().get_client().flush_requests().await;
     // Servers grant no cache lease on a file that has changed within a term.
     tokio::time::sleep(truckee_protocol::CACHE_LEASE_TERM).await;
     let mut loads = run_nodes(workers, root.get_capability(), Arc::new(options.clone())).await?;
