@@ -1,0 +1,43 @@
+# Many writers of one directory
+
+## The problem
+
+One mount created 164 files a second in a directory, 100 mounts 12, and 300 mounts 9, with waits of 36 s and 2,000 requests for each file. Every writer raced for the next version, and each loser
+preempted the winner's ballot just to learn that it had lost. A farm needs 300 creations a second, and 100 frames published by rename from 500 clients at 2 ms.
+
+## Floors
+
+A creation was two changes of the directory, and a frame three. A round to ten servers takes about 3.5 ms at a 2 ms round trip. Only the last design was built; the others are computed.
+
+| Design | Limit at 2 ms | Why not |
+|---|---|---|
+| Turns, as lease waiters take | A turn is a notice, a promise, 2 or 3 levels of pages, a proposal and a release: 5 or 6 rounds, so about 50 changes or 17 frames a second | A sixth of the target |
+| Split by name hash, with turns in each part | 50 changes a second for each part | A rename between parts is a transaction of 8 rounds and 6 changes, so it needs 16 parts or more. Listings, `rmdir` and snapshots would span files |
+| A committer runs the waiters' operations | 64 changes for each one or two rounds: 9,000 a second | Every operation and transaction step needs a wire form, and a second implementation of its errors |
+| A committer applies the waiters' read and write sets | The same | Chosen. Each waiter must read its own pages, which a mount's lookup has just done |
+
+Every change already was a function of a tree, and every key passes through `find_leaf`. Recording the keys there made creations, renames, trash and intents forwardable without touching them.
+[The manual](../docs/directory-internals.md#many-writers) has the steps. No quorum or lease rule changed, so the model did not either.
+
+## Exactly once through untrusted relays
+
+- A committer can die between its commit and its answer, so the outcome must be in the directory. Receipts are keyed by version, which adds one page to a commit. Keyed by id they would add one for each change.
+- **Rejections need receipts too.** Otherwise a server replays a rejected "create f" after `f` has been removed again, and a change that was reported as failed is applied.
+- "You are elected" may be a lie from a server that has also forwarded the message. So an elected writer commits its own sealed request through the receipts, never its original batch.
+- The server replies at once, and answers come as notices. A held reply would count as the server's latency, and move reads away from it.
+
+## What failed
+
+| Attempt | Result | Change |
+|---|---|---|
+| A server elects the first submitter | That is the first *loser*. A writer at 100 ms was elected and lost every race to a near one, which never learned of it. The existing starvation test failed | Elect the recent proposer |
+| Losers of the first race keep asking for a ballot | A simulated frame took 113 requests with 10 writers and 294 with 100, all starting at once | A conditional edit gives up once its base is replaced. With the row above, under 200 |
+
+## Costs
+
+- A forwarded change takes about seven round trips instead of one. A writer alone is unaffected.
+- In an outage, a submitted change is indeterminate, where one that had no promise yet was refused.
+- A directory keeps the receipts of up to 4,096 busy versions, 17 bytes for each and 9 for each change, until it is busy again.
+- A change that reads a range of names still races, and waits 2 s for a turn. No routine creation or rename does.
+- A busy directory grants no cache lease, so a creation through a mount still makes 52 `read_head` requests of its 143. Linux asks for the directory's attributes at each permission check.
+- A server that elects every writer makes those who use it race until they have lost twice and move on.
