@@ -121,7 +121,7 @@ fn a_paused_move_and_a_rename_through_another_root_have_one_winner() {
     run_simulation(async {
         let fixture = Fixture::start(0).await;
         let (network, mut outcomes) = (fixture.grid.get_network(), BTreeSet::new());
-        for delay_ms in (0..90).step_by(2) {
+        for delay_ms in (0..180).step_by(2) {
             let project = create_directory(&fixture.root, &delay_ms.to_string()).await;
             let (source, destination) =
                 (create_directory(&project, "a").await, create_directory(&project, "b").await);
