@@ -33,6 +33,11 @@ Every change already was a function of a tree, and every key passes through `fin
 | A server elects the first submitter | That is the first *loser*. A writer at 100 ms was elected and lost every race to a near one, which never learned of it. The existing starvation test failed | Elect the recent proposer |
 | Losers of the first race keep asking for a ballot | A simulated frame took 113 requests with 10 writers and 294 with 100, all starting at once | A conditional edit gives up once its base is replaced. With the row above, under 200 |
 
+## Results
+
+The [manual](../docs/directory-internals.md#cost) has the rates on an idle machine. On a busy one, this change by itself took 100 library clients from 14 files a second and 2,047 requests each to 407 and 77.
+[Spare files](file-creation.md) then made that 62 requests. Those are single runs. With 300 mounts, the longest wait is 2.4 to 3.7 s; the likely cause is the first race, before any election.
+
 ## Costs
 
 - A forwarded change takes about seven round trips instead of one. A writer alone is unaffected.

@@ -43,3 +43,5 @@ Nothing leaked. Linux keeps an inode until memory is short, and each kept its fi
 | `FUSE_NOTIFY_PRUNE` above 16,384 inodes | Chosen. It skips inodes in use, but needs Linux 6.18 |
 
 Cost: a lookup of an evicted file locates it again, in one more round trip.
+
+A mount had 357, 413 and 454 MiB after 22,400, 69,300 and 128,500 creations, against 652 MiB after 50,000 before. The remaining growth fits the table of save bases, which is full at 131,072 files. A million were not run.
