@@ -9,5 +9,4 @@ A writer waits for such a lease to expire only if its last promise round lacked 
 
 **Fix.** None has been tried. The writer could remember that a lease on at most f servers blocked an earlier round.
 
-**Test.** The expected failure `write_outlasts_a_lease_on_one_server_beside_a_liar`. The first seed's schedule has changed, so it runs seed 500927:
-ten racks, one leased share and two liars.
+**Test.** None reaches it now. Seed 500927 does on commit 669c0e1: ten racks, one leased share and two liars. Its schedule has changed since, and 2,700 other seeds did not fail.
