@@ -57,7 +57,7 @@ struct HoldState {
 }
 
 struct State {
-    clock: GridClock,
+    clock: Arc<GridClock>,
     client: Client,
     options: DirectoryOptions,
     allocator: Allocator,
@@ -95,7 +95,7 @@ impl Directories {
     pub fn with_clock(client: Client, options: DirectoryOptions, clock: Clock) -> Self {
         let (allocator, holds) = Default::default();
         Self(Arc::new(State {
-            clock: GridClock::new(client.get_pool().clone(), clock),
+            clock: GridClock::new(client.get_pool().clone(), clock).into(),
             client,
             options,
             allocator,
@@ -226,7 +226,10 @@ impl Directories {
         // A read capability with the right identifier and a wrong key must not get the cached key.
         let shared = match cache.get_value(&key) {
             Some(shared) if shared.store.file.get_capability() == capability => shared,
-            _ => cache.insert_value(key, SharedDirectory::new(file, &self.0.client)),
+            _ => cache.insert_value(
+                key,
+                SharedDirectory::new(file, &self.0.client, self.0.clock.clone()),
+            ),
         };
         Directory {
             directories: self.clone(),

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
-use truckee_client::{Capability, Client, File, FileId, Version};
+use truckee_client::{Capability, Client, File, FileId, GridClock, Version};
 use truckee_format::Entropy;
 
 use crate::entry::{KeySpace, Sealer, StoredEntry};
@@ -41,12 +41,12 @@ pub(crate) struct SharedDirectory {
 }
 
 impl SharedDirectory {
-    pub(crate) fn new(file: File, client: &Client) -> Arc<Self> {
+    pub(crate) fn new(file: File, client: &Client, clock: Arc<GridClock>) -> Arc<Self> {
         let write_key = file.get_capability().get_write_key();
         let sealer = write_key.map(|key| Sealer::new(key, client.get_entropy().clone()));
         let (location, scheduled_purge_ms, scheduled_reclamation_ms, schedule_file) =
             Default::default();
-        let store = PageStore::new(file, client);
+        let store = PageStore::new(file, client, clock);
         Arc::new(Self {
             store,
             sealer,

@@ -27,6 +27,9 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(300);
 /// an outage is still reported within 10 s.
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A paused committer or a replay must not apply a dead client's request after its locks have expired.
+const REQUEST_LIFETIME: Duration = Duration::from_secs(4);
+
 /// The result of an attempt to decide a request.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) enum Answer {
@@ -95,21 +98,26 @@ impl PageStore {
     /// Decides `request` in this client's next version.
     async fn commit_request(self: &Arc<Self>, request: Arc<ChangeRequest>) -> Result<Answer> {
         let kind = ChangeKind::Submitted { key_count: request.change_set.count_keys() };
-        match self.queue_change(move |tree| tree.decide_request(&request), kind).await {
+        let clock = self.clock.clone();
+        match self
+            .queue_change(move |tree| tree.decide_request(&request, clock.extrapolate_time()), kind)
+            .await
+        {
             Ok(verdict) => Ok(Answer::Decided(verdict, self.get_newest_version())),
             Err(Error::Contended { .. }) => Ok(Answer::Conflict),
             Err(error) => Err(error),
         }
     }
 
-    /// Returns `None` if the request is too large to relay.
+    /// Returns `None` if the request is too large to relay, or the grid's time is unknown.
     pub(super) fn seal_request(
         &self,
         base_version: Version,
         change_set: ChangeSet,
     ) -> Option<SealedRequest> {
         let id = RequestId::from_le_bytes(self.entropy.generate_bytes());
-        let request = Arc::new(ChangeRequest { id, base_version, change_set });
+        let deadline_ms = (self.clock.extrapolate_time()? + REQUEST_LIFETIME).as_millis();
+        let request = Arc::new(ChangeRequest { id, base_version, deadline_ms, change_set });
         let message = self.relay_sealer.as_ref()?.seal_value(&Message::Request(request.clone()));
         (message.len() <= MAX_RELAYED_BYTES).then_some(SealedRequest { request, message })
     }

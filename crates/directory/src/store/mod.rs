@@ -17,7 +17,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use truckee_client::relay::NoticeSubscription;
-use truckee_client::{Client, Error as ClientError, File, Version, VersionView};
+use truckee_client::{Client, Error as ClientError, File, GridClock, Version, VersionView};
 use truckee_format::{Entropy, ReadKey};
 
 use self::commit::Queue;
@@ -87,6 +87,7 @@ fn get_page_offset(index: PageIndex) -> u64 {
 pub(crate) struct PageStore {
     pub(crate) file: File,
     entropy: Entropy,
+    clock: Arc<GridClock>,
     snapshot: Mutex<Option<Arc<Snapshot>>>,
     /// Whether the last read found a newer version than the cached one.
     was_cache_stale: AtomicBool,
@@ -98,7 +99,7 @@ pub(crate) struct PageStore {
 }
 
 impl PageStore {
-    pub(crate) fn new(file: File, client: &Client) -> Arc<Self> {
+    pub(crate) fn new(file: File, client: &Client, clock: Arc<GridClock>) -> Arc<Self> {
         let (snapshot, was_cache_stale, queue, relay) = Default::default();
         let (write_key, entropy) = (file.get_capability().get_write_key(), client.get_entropy());
         let relay_key =
@@ -106,6 +107,7 @@ impl PageStore {
         Arc::new_cyclic(|store| Self {
             file: file.to_uncached(),
             entropy: entropy.clone(),
+            clock,
             snapshot,
             was_cache_stale,
             queue,

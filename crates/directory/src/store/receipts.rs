@@ -2,6 +2,8 @@
 //!
 //! The version that applies or rejects a change set also stores its *receipt*.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_client::Version;
 use truckee_format::encode_to_vec;
@@ -25,6 +27,8 @@ pub(super) struct ChangeRequest {
     pub(super) id: RequestId,
     /// A version that existed before the first submission.
     pub(super) base_version: Version,
+    /// The grid time after which the request is rejected.
+    pub(super) deadline_ms: u128,
     pub(super) change_set: ChangeSet,
 }
 
@@ -32,7 +36,7 @@ pub(super) struct ChangeRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) enum Verdict {
     Applied,
-    /// A record that it had read has changed. It is never applied.
+    /// A record that it had read has changed, or its deadline has passed. It is never applied.
     Rejected,
     /// No later version applies it, but an earlier one may have.
     Expired,
@@ -69,11 +73,17 @@ impl Tree<'_> {
     }
 
     /// Returns the verdict of `request`, after applying or rejecting it if it has none.
-    pub(super) fn decide_request(&mut self, request: &ChangeRequest) -> TreeResult<Verdict> {
+    pub(super) fn decide_request(
+        &mut self,
+        request: &ChangeRequest,
+        grid_time: Option<Duration>,
+    ) -> TreeResult<Verdict> {
         if let Some(verdict) = self.find_verdict(request)? {
             return Ok(verdict);
         }
-        let verdict = if self.apply_change_set(&request.change_set)? {
+        let verdict = if grid_time.is_some_and(|time| time.as_millis() <= request.deadline_ms)
+            && self.apply_change_set(&request.change_set)?
+        {
             Verdict::Applied
         } else {
             Verdict::Rejected
@@ -124,12 +134,17 @@ mod tests {
             let mut tree = self.get_tree().with_access_log();
             change(&mut tree).unwrap();
             let change_set = tree.take_change_set().unwrap().unwrap();
-            ChangeRequest { id: self.next_id, base_version: self.version, change_set }
+            ChangeRequest {
+                id: self.next_id,
+                base_version: self.version,
+                deadline_ms: 0,
+                change_set,
+            }
         }
 
         fn commit_request(&mut self, request: &ChangeRequest) -> Verdict {
             let mut tree = self.get_tree();
-            let verdict = tree.decide_request(request).unwrap();
+            let verdict = tree.decide_request(request, Some(Duration::ZERO)).unwrap();
             let Tree { changed_pages, page_count, .. } = tree;
             self.pages.extend(changed_pages);
             (self.page_count, self.version) = (page_count, self.version.get_next());
@@ -157,7 +172,7 @@ mod tests {
                 let (mut tree, is_expired) =
                     (stored.get_tree(), stored.version.0 > RECEIPT_VERSION_COUNT);
                 let expected = if is_expired { Verdict::Expired } else { verdict };
-                assert_eq!(tree.decide_request(request).unwrap(), expected);
+                assert_eq!(tree.decide_request(request, Some(Duration::ZERO)).unwrap(), expected);
                 assert!(tree.changed_pages.is_empty());
             }
             stored.apply_change(|tree| tree.put_value(OTHER_KEY, vec![]));

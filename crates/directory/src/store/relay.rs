@@ -16,6 +16,8 @@ use super::receipts::RequestId;
 
 /// A committer renews its term this often.
 const ANNOUNCEMENT_INTERVAL: Duration = COMMITTER_TERM.checked_div(4).unwrap();
+/// A committer without changes of its own for this long lets its term end, because it may be a distant one.
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(10);
 /// Servers keep the pages of a replaced version for longer than this.
 const MAX_SNAPSHOT_AGE: Duration = Duration::from_millis(500);
 
@@ -32,6 +34,7 @@ struct State {
     /// Whether this client has had changes of two clients since its last announcement.
     has_several_writers: bool,
     announcement_time: Option<Instant>,
+    own_change_time: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -64,6 +67,9 @@ impl RelayState {
     /// Records a change from `submitter`, or from this client.
     pub(super) fn record_writer(&self, submitter: Option<RelayAddress>) {
         let mut state = self.0.lock();
+        if submitter.is_none() {
+            state.own_change_time = Some(Instant::now());
+        }
         state.has_several_writers |=
             std::mem::replace(&mut state.last_submitter, submitter) != submitter;
     }
@@ -74,6 +80,7 @@ impl RelayState {
         let mut state = self.0.lock();
         state.other_committer_time = None;
         if state.announcement_time.is_none_or(|time| time.elapsed() >= ANNOUNCEMENT_INTERVAL)
+            && state.own_change_time.is_some_and(|time| time.elapsed() < MAX_IDLE_DURATION)
             && std::mem::take(&mut state.has_several_writers)
         {
             state.announcement_time = Some(Instant::now());

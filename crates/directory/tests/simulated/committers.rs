@@ -317,3 +317,43 @@ fn changes_that_cannot_be_forwarded_whole_finish_beside_a_busy_committer() {
         assert_eq!(list_names(root).await.iter().filter(|name| name.len() > 1).count(), 201);
     });
 }
+
+#[test]
+fn delayed_request_of_a_dead_client_is_not_applied() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let writers = connect_writers(&fixture, 4).await;
+        let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+        let (key, delayed) = (client.key.get_public_key(), Arc::new(Mutex::new(None)));
+        let (stored, delivery_time) = (delayed.clone(), Instant::now() + Duration::from_secs(7));
+        intercept_relays(&fixture, fixture.grid.list_servers(), move |caller, request, handle| {
+            if caller.key == key {
+                *stored.lock() = Some(request.clone());
+                return Some(Reply::Submitted { is_committer: false });
+            }
+            if matches!(request, RelayRequest::Submit(_)) && Instant::now() > delivery_time {
+                stored.lock().clone().into_iter().for_each(handle);
+            }
+            None
+        });
+        let run_load = || {
+            let toggles = (0..)
+                .zip(&writers)
+                .map(|(index, (_, root))| toggle_link(root, format!("{index}"), 40));
+            join_all(toggles)
+        };
+        client.process.spawn_task(async move {
+            sleep(Duration::from_millis(500)).await;
+            Box::pin(toggle_link(&root, "late".into(), 1)).await;
+        });
+        let kill_client = async {
+            sleep(Duration::from_millis(700)).await;
+            client.process.kill_process();
+        };
+        tokio::join!(run_load(), kill_client);
+        tokio::time::sleep_until(delivery_time).await;
+        run_load().await;
+        assert!(delayed.lock().is_some());
+        assert_eq!(list_names(&fixture.root).await, [""; 0]);
+    });
+}
