@@ -1,8 +1,7 @@
 //! Runs loads and stores on blocking threads, so that a slow or failed disk costs only bounded time.
 
-use std::io::{self, Read};
+use std::io;
 use std::num::NonZero;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -19,16 +18,12 @@ use truckee_protocol::ProvenRange;
 use crate::partial_range::Additions;
 use crate::records::{compute_slot_bytes, has_sampled_slot, read_runs, write_run};
 use crate::space::{MIN_EXTENT_BYTES, SpaceLimit};
-use crate::sparse_file::{SparseFile, open_cache_file};
+use crate::sparse_file::SparseFile;
 use crate::tree::{BranchReader, write_branches};
 use crate::{PartialRange, RangeId};
 
-/// The size of a cache directory for which none was ever given.
-pub const DEFAULT_DISK_CACHE_BYTES: u64 = 10 << 30;
-
 /// The subdirectory with all files. Another layout gets another name.
 const LAYOUT_NAME: &str = "ranges-1";
-const SIZE_FILE_NAME: &str = "size";
 const TREE_ARRAY: &str = "tree";
 const RECORD_ARRAY: &str = "records";
 
@@ -95,22 +90,12 @@ pub struct DiskCache {
 }
 
 impl DiskCache {
-    /// Opens or creates the cache in `directory`. Without `capacity_bytes`, it keeps its last size.
+    /// Opens or creates the cache in `directory`. Without `capacity_bytes`, it follows the last size
+    /// that any process has given.
     pub fn open(directory: &Path, capacity_bytes: Option<u64>) -> io::Result<Arc<Self>> {
         let directory = std::path::absolute(directory)?.join(LAYOUT_NAME);
-        let (size_file, mut text) =
-            (open_cache_file(&directory.join(SIZE_FILE_NAME), true)?, String::new());
-        // A full disk or a damaged file must not prevent the start.
-        let _ = match capacity_bytes {
-            Some(byte_count) => size_file.write_at(format!("{byte_count:20}\n").as_bytes(), 0),
-            None => size_file.take(20).read_to_string(&mut text),
-        };
-        let capacity_bytes = capacity_bytes.or(text.trim().parse().ok());
         Ok(Arc::new(Self {
-            space: SpaceLimit::new(
-                directory.clone(),
-                capacity_bytes.unwrap_or(DEFAULT_DISK_CACHE_BYTES),
-            ),
+            space: SpaceLimit::open(directory.clone(), capacity_bytes)?,
             directory,
             loads: DiskQueue::new(MAX_CONCURRENT_LOADS),
             stores: DiskQueue::new(MAX_CONCURRENT_STORES),
@@ -122,7 +107,7 @@ impl DiskCache {
 
     /// Returns the size limit.
     pub fn get_capacity_bytes(&self) -> u64 {
-        self.space.capacity_bytes
+        self.space.get_capacity_bytes()
     }
 
     /// Returns the disk space that data can take before the cache evicts a part of it. It blocks.

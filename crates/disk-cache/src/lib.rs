@@ -11,6 +11,7 @@ mod space;
 mod sparse_file;
 mod tree;
 
-pub use cache::{DEFAULT_DISK_CACHE_BYTES, DiskCache};
+pub use cache::DiskCache;
 pub use partial_range::PartialRange;
 pub use range_id::RangeId;
+pub use space::DEFAULT_DISK_CACHE_BYTES;

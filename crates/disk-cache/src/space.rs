@@ -4,14 +4,19 @@
 //! would pass the limit, the process measures the extents, and deletes the least recently used.
 
 use std::fs;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
 use crate::sparse_file::{EXTENT_EXTENSION, open_cache_file};
 
+/// The size of a cache directory for which none was ever given.
+pub const DEFAULT_DISK_CACHE_BYTES: u64 = 10 << 30;
+
+const SIZE_FILE_NAME: &str = "size";
 const USAGE_FILE_NAME: &str = "usage";
 /// The cache leaves a tenth of its file system free, up to this much.
 const MAX_FREE_RESERVE_BYTES: u64 = 10 << 30;
@@ -32,13 +37,42 @@ struct Reservations {
 
 pub(crate) struct SpaceLimit {
     directory: PathBuf,
-    pub(crate) capacity_bytes: u64,
+    capacity_bytes: AtomicU64,
+    /// Whether this process was given no size, so that the size file decides.
+    follows_size_file: bool,
     reservations: Mutex<Reservations>,
 }
 
 impl SpaceLimit {
-    pub(crate) fn new(directory: PathBuf, capacity_bytes: u64) -> Self {
-        Self { directory, capacity_bytes, reservations: Mutex::default() }
+    pub(crate) fn open(directory: PathBuf, capacity_bytes: Option<u64>) -> io::Result<Self> {
+        let size_file = open_cache_file(&directory.join(SIZE_FILE_NAME), true)?;
+        if let Some(byte_count) = capacity_bytes {
+            // A full disk must not prevent the start.
+            let _ = size_file.write_at(format!("{byte_count:20}\n").as_bytes(), 0);
+        }
+        let limit = Self {
+            directory,
+            capacity_bytes: capacity_bytes.unwrap_or(DEFAULT_DISK_CACHE_BYTES).into(),
+            follows_size_file: capacity_bytes.is_none(),
+            reservations: Mutex::default(),
+        };
+        limit.reload_capacity();
+        Ok(limit)
+    }
+
+    /// A damaged size file changes nothing.
+    fn reload_capacity(&self) {
+        if self.follows_size_file
+            && let Ok(file) = open_cache_file(&self.directory.join(SIZE_FILE_NAME), false)
+            && let Ok(text) = io::read_to_string(file.take(20))
+            && let Ok(byte_count) = text.trim().parse()
+        {
+            self.capacity_bytes.store(byte_count, Ordering::Relaxed);
+        }
+    }
+
+    pub(crate) fn get_capacity_bytes(&self) -> u64 {
+        self.capacity_bytes.load(Ordering::Relaxed)
     }
 
     /// Frees space for `byte_count` bytes, and calls `write`.
@@ -49,7 +83,7 @@ impl SpaceLimit {
     ) -> io::Result<()> {
         let mut reservations = self.reservations.lock();
         if reservations.unused_bytes < byte_count || !reservations.has_measured {
-            let batch_bytes = byte_count + MAX_BATCH_BYTES.min(self.capacity_bytes / 64);
+            let batch_bytes = byte_count + MAX_BATCH_BYTES.min(self.get_capacity_bytes() / 64);
             self.reserve_batch(&mut reservations, batch_bytes)?;
         }
         reservations.unused_bytes -= byte_count;
@@ -63,6 +97,7 @@ impl SpaceLimit {
     fn reserve_batch(&self, reservations: &mut Reservations, batch_bytes: u64) -> io::Result<()> {
         let usage_file = open_cache_file(&self.directory.join(USAGE_FILE_NAME), true)?;
         usage_file.lock()?;
+        self.reload_capacity();
         // The count is followed by its complement, so that damage causes a measurement.
         let mut words = [[0; 8]; 2];
         usage_file.read_at(words.as_flattened_mut(), 0)?;
@@ -95,7 +130,7 @@ impl SpaceLimit {
             [status.f_blocks, status.f_bavail].map(|count| count.saturating_mul(status.f_frsize));
         let reserve_bytes = MAX_FREE_RESERVE_BYTES.min(total_bytes / 10);
         let usable_bytes = used_bytes.saturating_add(free_bytes).saturating_sub(reserve_bytes);
-        Ok(self.capacity_bytes.min(usable_bytes))
+        Ok(self.get_capacity_bytes().min(usable_bytes))
     }
 
     /// Returns the extents, the least recently used first, with their sizes.
@@ -136,5 +171,19 @@ impl SpaceLimit {
             }
         }
         Ok(used_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_process_without_a_size_follows_a_later_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let [fixed, following, _later] = [Some(1 << 20), None, Some(8 << 20)]
+            .map(|size| SpaceLimit::open(directory.path().into(), size).unwrap());
+        assert!(fixed.run_write(2 << 20, || Ok(())).is_err());
+        following.run_write(2 << 20, || Ok(())).unwrap();
     }
 }
