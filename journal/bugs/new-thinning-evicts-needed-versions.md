@@ -23,7 +23,7 @@ A second tester found these, each in 3 of 3 runs. The first three had one cause:
 
 | Symptom | Fix |
 |---|---|
-| Three killed saves evict the last complete version if each writes and syncs the whole file twice | An entry is `may_be_partial` if the descriptor that wrote it also replaced it. The newest whole replacement without that flag is protected |
+| Three killed saves evict the last complete version if each writes and syncs the whole file twice | An entry is `may_be_partial` if the descriptor that wrote it was still open. A first rule, that the same descriptor replaced it, missed a program that opens the file twice. The newest whole replacement without that flag is protected |
 | Beside three protected versions of colleagues, one save with two whole replacements evicts the version from before it | The same |
 | Four interrupted SMB copies that set the size first evict it. No mount sees a kill | Each root has `written_size`. A version whose end was never written gets the same flag |
 | `slow-filter < .versions/f/V > f` evicts V while it is being read | A client protects the version that it opened last, while it is open |

@@ -65,7 +65,6 @@ pub(super) struct Attempt {
     base_time: SystemTime,
     pattern: WritePattern,
     retention: ParentRetention,
-    /// Whether `base` was written through one of the batch's descriptors.
     continues_save: bool,
     /// Whether the commit requires the contents of `base`.
     pub(super) is_conditional: bool,
@@ -108,7 +107,7 @@ impl Attempt {
             base_time: state.base_time,
             pattern,
             retention: batch.retention,
-            continues_save: batch.writers.keys().any(|it| state.find_current_save(*it).is_some()),
+            continues_save: state.continues_save(batch),
             protection: state
                 .find_protection(&batch.pids)
                 .filter(|_| batch.kind != BatchKind::Attributes),

@@ -60,6 +60,14 @@ impl State {
         }
     }
 
+    /// Returns whether the base was written through a descriptor of `batch`, or one that is still open.
+    pub(super) fn continues_save(&self, batch: &Batch) -> bool {
+        self.descriptors.iter().any(|(handle, descriptor)| {
+            (batch.writers.contains_key(handle) || !descriptor.is_closed_by_opener)
+                && self.find_current_save(*handle).is_some()
+        })
+    }
+
     /// Returns the last save through `handle`, if the file still has those contents.
     pub(super) fn find_current_save(&self, handle: FileHandle) -> Option<WriteReceipt> {
         let saved = self.descriptors.get(&handle)?.saved_version?;

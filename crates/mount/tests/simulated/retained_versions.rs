@@ -114,6 +114,28 @@ fn killed_saves_that_write_everything_twice_never_evict_the_last_complete_versio
     });
 }
 
+#[test]
+fn killed_saves_through_two_descriptors_never_evict_the_last_complete_version() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        for contents in ["1", "2", "3", "complete"] {
+            Process::new(&volume, SURVIVOR_PID).write_file("f", contents).await.unwrap();
+        }
+        for pid in 1..8 {
+            let (saver, mut files) = (Process::new(&volume, pid), Vec::new());
+            for pass in 1..=2 {
+                let file = saver.open_file("f", O_WRONLY | O_TRUNC | O_SYNC).await.unwrap();
+                file.write_bytes(0, &format!("pass {pass} of {pid}")).await.unwrap();
+                files.push(file);
+            }
+            for file in files {
+                file.close_file().await.unwrap();
+            }
+        }
+        assert!(read_versions(mounts, "f").await.contains(&"complete".into()));
+    });
+}
+
 /// A file server closes the descriptor normally after its client has disconnected.
 #[test]
 fn interrupted_saves_that_set_the_size_first_never_evict_the_last_complete_version() {
