@@ -29,6 +29,7 @@ mod server;
 mod share_host;
 mod snapshots;
 mod space_refusals;
+mod state_lock;
 
 pub use error::ServerError;
 pub use expected_store::confirm_replaced_disk;

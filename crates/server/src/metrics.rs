@@ -126,6 +126,7 @@ impl Server {
     #[rustfmt::skip]
     fn read_samples(&self) -> Vec<Sample> {
         use MetricType::{Counter, Gauge};
+        let _guard = self.state_lock.acquire_guard();
         let (usage, requests, repairs) =
             (self.store.get_usage(), &self.request_metrics, &self.repair_metrics);
         let health = self.get_health();

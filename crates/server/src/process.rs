@@ -1,16 +1,18 @@
 //! Runs a server on a real disk and a TLS listener.
 
+use std::num::NonZero;
 use std::sync::Arc;
+use std::thread::available_parallelism;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use tokio::runtime::{Builder, Handle};
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio::runtime::Handle;
+use tokio_util::sync::DropGuard;
 use truckee_config::ServerConfig;
 use truckee_format::Entropy;
 use truckee_metrics::serve_metrics;
 use truckee_store::FileSystemDisk;
-use truckee_transport::TlsListener;
+use truckee_transport::{TlsListener, start_runtime_thread};
 
 use crate::cache_budget::run_cache_sizing;
 use crate::expected_store::{StoreCheck, check_store, finish_first_start, record_store};
@@ -20,21 +22,20 @@ use crate::{Server, ServerError, ServerOptions};
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 /// On a saturated core, the rebuild thread gets a tenth of the time of the event loop.
 const REBUILD_NICE_INCREMENT: i32 = 10;
+/// More would only wait for the state lock.
+const MAX_EVENT_LOOP_COUNT: usize = 4;
 
 /// Starts the runtime that receives, verifies and rebuilds the records of copies, so that requests do
 /// not wait for that work. Its thread ends when the guard is dropped.
 fn start_rebuild_thread() -> std::io::Result<(Handle, DropGuard)> {
-    let (runtime, token) =
-        (Builder::new_current_thread().enable_all().build()?, CancellationToken::new());
-    let (handle, stop) = (runtime.handle().clone(), token.clone().cancelled_owned());
-    std::thread::Builder::new().name("rebuild".into()).spawn(move || {
+    let (handle, guard) = start_runtime_thread("rebuild")?;
+    handle.spawn(async {
         // Linux keeps a nice value for each thread.
         if let Err(error) = rustix::process::nice(REBUILD_NICE_INCREMENT) {
             tracing::warn!(%error, "cannot lower the priority of the rebuild thread");
         }
-        runtime.block_on(stop)
-    })?;
-    Ok((handle, token.drop_guard()))
+    });
+    Ok((handle, guard))
 }
 
 /// Serves until `shutdown` completes or the store fails. It listens only once the store is open.
@@ -85,6 +86,9 @@ pub async fn run_server(
         .map_err(|cause| ServerError::Listen { address, cause })?;
     let server_name = pool.get_roster().get_server_name(&server.id);
     tracing::info!(server = server_name, %address, share_count = server.get_status().share_count, "the server is listening");
+    let event_loops = listener.get_event_loops();
+    let max_loop_count = available_parallelism().map_or(1, NonZero::get).min(MAX_EVENT_LOOP_COUNT);
+    let loop_scaling = tokio::spawn(async move { event_loops.run_scaling(max_loop_count).await });
     let listener = tokio::spawn(listener.serve(pool.get_roster_cell(), server.get_handler()));
     let store = server.store.clone();
     let cache_sizing =
@@ -107,6 +111,7 @@ pub async fn run_server(
     }
     background.abort();
     cache_sizing.abort();
+    loop_scaling.abort();
     metrics_task.inspect(|task| task.abort());
     result
 }

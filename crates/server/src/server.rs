@@ -38,6 +38,7 @@ use crate::rollback::{
 use crate::scheduler::Scheduler;
 use crate::share_host::read_control;
 use crate::snapshots::Snapshots;
+use crate::state_lock::{LockingHandler, StateLock};
 use crate::{ServerError, ServerOptions};
 
 /// How long after it has lacked room a server can count as nearly full.
@@ -48,8 +49,7 @@ const MAX_IDLE_SHARES: usize = 2048;
 /// The shares that may wait for a repair task.
 const MAX_QUEUED_REPAIRS: usize = 1024;
 
-/// One storage server. Run it on a current-thread runtime: a request then crosses no thread, and the
-/// replacement of a share is atomic.
+/// One storage server. Run it on a current-thread runtime: a request then crosses no thread.
 pub struct Server {
     pub(crate) id: ServerId,
     pub(crate) key: Arc<SigningKey>,
@@ -62,6 +62,7 @@ pub struct Server {
     pub(crate) blocked_files: BlockedFiles,
     pub(crate) audit_schedule: AuditSchedule,
     pub(crate) suspected_forks: SuspectedForks,
+    pub(crate) state_lock: StateLock,
     pub(crate) store: Store,
     pub(crate) pool: Pool,
     pub(crate) entropy: Entropy,
@@ -169,6 +170,7 @@ impl Server {
             request_queues: RequestQueues::new(),
             delay_budget: DelayBudget::default(),
             uploads: Uploads::default(),
+            state_lock: StateLock::default(),
             repair_queue,
             published_statuses: PublishedStatuses::default(),
             digests: Digests::default(),
@@ -181,7 +183,7 @@ impl Server {
 
     /// Returns the handler that answers this server's connections.
     pub fn get_handler(self: &Arc<Self>) -> Arc<dyn Handler> {
-        Arc::new(RequestHandler(self.clone()))
+        Arc::new(LockingHandler(RequestHandler(self.clone())))
     }
 
     /// Runs all background work. Call it once. It returns only if the store has failed, and
@@ -198,6 +200,7 @@ impl Server {
         let mut parts: FuturesUnordered<_> =
             [self.store.run().boxed(), requests.boxed(), polls.boxed(), background.boxed()]
                 .into_iter()
+                .map(|part| self.state_lock.run_locked(part))
                 .collect();
         parts.next().await.expect("there are three futures").into()
     }

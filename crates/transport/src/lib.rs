@@ -28,5 +28,5 @@ pub use serve::{
     ADMIN_CREDENTIAL_NAME, Admission, Caller, CallerLevels, Handler, NoticeSender, Outcome,
     RequestPermit, ServeBudget, serve_link,
 };
-pub use tls::{TlsListener, TlsNetwork};
+pub use tls::{EventLoops, TlsListener, TlsNetwork, start_runtime_thread};
 pub use wire::Rejection;

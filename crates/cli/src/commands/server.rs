@@ -30,7 +30,6 @@ impl Arguments {
             });
             return Ok(());
         }
-        // Replacing a share is atomic only on one thread.
         run_future(Threading::Single, async {
             let signal = listen_for_shutdown()?;
             Ok(truckee_server::run_server(config, async { _ = signal.await }).await?)

@@ -61,7 +61,8 @@ impl Server {
                     let response = read.complete_reply(&server, reply).await;
                     server.build_durable_outcome(response, position)
                 });
-                match (&mut outcome).now_or_never() {
+                let is_polled_here = !self.state_lock.accept_read_handoff();
+                match is_polled_here.then(|| (&mut outcome).now_or_never()).flatten() {
                     Some(outcome) => outcome,
                     None => Outcome::Pending(outcome.then(wait_for_response).boxed()),
                 }

@@ -41,7 +41,10 @@ impl PendingRead {
     /// Adds the result to `reply`. If the reply's data is optional, a failure only omits it.
     pub(super) async fn complete_reply(self, server: &Server, mut reply: Reply) -> Response {
         let Self { hosted, name, view, subject } = self;
-        let convert_error = |error| hosted.lock(server).handle_view_error(name, error);
+        let convert_error = |error| {
+            let _guard = server.state_lock.acquire_guard();
+            hosted.lock(server).handle_view_error(name, error)
+        };
         match subject {
             ReadSubject::Range(range, version, omissions) => {
                 let view = if omissions.skips_server_cache { view.skip_cache() } else { view };
@@ -76,6 +79,7 @@ impl PendingRead {
             }
             ReadSubject::Damage(range) => {
                 let nodes = Box::pin(view.find_damage(range)).await.map_err(convert_error)?;
+                let _guard = server.state_lock.acquire_guard();
                 match name {
                     View::Retained(version) => {
                         hosted.lock(server).report_retained_damage(version, nodes)

@@ -1,6 +1,7 @@
 //! Links over TLS 1.3 and TCP.
 
 mod addresses;
+mod event_loops;
 mod handshake;
 mod identity;
 mod randomness;
@@ -27,6 +28,7 @@ use truckee_protocol::ServerEntry;
 
 use crate::{Handler, Link, Network, RosterCell, ServeBudget, serve_link};
 use addresses::{AddressCache, connect_any_address};
+pub use event_loops::{EventLoops, start_runtime_thread};
 use handshake::{accept_link, connect_link};
 use identity::{create_client_config, create_server_config};
 
@@ -73,6 +75,7 @@ pub struct TlsListener {
     local_address: SocketAddr,
     config: Arc<ServerConfig>,
     budget: ServeBudget,
+    event_loops: Arc<EventLoops>,
 }
 
 impl TlsListener {
@@ -84,6 +87,7 @@ impl TlsListener {
         Ok(Self {
             listener,
             local_address,
+            event_loops: EventLoops::new().into(),
             config: create_server_config(&key),
             budget: ServeBudget::default(),
         })
@@ -97,6 +101,11 @@ impl TlsListener {
     /// Returns the bound address.
     pub fn local_address(&self) -> SocketAddr {
         self.local_address
+    }
+
+    /// Returns the loops that serve the connections. There is one until the caller adds more.
+    pub fn get_event_loops(&self) -> Arc<EventLoops> {
+        self.event_loops.clone()
     }
 
     /// Serves connections and never returns. Dropping the future closes all of them.
@@ -132,7 +141,7 @@ impl TlsListener {
                 Box::pin(timeout(HANDSHAKE_TIMEOUT, accept_link(self.config.clone(), stream)));
             let (roster, handler, budget) = (roster.clone(), handler.clone(), budget.clone());
             let adapt_link = adapt_link.clone();
-            connections.spawn(async move {
+            let connection = Box::pin(async move {
                 let accepted = handshake.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
                 drop(permit);
                 match accepted {
@@ -140,6 +149,7 @@ impl TlsListener {
                     Err(error) => tracing::debug!(%address, %error, "TLS handshake failed"),
                 }
             });
+            connections.spawn(self.event_loops.clone().run_connection(connection));
         }
     }
 }

@@ -9,6 +9,7 @@ use tokio::io::AsyncWrite;
 use tokio::net::TcpStream;
 use tokio_util::io::poll_read_buf;
 
+use super::event_loops::MovableStream;
 use super::record::{MAX_CONTENT_BYTES, OVERHEAD_BYTES, measure_record};
 use crate::buffers::{acquire_buffer, release_buffer};
 
@@ -17,7 +18,7 @@ const BUFFER_RECORD_COUNT: usize = 7;
 pub(super) const BUFFER_BYTES: usize = BUFFER_RECORD_COUNT * (MAX_CONTENT_BYTES + OVERHEAD_BYTES);
 
 pub(super) struct RecordSocket {
-    pub(super) stream: TcpStream,
+    pub(super) stream: MovableStream,
     pub(super) input: Vec<u8>,
     /// The offset in `input` of the next record.
     input_offset: usize,
@@ -30,7 +31,7 @@ impl RecordSocket {
     pub(super) fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         Ok(Self {
-            stream,
+            stream: MovableStream::new(stream),
             input: Vec::new(),
             input_offset: 0,
             output: Vec::new(),
@@ -62,9 +63,10 @@ impl RecordSocket {
     }
 
     fn poll_fill(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
-        ready!(self.stream.poll_read_ready(context))?;
+        let stream = self.stream.get_stream()?;
+        ready!(stream.poll_read_ready(context))?;
         acquire_buffer(&mut self.input, BUFFER_BYTES);
-        poll_read_buf(Pin::new(&mut self.stream), context, &mut self.input)
+        poll_read_buf(Pin::new(stream), context, &mut self.input)
     }
 
     /// Returns the buffer to which records are appended for `poll_send`.
@@ -76,7 +78,7 @@ impl RecordSocket {
     /// Sends all of the output.
     pub(super) fn poll_send(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         while let unsent @ [_, ..] = &self.output[self.output_offset..] {
-            match ready!(Pin::new(&mut self.stream).poll_write(context, unsent))? {
+            match ready!(Pin::new(self.stream.get_stream()?).poll_write(context, unsent))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 byte_count => self.output_offset += byte_count,
             }

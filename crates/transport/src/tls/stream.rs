@@ -128,6 +128,6 @@ impl AsyncWrite for TlsStream {
             sealer.seal_close_notify(self.socket.get_output());
         }
         ready!(self.socket.poll_send(context))?;
-        Pin::new(&mut self.socket.stream).poll_shutdown(context)
+        Pin::new(self.socket.stream.get_stream()?).poll_shutdown(context)
     }
 }

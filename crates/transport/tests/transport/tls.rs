@@ -1,9 +1,12 @@
 //! Real TLS connections on the loopback interface.
 
+use std::collections::{BTreeSet, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
@@ -98,4 +101,51 @@ async fn listener_on_all_interfaces_is_reached_by_host_name_and_by_ipv4() {
         assert!(pool.get_roster_cell().offer_roster(roster).unwrap());
         assert_eq!(pool.probe(get_server_id()).await, Ok(Ok(Reply::Done)));
     }
+}
+
+#[tokio::test]
+async fn connections_move_between_event_loops_in_the_middle_of_transfers() {
+    const POOL_COUNT: usize = 6;
+    let listener = TlsListener::bind("127.0.0.1:0", create_key(SERVER)).await.unwrap();
+    let (address, event_loops) = (listener.local_address(), listener.get_event_loops());
+    let thread_ids = Arc::new(Mutex::new(HashSet::new()));
+    let handler_thread_ids = thread_ids.clone();
+    let handler = RecordingHandler::new(move |request| {
+        handler_thread_ids.lock().insert(std::thread::current().id());
+        echo_request(request)
+    });
+    let link_count = Arc::new(Mutex::new(0));
+    let shared_count = link_count.clone();
+    let count_link = move |link| {
+        *shared_count.lock() += 1;
+        link
+    };
+    let task = tokio::spawn(listener.serve_adapted(
+        create_roster_cell(address),
+        handler.clone(),
+        count_link,
+    ));
+    let pools = [(); POOL_COUNT].map(|()| create_pool(address, CLIENT));
+    let send_requests = |size| {
+        pools
+            .each_ref()
+            .map(|pool| pool.send(get_server_id(), Lane::Bulk, create_upload(size), None))
+    };
+    for loop_count in [1, 3, 2, 3, 1, 2] {
+        let call_count = handler.count_calls();
+        let transfers = [7, 3 << 20].map(|size| (size, send_requests(size)));
+        while handler.count_calls() == call_count {
+            tokio::task::yield_now().await;
+        }
+        event_loops.set_loop_count(loop_count).unwrap();
+        for (size, responses) in transfers {
+            assert!(join_all(responses).await == vec![Ok(create_range_reply(size)); POOL_COUNT]);
+        }
+        thread_ids.lock().clear();
+        join_all(send_requests(1)).await;
+        assert_eq!(thread_ids.lock().len(), loop_count);
+    }
+    assert_eq!(*link_count.lock(), POOL_COUNT);
+    task.abort();
+    while join_all(send_requests(1)).await.iter().any(Result::is_ok) {}
 }
