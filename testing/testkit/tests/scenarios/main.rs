@@ -34,6 +34,7 @@ mod lease_waiters;
 mod leases;
 mod liars;
 mod log_damage;
+mod many_readers;
 mod member_wait;
 mod old_disks;
 mod old_outcomes;
