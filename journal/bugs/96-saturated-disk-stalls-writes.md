@@ -14,7 +14,10 @@
 
 Pacing each `pwrite` by the mount's free buffer was rejected: in an outage, small writes would trickle on for ever instead of failing.
 
-**Result.** With real processes, 20 I/Os a second and a log of only 16 MiB, the slowest write takes 12.8 s. It comes at the start, where full-size batches fill that log
+**Result.** With real processes, 50 I/Os a second and the default log, the slowest write of 150 s takes 2.3 s instead of 14.9, in one run each. They made 22,092 and 20,355 writes.
+With 20 I/Os a second and a log of only 16 MiB, the slowest write takes 12.8 s. It comes at the start, where full-size batches fill that log
 before the mount has seen a slow commit. After 40 s the writer advances in every interval, at about the disk's rate.
 
-**Test.** `saturated_disks_slow_scattered_overwrites_without_a_stall` in the mount's simulation.
+**Test.** `saturated_disks_slow_scattered_overwrites_without_a_stall` in the mount's simulation. Its slowest write takes 1.65 s, and 17.1 s without the mount's limit.
+
+**Cost.** That test's burst of 20,495 writes takes 672 s instead of 212. Full-size batches pass the limit on runs, so more of them wait in the log, where edits of its small file merge.

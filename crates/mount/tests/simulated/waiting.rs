@@ -59,7 +59,7 @@ fn saturated_disks_slow_scattered_overwrites_without_a_stall() {
             fixture.grid.get_disk(server).set_write_interval(Duration::from_millis(50));
         }
         let (start_time, mut max_latency) = (Instant::now(), Duration::ZERO);
-        for step in 0..3 * BLOCK_COUNT {
+        for step in 0..5 * BLOCK_COUNT {
             let (offset, call_time) = (step * 1237 % BLOCK_COUNT * 8192, Instant::now());
             file.write_bytes(offset, vec![2 + (step / BLOCK_COUNT) as u8; 4096]).await.unwrap();
             max_latency = max_latency.max(call_time.elapsed());
@@ -72,7 +72,7 @@ fn saturated_disks_slow_scattered_overwrites_without_a_stall() {
         let observer = fixture.start_volume().await;
         let file = Descriptor::open_file(&observer, "image", O_RDWR).await;
         for index in (0..BLOCK_COUNT).step_by(101) {
-            assert_eq!(file.read_bytes(index * 8192 + 4095, 2).await[..], [4, 1]);
+            assert_eq!(file.read_bytes(index * 8192 + 4095, 2).await[..], [6, 1]);
         }
     });
 }

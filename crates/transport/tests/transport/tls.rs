@@ -1,6 +1,6 @@
 //! Real TLS connections on the loopback interface.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
