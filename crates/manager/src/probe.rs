@@ -53,16 +53,19 @@ impl Manager {
     }
 
     pub(crate) async fn run_probes(&self, is_announced: bool) -> Infallible {
-        let mut previous = self.describe_grid();
+        let mut previous = (self.describe_grid(), self.list_boot_ids());
+        let mut is_publishing = false;
         loop {
             sleep(self.options.get_probe_interval()).await;
             self.probe_grid(is_announced).await;
-            let current = self.describe_grid();
+            let current = (self.describe_grid(), self.list_boot_ids());
             if current != previous {
                 self.request_scans();
             }
             previous = current;
-            if is_announced && self.is_large_grid() {
+            // An outage can take the grid below `large_grid_shares` while relays hold a status.
+            is_publishing |= is_announced && self.is_large_grid();
+            if is_publishing {
                 self.publish_status();
             }
         }
@@ -141,6 +144,9 @@ impl Manager {
             let (server, is_up) =
                 (self.pool.get_roster().get_server_name(&server), !record.is_up());
             tracing::info!(server, is_up, "a server's reachability changed");
+        }
+        if let Some(health) = &health {
+            record.record_boot_id(health.boot_id);
         }
         record.record_probe(status);
         let had_problem = record.health.describe_problem().is_some();

@@ -43,6 +43,11 @@ impl Manager {
         GridState::new(roster.serial, roster.servers.iter().map(|it| state.servers.get_health(it)))
     }
 
+    pub(crate) fn list_boot_ids(&self) -> Vec<Option<u128>> {
+        let (servers, state) = (self.list_up_servers(&self.pool.get_roster()), self.state.lock());
+        servers.iter().map(|it| state.servers.get_record(it).boot_id).collect()
+    }
+
     fn has_current_scan(&self, roster: &VerifiedRoster, status: &GridStatus) -> bool {
         let state = self.state.lock();
         state.select_scan(roster).is_some_and(|(scan, _)| {
@@ -64,6 +69,7 @@ impl Manager {
         let status = PublishedStatus {
             manager: self.credential.clone(),
             is_outdated: status.is_outdated,
+            boot_ids: self.list_boot_ids(),
             json,
         };
         let request = Request::PublishStatus(Arc::new(self.key.sign_record(status)));
@@ -82,11 +88,21 @@ impl Manager {
         let get_status =
             |reply| if let Some(Reply::PublishedStatus(status)) = reply { status } else { None };
         let statuses: Vec<_> = replies.await.into_iter().filter_map(get_status).collect();
-        let status = statuses.iter().find(|status| {
-            statuses.iter().filter(|other| other == status).count() > MAX_COLLUDING_SERVERS
+        let (status, _) = statuses.iter().find(|(status, _)| {
+            statuses.iter().filter(|(other, _)| other == status).count() > MAX_COLLUDING_SERVERS
                 && roster.is_valid_status(status)
         })?;
-        serde_json::from_str(&status.json).ok()
+        let copies = statuses.iter().filter(|(other, _)| other == status);
+        let mut ages: Vec<_> = copies.map(|(_, age_seconds)| *age_seconds).collect();
+        ages.sort_unstable();
+        let mut grid_status: GridStatus = serde_json::from_str(&status.json).ok()?;
+        if let Some(age_seconds) = &mut grid_status.scan_age_seconds {
+            *age_seconds += ages[ages.len() / 2] as f64;
+        }
+        if status.boot_ids != self.list_boot_ids() {
+            grid_status.mark_outdated();
+        }
+        Some(grid_status)
     }
 
     /// Like [`Self::survey_grid`], but on a large grid it takes the counts from a running manager.

@@ -38,6 +38,8 @@ pub struct HealthReport {
     pub unrecoverable_version: Option<(FileId, Version)>,
     /// Whether a client has sent a small read or edit in the last seconds.
     pub has_clients: bool,
+    /// Changes with each restart or detected rollback.
+    pub boot_id: u128,
 }
 
 impl HealthReport {

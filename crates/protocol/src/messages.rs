@@ -459,7 +459,8 @@ pub enum Reply {
         caller_position: Option<Arc<SignedPosition>>,
     },
     /// The status of the running manager with the lowest key, among the current ones if there are any.
-    PublishedStatus(Option<Arc<crate::SignedStatus>>),
+    /// It comes with the seconds since the server received it.
+    PublishedStatus(Option<(Arc<crate::SignedStatus>, u64)>),
 }
 
 /// The hashes that turn a parent's tree root into that of its child.

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{Signable, Signed};
 
+use crate::roster::MAX_ROSTER_SERVERS;
 use crate::{SignedCredential, VerifiedRoster};
 
 /// The longest [`PublishedStatus::json`].
@@ -15,6 +16,8 @@ pub struct PublishedStatus {
     pub manager: SignedCredential,
     /// Whether the manager has yet to scan the grid in its current state. Servers prefer one that has.
     pub is_outdated: bool,
+    /// The [`crate::HealthReport::boot_id`] of each server that is up, in the roster's order.
+    pub boot_ids: Vec<Option<u128>>,
     /// The summary, which servers do not interpret.
     pub json: String,
 }
@@ -30,6 +33,7 @@ impl VerifiedRoster {
     /// Returns whether an authorized manager signed `status`, and it is within the size limit.
     pub fn is_valid_status(&self, status: &SignedStatus) -> bool {
         status.json.len() <= MAX_STATUS_BYTES
+            && status.boot_ids.len() <= MAX_ROSTER_SERVERS
             && self.check_manager_signature(&status.manager, status).is_ok()
     }
 }

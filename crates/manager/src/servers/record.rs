@@ -36,6 +36,8 @@ pub(crate) struct ServerRecord {
     pub(crate) has_failed_listing: bool,
     down_since: Option<Instant>,
     pub(crate) last_probe_failure: Option<Instant>,
+    /// The last one that it has reported.
+    pub(crate) boot_id: Option<u128>,
     next_padded_probe_time: Option<Instant>,
     /// The disk space of the shares that placements assign to it. It does not rest on its own word.
     pub(crate) assigned_bytes: u64,
@@ -84,6 +86,13 @@ impl ServerRecord {
             (self.status, self.down_since) = (status, None);
         } else {
             self.down_since.get_or_insert_with(Instant::now);
+            self.last_probe_failure = Some(Instant::now());
+        }
+    }
+
+    /// Counts a change of `boot_id` between two successful probes as a failed probe.
+    pub(crate) fn record_boot_id(&mut self, boot_id: u128) {
+        if self.boot_id.replace(boot_id).is_some_and(|old| old != boot_id) && self.is_up() {
             self.last_probe_failure = Some(Instant::now());
         }
     }

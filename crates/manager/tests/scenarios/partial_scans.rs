@@ -141,6 +141,68 @@ fn status_is_unknown_after_an_outage_that_no_scan_has_covered() {
 }
 
 #[test]
+fn status_covers_an_outage_that_takes_the_grid_below_large_grid_shares() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let _files = ModeledFile::create_many(&grid, FILE_COUNT, 100).await;
+        let options =
+            ManagerOptions { large_grid_shares: 9 * FILE_COUNT as u64, ..Default::default() };
+        let _manager = SimulatedManager::start_with_options(&grid, options.clone());
+        let fetch_status =
+            async || SimulatedManager::create(&grid, options.clone()).fetch_grid_status().await;
+        sleep(Duration::from_secs(21)).await;
+        assert!(fetch_status().await.can_lose_two_racks);
+        (0..2).for_each(|server| grid.kill_server(server));
+        let _degraded_file = ModeledFile::create(&grid, 100).await;
+        sleep(Duration::from_secs(10)).await;
+        grid.start_stopped_servers();
+        sleep(Duration::from_secs(1)).await;
+        let status = fetch_status().await;
+        assert!(status.servers.iter().all(|it| it.health == truckee_manager::ServerHealth::Up));
+        assert!(!status.can_lose_two_racks, "{}", status.describe_answer());
+    });
+}
+
+#[test]
+fn scan_age_includes_the_time_since_publication() {
+    run_simulation(async {
+        let (grid, _files, manager) = start_managed_grid().await;
+        manager.client.process.kill_process();
+        sleep(Duration::from_secs(1)).await;
+        let first_age = fetch_status(&grid).await.scan_age_seconds.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        let increase = fetch_status(&grid).await.scan_age_seconds.unwrap() - first_age;
+        assert!((9.0..12.0).contains(&increase), "scan_age_seconds increased by {increase}");
+    });
+}
+
+#[test]
+fn status_covers_a_restart_that_no_probe_has_detected() {
+    for is_manager_killed in [true, false] {
+        run_simulation(async {
+            let grid = start_grid(10, 10, 0);
+            let _files = ModeledFile::create_many(&grid, FILE_COUNT, 100).await;
+            let options = ManagerOptions { large_grid_shares: 0, ..Default::default() };
+            let manager = SimulatedManager::start_with_options(&grid, options);
+            sleep(Duration::from_secs(21)).await;
+            assert!(fetch_status(&grid).await.can_lose_two_racks);
+            if is_manager_killed {
+                manager.client.process.kill_process();
+            }
+            (0..2).for_each(|server| grid.kill_server(server));
+            let _degraded_file = ModeledFile::create(&grid, 100).await;
+            grid.start_stopped_servers();
+            for _ in 0..10 {
+                sleep(Duration::from_secs(1)).await;
+                let status = fetch_status(&grid).await;
+                assert!(!status.can_lose_two_racks || survey_grid(&grid).await.can_lose_two_racks);
+            }
+            assert_eq!(fetch_status(&grid).await.is_outdated, is_manager_killed);
+        });
+    }
+}
+
+#[test]
 fn long_backlog_of_small_files_is_repaired() {
     run_simulation(async {
         let grid = start_grid(12, 12, 0);

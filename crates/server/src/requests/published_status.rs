@@ -40,7 +40,7 @@ impl Server {
 
     pub(super) fn get_published_status(&self) -> Reply {
         let entries = self.published_statuses.lock_unexpired();
-        let statuses = entries.values().map(|(_, status)| status);
-        Reply::PublishedStatus(statuses.min_by_key(|status| status.is_outdated).cloned())
+        let statuses = entries.values().map(|(time, it)| (it.clone(), time.elapsed().as_secs()));
+        Reply::PublishedStatus(statuses.min_by_key(|(status, _)| status.is_outdated))
     }
 }
