@@ -42,5 +42,5 @@ its process may have open for reading, and drops stale pages and sizes. That is 
 
 The pages of an unrelated process stay. Dropping them would mix its `sendfile` copy, and refusing them would kill it with `SIGBUS`.
 For the same reason another process's write leaves them, if they are in an older inode.
-I first missed that it may share an inode with the locker: a tester's idle descriptor and lock file mixed a bystander's copy. A descriptor that has read no page now leaves them.
-If both have read pages, the lock wins, and the copy mixes as on a local disk.
+I first missed that it may share an inode with the locker: a tester's idle descriptor and lock file mixed a bystander's copy. I then made a descriptor that has read no page leave them,
+which gave [stale reads under a lock](bugs/new-locked-read-uses-another-processs-pages.md). Now the lock always wins, and the copy mixes as on a local disk.

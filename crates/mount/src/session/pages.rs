@@ -511,19 +511,12 @@ impl State {
     }
 
     /// Forgets the stale pages of the descriptors that `predicate` selects, and returns their inodes. One that has
-    /// read no page leaves them to the other descriptors that may be copying them.
+    /// sent no page read may still use the pages that another has cached.
     pub(super) fn take_selected_pages(
         &mut self,
         predicate: impl Fn(&Descriptor) -> bool,
     ) -> BTreeSet<INodeNo> {
-        self.remove_pages(|state, it| {
-            let is_bystander = |other: &Descriptor| {
-                (other.may_share_pages || other.page_reader.is_some()) && !predicate(other)
-            };
-            state.has_stale_pages(it.inode)
-                && predicate(it)
-                && (it.page_reader.is_some() || !state.list_descriptors(it.inode).any(is_bystander))
-        })
+        self.remove_pages(|state, it| state.has_stale_pages(it.inode) && predicate(it))
     }
 
     /// Forgets the stale pages that follow a lock, and returns their inodes.

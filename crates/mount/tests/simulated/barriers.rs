@@ -230,13 +230,13 @@ fn fstat_through_a_later_descriptor_leaves_a_listing_at_its_version() {
 }
 
 #[test]
-fn lock_file_of_a_process_with_an_idle_descriptor_leaves_a_copy_at_its_version() {
+fn lock_file_refreshes_pages_that_only_another_process_has_read() {
     run_with_open_file(OPENER, async |opener, file, remote| {
         let stranger = Process::new(opener.volume, STRANGER);
-        let _idle_file = stranger.open_file("f", O_RDONLY).await.unwrap();
+        let idle_file = stranger.open_file("f", O_RDONLY).await.unwrap();
         Access::PageCache.run_step(&file, 0).await.unwrap();
         save_version(remote, "b").await;
         stranger.open_file("lock", O_RDWR).await.unwrap().lock_file().await;
-        assert_eq!(Access::PageCache.run_step(&file, 1).await, Ok(b'a'));
+        assert_eq!(Access::PageCache.run_step(&idle_file, 0).await, Ok(b'b'));
     });
 }
