@@ -43,4 +43,4 @@ table's ratios carry over: 2.9 for small reads, 1.7 for large ones, and 1.2 for 
 **The mix gains little, and takes up to twice the CPU at saturation.** On four racks the new build also sends a quarter more requests, probably its second round for each edit. An edit is hashed, applied and encoded
 for the log under the lock, while the other loops spin for up to 50 us. That was not profiled. Next, hash records before the lock and encode batches outside it.
 
-**Further loops are off by default.** The one run of the promise check with four forced loops did not pass, and was not diagnosed.
+**Further loops are off by default.** The one run of the promise check with four forced loops did not pass, and was not diagnosed. Its [symptom](bugs/new-sparse-copy-has-zeros.md) points to the mount.
