@@ -10,6 +10,8 @@ use crate::harness::{Mount, assert_errno, read_range, start_grid};
 
 const FILE_BYTES: usize = 1 << 20;
 const HINT: &str = "--read-leases";
+/// The disk cache writes in the background, which [`count_written_bytes`] would include.
+const NO_DISK_CACHE: &str = "--cache-size=0";
 
 /// Returns the bytes that the mount has written, which include its replies to the kernel.
 fn count_written_bytes(mount: &Mount) -> usize {
@@ -38,7 +40,7 @@ fn assert_second_read_is_cached(mount: &Mount, path: &Path, expected: &[u8]) {
 fn pinned_file_stays_in_the_page_cache_until_it_changes() {
     let (grid, root) = start_grid();
     let saver = Mount::start(&grid, &root, &[]);
-    let reader = Mount::start(&grid, &root, &["--pin", "--read-only"]);
+    let reader = Mount::start(&grid, &root, &["--pin", "--read-only", NO_DISK_CACHE]);
     let mut old_files = Vec::new();
     for (value, size) in (1..).zip([FILE_BYTES, FILE_BYTES, FILE_BYTES, 5000, 2 * FILE_BYTES]) {
         fs::write(saver.get_path("f"), vec![value; size]).unwrap();
@@ -87,7 +89,8 @@ fn read_of_pinned_pages_is_the_base_of_a_save() {
 #[test]
 fn retained_version_stays_in_the_page_cache() {
     let (grid, root) = start_grid();
-    let (mount, contents) = (Mount::start(&grid, &root, &[]), generate_data(FILE_BYTES));
+    let (mount, contents) =
+        (Mount::start(&grid, &root, &[NO_DISK_CACHE]), generate_data(FILE_BYTES));
     fs::write(mount.get_path("f"), &contents).unwrap();
     fs::write(mount.get_path("f"), "new").unwrap();
     let entry = fs::read_dir(mount.get_path(".versions/f")).unwrap().next().unwrap();
