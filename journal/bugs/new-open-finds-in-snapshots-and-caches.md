@@ -6,7 +6,6 @@ Testers found these on real processes. None has a fix or a test.
 |---|---|---|
 | `snapshot restore` recreates a purged file as scratch, without a warning, if its directory is scratch or a scratch directory has taken that name | 1 of 1 each | The new file follows its directory, not its source |
 | `sync --snapshot s --delete X X` moves live scratch files to the trash | 1 of 1 | The snapshot lacks them |
-| One process reads `b`, unlinks it and creates the directories `b` and `d`. `rename(d, b)` fails with `ESTALE`, also on 6236483 | 3 of 3 | Not diagnosed |
 | `prefetch --cache-size 0` exits with 0 if its only site cache is down, or is a third of the data | 3 of 3; 1 of 1 | Reads fall back to the servers |
 | `prefetch` of 12 MiB into a 16 MiB cache exits with 0 and keeps 70% | 6 of 12, and 0 of 12 with 80 MiB | A measurement counts active writes twice |
 | If a new grid is killed within 3 s, a reinstalled host starts empty and its real disk is then refused | 3 of 3, and 0 of 3 after 15 s | Witnesses save a first position within 5 s |

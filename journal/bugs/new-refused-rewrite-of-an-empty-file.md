@@ -1,6 +1,4 @@
-# A refused rewrite of an empty file commits its first writes
-
-**Status:** Open.
+# A refused rewrite of an empty file committed its first writes
 
 **Found by:** the file system simulation without faults, in 2 of 400 seeds (7158 and 7293 at 50fbfa88).
 
@@ -12,8 +10,16 @@ succeeds, and that of block 1 fails with `ESTALE`. Block 0 is committed beside t
 still 0. After another client's growth, the first write passes its comparison because its target has only zeros, and is buffered as an edit.
 `Event::ChangeRefused` then finds no rewrite to drop.
 
-**Options, none of them tried:**
+**Fix:** While the rewrite is deferred, a change is compared as if it replaced the whole file. So any unseen growth, even by zeros, refuses the
+first change, and nothing is written. After a read or a lock has shown the growth, the writes are edits, as on a local file system.
 
-- Refuse the first change of a deferred rewrite if any growth is unknown to its descriptor. Nothing is then written. This looks safest.
-- Truncate at the first write. That undoes another client's acknowledged write, which may have begun after the `open` returned.
-- Record the whole file as a used range at the `open`. That misses a growth by zeros, and refuses a descriptor that has since read the new contents.
+**Cost:** Machines that each open one empty file with `O_TRUNC` and then write separate records get `ESTALE`, except for the first. Only one of them
+should truncate: on any file system, a later `O_TRUNC` would discard the first one's record.
+
+**Rejected:**
+
+- Holding the writes in one batch that keeps the other machine's bytes. It refuses no more than before, but a successful save would mix two contents.
+- Truncating at the first write. That undoes another client's acknowledged write, which may have begun after the `open` returned.
+- Recording the whole file as a used range at the `open`. That misses a growth by zeros, and refuses a descriptor that has since read the new contents.
+
+**Test:** `unseen_growth::rewrite_of_an_empty_file_commits_nothing_after_unseen_growth` in `crates/mount/tests/simulated`.

@@ -23,6 +23,11 @@ fn require_contents(contents: Contents) -> Precondition {
     Precondition::Contents(contents.file_id, contents.content_id)
 }
 
+/// Returns whether a rename of `source` may be part of a save. A directory replaces no file.
+fn can_be_saved(source: &Entry) -> bool {
+    source.kind != FileKind::Directory || is_directory_link(source)
+}
+
 impl Volume {
     /// Moves the entry `name` of `parent` to `new_name` in `new_parent`.
     pub async fn rename_entry(
@@ -244,11 +249,12 @@ impl Rename<'_> {
         file_ids.sort();
         let _first_pause = volume.pause_commits(file_ids[0]).await?;
         let _second_pause = volume.pause_commits(file_ids[1]).await?;
-        let source_contents = match self.is_backup() {
+        let source_contents = match self.is_backup() && can_be_saved(&source) {
             true => volume.check_base(parent, &source, self.caller).await?,
             false => None,
         };
-        let save_base = volume.find_save_base(&new_location, self.caller);
+        let save_base =
+            volume.find_save_base(&new_location, self.caller).filter(|_| can_be_saved(&source));
         let backup_contents = match target.as_ref().filter(|_| self.may_replace) {
             Some(target) => {
                 Box::pin(volume.check_backup_removal((new_parent, target), self.caller, true))

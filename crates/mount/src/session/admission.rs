@@ -169,7 +169,10 @@ impl State {
         }
         let descriptor = self.get_descriptor(handle)?;
         self.check_rollback(handle, change)?;
-        if let Some(target) = change.get_target()
+        // A rewrite replaces all bytes, so any unseen growth refuses its first change.
+        let replaces_contents = descriptor.has_deferred_rewrite && !change.is_part_of_emptying();
+        if let Some(target) =
+            change.get_target().map(|target| if replaces_contents { 0..u64::MAX } else { target })
             && let Some(comparison) =
                 descriptor.build_comparison(target, self.is_current(descriptor.base))
         {

@@ -87,7 +87,7 @@ pub(crate) struct Descriptor {
     /// shell ignores the error of a redirection's last `close`.
     pub(super) lacks_space: bool,
     /// Whether its `O_TRUNC` found the file empty and is not acknowledged yet. Its first change then
-    /// starts the rewrite.
+    /// starts the rewrite, unless the file has grown since.
     pub(super) has_deferred_rewrite: bool,
     /// Whether it has created or replaced the contents, and this mount had not read the old ones.
     pub(super) is_blind_writer: bool,

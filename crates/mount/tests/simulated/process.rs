@@ -52,6 +52,13 @@ impl<'a> Process<'a> {
         Ok(File { process: self, number: attributes.ino, handle, flags })
     }
 
+    pub async fn create_directory(self, name: &str) -> Result {
+        let owner = Owner { uid: 0, gid: 0, supplementary_gid: None };
+        let (parent, name, caller) = (INodeNo::ROOT, name.into(), self.caller);
+        let creation = Creation { parent, name, mode: 0o755, owner, caller };
+        Box::pin(self.volume.create_directory(&creation)).await.map(drop).map_err(to_errno)
+    }
+
     async fn try_open(self, name: &str, flags: i32) -> Result<File<'a>> {
         let lookup = self.volume.look_up_entry(INodeNo::ROOT, name.as_bytes(), self.caller);
         let number = match Box::pin(lookup).await.map_err(to_errno) {

@@ -501,3 +501,16 @@ fn append_that_races_a_local_rename_or_unlink_succeeds() {
         }
     });
 }
+
+#[test]
+fn rename_of_a_directory_is_no_save_of_a_removed_file() {
+    for (name, new_name) in [("d", "b"), ("b", "b~")] {
+        run_on_two_mounts(async |local, remote| {
+            remote.write_file("b", "old").await.unwrap();
+            local.read_file("b").await;
+            local.remove_file("b").await.unwrap();
+            local.create_directory("b").await.and(local.create_directory("d").await).unwrap();
+            assert_eq!(local.rename_file(name, new_name).await, Ok(()), "{name} to {new_name}");
+        });
+    }
+}

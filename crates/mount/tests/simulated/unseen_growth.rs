@@ -1,7 +1,7 @@
 //! A change is refused if it overlaps another client's growth that its descriptor has not seen.
 
 use fuser::{Errno, FallocateFlags};
-use libc::{O_APPEND, O_RDWR, O_WRONLY};
+use libc::{O_APPEND, O_RDWR, O_TRUNC, O_WRONLY};
 
 use crate::process::{File, Process, Result, run_on_two_mounts};
 
@@ -32,6 +32,7 @@ async fn run_call(process: Process<'_>, file: &File<'_>, call: &str) -> Result {
         "allocate" => allocate_range(0, FallocateFlags::empty()).await,
         "zero" => allocate_range(4, FallocateFlags::FALLOC_FL_ZERO_RANGE).await,
         "truncate" => file.set_size(4).await,
+        "truncate 0" => file.set_size(0).await,
         "fstat" => file.get_size().await.map(drop),
         "seek" => volume
             .get_attributes(file.number, Some(file.handle), caller)
@@ -115,4 +116,43 @@ fn growth_after_an_fstat_of_a_shorter_version_is_unseen() {
         remote.write_at("f", O_WRONLY | O_APPEND, 0, "F").await.unwrap();
         assert_eq!(file.write_bytes(size, "w").await, Err(Errno::ESTALE));
     });
+}
+
+/// Opens an empty file with `O_TRUNC`, to which `remote` then writes `data` at offset 2.
+async fn truncate_before_growth<'a>(
+    local: Process<'a>,
+    remote: Process<'_>,
+    data: &str,
+) -> File<'a> {
+    remote.create_file("f", O_WRONLY).await.unwrap().close_file().await.unwrap();
+    let file = local.open_file("f", O_RDWR | O_TRUNC).await.unwrap();
+    remote.write_at("f", O_WRONLY, 2, data).await.unwrap();
+    file
+}
+
+#[test]
+fn rewrite_of_an_empty_file_commits_nothing_after_unseen_growth() {
+    for data in ["FFFF", "\0\0\0\0"] {
+        for call in ["write 0", "write 20", "allocate"] {
+            run_on_two_mounts(async |local, remote| {
+                let file = truncate_before_growth(local, remote, data).await;
+                assert_eq!(run_call(local, &file, call).await, Err(Errno::ESTALE), "{call}");
+                assert_eq!(run_call(local, &file, "write 4").await, Err(Errno::ESTALE));
+                assert_eq!(file.close_file().await, Err(Errno::ESTALE));
+                assert_eq!(remote.read_file("f").await, format!("\0\0{data}"));
+            });
+        }
+    }
+}
+
+#[test]
+fn truncating_descriptor_can_write_once_a_call_has_shown_or_removed_the_growth() {
+    for (call, expected) in [("read all", "h\0FF"), ("lock", "h\0FF"), ("truncate 0", "h")] {
+        run_on_two_mounts(async |local, remote| {
+            let file = truncate_before_growth(local, remote, "FF").await;
+            run_call(local, &file, call).await.unwrap();
+            run_call(local, &file, "write 0").await.and(file.close_file().await).unwrap();
+            assert_eq!(remote.read_file("f").await, expected, "{call}");
+        });
+    }
 }
