@@ -1,12 +1,12 @@
 //! The positions that this server keeps for other servers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
 use truckee_protocol::{DurablePosition, ServerId, SignedPosition};
 use truckee_store::{Disk, StoreError};
 use truckee_transport::Pool;
@@ -14,7 +14,7 @@ use truckee_transport::Pool;
 use super::state_file::{read_state_file, save_state_file};
 
 const POSITIONS_PATH: &str = "peer-positions";
-/// The minimum time between two writes of the file.
+/// The minimum time between two writes of the file, unless a server's first position waits.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// One position for each live server of the roster, at most. Only its signer verifies it.
@@ -22,12 +22,19 @@ pub(crate) struct WitnessTable {
     disk: Arc<dyn Disk>,
     positions: Mutex<BTreeMap<ServerId, Arc<SignedPosition>>>,
     save_request: Notify,
+    /// The servers whose first position waits for a write of the file.
+    unsaved_servers: watch::Sender<BTreeSet<ServerId>>,
 }
 
 impl WitnessTable {
     pub(crate) fn open(disk: Arc<dyn Disk>) -> Result<Self, StoreError> {
         let positions = read_state_file(&*disk, POSITIONS_PATH)?.unwrap_or_default();
-        Ok(Self { disk, positions: Mutex::new(positions), save_request: Notify::new() })
+        Ok(Self {
+            disk,
+            positions: Mutex::new(positions),
+            save_request: Notify::new(),
+            unsaved_servers: watch::Sender::default(),
+        })
     }
 
     pub(crate) fn get_position(&self, server: &ServerId) -> Option<Arc<SignedPosition>> {
@@ -52,23 +59,33 @@ impl WitnessTable {
             .get(&server)
             .is_none_or(|held| Some(held.content) == checked && *held != position)
         {
-            positions.insert(server, position);
+            if positions.insert(server, position).is_none() {
+                self.unsaved_servers.send_if_modified(|servers| servers.insert(server));
+            }
             self.save_request.notify_one();
         }
+    }
+
+    /// Waits until no first position of `server` waits for a write. A failed write ends the wait too, since
+    /// a grid whose disks are all full must admit new servers.
+    pub(crate) async fn wait_for_first_save(&self, server: &ServerId) {
+        _ = self.unsaved_servers.subscribe().wait_for(|servers| !servers.contains(server)).await;
     }
 
     /// Writes the table after it has changed, and retries after an error.
     pub(super) async fn run_saves(&self, pool: &Pool) {
         loop {
             self.save_request.notified().await;
-            let roster = pool.get_roster();
+            let (roster, new_servers) = (pool.get_roster(), self.unsaved_servers.borrow().clone());
             self.positions.lock().retain(|server, _| roster.get_live_server(server).is_some());
             let positions = self.positions.lock().clone();
             if let Err(error) = save_state_file(&self.disk, POSITIONS_PATH, positions).await {
                 tracing::debug!(%error, path = POSITIONS_PATH, "cannot save the peers' positions");
                 self.save_request.notify_one();
             }
-            sleep(SAVE_INTERVAL).await;
+            self.unsaved_servers.send_modify(|servers| *servers = &*servers - &new_servers);
+            let mut receiver = self.unsaved_servers.subscribe();
+            _ = timeout(SAVE_INTERVAL, receiver.wait_for(|servers| !servers.is_empty())).await;
         }
     }
 }
