@@ -9,4 +9,5 @@ A writer waits for such a lease to expire only if its last promise round lacked 
 
 **Fix.** None has been tried. The writer could remember that a lease on at most f servers blocked an earlier round.
 
-**Test.** None reaches it now. Seed 500927 does on commit 669c0e1: ten racks, one leased share and two liars. Its schedule has changed since, and 2,700 other seeds did not fail.
+**Test.** The expected failure `write_outlasts_one_leased_share_beside_a_liar_that_only_promises`. There eight shares hold the proposal, so the write ends as
+indeterminate after 7 s. Seed 500927 reached it on commit 669c0e1, with ten racks and two liars, but its schedule has changed since.

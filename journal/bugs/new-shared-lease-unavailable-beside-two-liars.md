@@ -4,3 +4,8 @@ Open, and not diagnosed. On 5c61affd, seed 92158502 fails with "excluding an unf
 Two servers lie, and clients race for writes and leases. No answer is wrong.
 
 That commit let a catch-up copy a tiny file without a pin, which changed the seed's schedule. Catch-ups pin again, so the seed no longer reaches this. Nothing has fixed it.
+
+**Test.** The expected failure `shared_lease_outlasts_a_dead_writer_and_two_fences_beside_two_liars` scripts that race. A dead client's shared lease fences two honest
+shares, a dead writer's proposal is on three to six others, and two liars claim it without voting. The proposal can be neither recovered nor excluded, and the acquisition
+fails after 7 to 10 s. Without those two fences it succeeds in a second. It fails in the same loop as the seed, but one step earlier, with
+"deciding an unfinished write". None of 32 scripted variants gave the seed's own message, so the seed may have a second cause.

@@ -83,27 +83,37 @@ fn next_put_repeats_a_deletion_that_an_outage_prevented() {
     });
 }
 
+fn kill_copy_at_first_read(grid: &Grid, root: &str, source_bytes: usize) {
+    fs::create_dir_all(grid.get_path("tree")).unwrap();
+    fs::write(grid.get_path("tree/source"), generate_data(source_bytes)).unwrap();
+    let (copy, mut tracer) =
+        (grid.build_command(&["cp", "-r", "tree/.", root]), Command::new("strace"));
+    tracer.args(["-f", "-P", "tree/source", "-e", "inject=read:signal=KILL"]);
+    tracer.arg(copy.get_program()).args(copy.get_args()).current_dir(grid.get_directory());
+    tracer.envs(copy.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    assert_eq!(tracer.output().unwrap().status.code(), None, "cp was not killed");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn directory_frees_the_files_of_a_killed_put_and_a_killed_copy() {
     let grid = Grid::start();
     let root = grid.run(&["mkdir"]).expect_text();
     let directories = Directories::new(grid.connect_client(), Default::default());
     let directory = directories.open_root(&root.parse().unwrap()).await.unwrap();
-    fs::create_dir(grid.get_path("tree")).unwrap();
-    // A source of up to 256 KiB is read before its file is created.
-    fs::write(grid.get_path("tree/source"), generate_data(1 << 20)).unwrap();
     let mut child = grid.build_command(&["put", "-", &format!("{root}/f")]).spawn().unwrap();
     while directory.list_owned_files().await.unwrap().is_empty() {
         assert!(child.try_wait().unwrap().is_none(), "put has failed");
     }
     child.kill().and_then(|()| child.wait()).unwrap();
-    // The copy is killed at the first read of its source, which follows the creation of its file.
-    let (copy, mut tracer) =
-        (grid.build_command(&["cp", "-r", "tree/.", &root]), Command::new("strace"));
-    tracer.args(["-f", "-P", "tree/source", "-e", "inject=read:signal=KILL"]);
-    tracer.arg(copy.get_program()).args(copy.get_args()).current_dir(grid.get_directory());
-    tracer.envs(copy.get_envs().filter_map(|(name, value)| Some((name, value?))));
-    assert_eq!(tracer.output().unwrap().status.code(), None, "cp was not killed");
+    // A source of up to 256 KiB is read before its file is created, and a larger one afterwards.
+    let count_files = || {
+        let listing: serde_json::Value = grid.run(&["admin", "files", "--json"]).expect_json();
+        listing["files"].as_array().unwrap().len()
+    };
+    kill_copy_at_first_read(&grid, &root, 1 << 20);
+    let file_count = count_files();
+    kill_copy_at_first_read(&grid, &root, 1 << 16);
+    assert_eq!(count_files(), file_count, "the small copy has left a file");
     let files = directory.list_owned_files().await.unwrap();
     assert_eq!(directory.reclaim_creations().await.unwrap(), 2);
     for owned in files {

@@ -26,11 +26,17 @@ fn get_version(grid: &Grid, target: &str) -> u64 {
 
 /// Asserts that one version after `old_version` has changed the contents. A descriptor's first overwrite
 /// retains its parent, which may be the empty version of its lease's acquisition.
-fn assert_one_overwrite(grid: &Grid, target: &str, old_version: u64) {
+fn assert_one_overwrite(grid: &Grid, target: &str, old_version: u64, old_contents: &[u8]) {
     let list = grid.run(&["version", "list", "--json", target]).expect_json::<serde_json::Value>();
     let parent_version = list["versions"][0]["version"].as_u64().unwrap();
     assert!((old_version..=old_version + 1).contains(&parent_version), "{old_version}: {list}");
     assert_eq!(get_version(grid, target), parent_version + 1, "the overwrite is split");
+    let arguments = ["get", "--at-version", &parent_version.to_string(), target, "-"];
+    let parent_contents = grid.run(&arguments).expect_bytes();
+    assert!(
+        parent_contents == old_contents,
+        "version {parent_version} has a part of the overwrite"
+    );
 }
 
 #[test]
@@ -59,7 +65,7 @@ fn large_sparse_rewrite_becomes_one_version_at_its_close() {
     };
     assert_contents(&mount);
     close_file(file).unwrap();
-    assert_one_overwrite(&grid, &target, old_version);
+    assert_one_overwrite(&grid, &target, old_version, b"old");
     assert_contents(&observer);
 }
 
@@ -68,6 +74,7 @@ fn one_large_write_becomes_one_version() {
     let (grid, root) = start_grid();
     let (mount, target) = (Mount::start(&grid, &root, &[]), format!("{root}/file"));
     fs::write(mount.get_path("file"), "old").unwrap();
+    let mut contents = b"old".to_vec();
     // The second length ends with a maximal request, and must still be durable at once.
     let sync_cases = [(1020 << 10, libc::O_SYNC), (1 << 20, libc::O_SYNC)];
     for (length, flags) in sync_cases.into_iter().chain([(20 << 20, 0), (2 * LARGE_BYTES, 0)]) {
@@ -77,9 +84,10 @@ fn one_large_write_becomes_one_version() {
         assert_eq!(file.write_at(&data, 1).unwrap(), length);
         let _open_file = (flags == libc::O_SYNC).then_some(file);
         if length != 1 << 20 {
-            assert_one_overwrite(&grid, &target, old_version);
+            assert_one_overwrite(&grid, &target, old_version, &contents);
         }
-        grid.assert_contents(&target, &[b"o", &data[..]].concat());
+        contents = [b"o", &data[..]].concat();
+        grid.assert_contents(&target, &contents);
     }
 }
 
@@ -96,10 +104,7 @@ fn paused_server_adds_only_an_empty_version_before_a_large_write() {
     close_file(file).unwrap();
     grid.signal_servers(paused_servers, Signal::CONT);
     assert_eq!(get_version(&grid, &target), old_version + 2);
-    assert_one_overwrite(&grid, &target, old_version);
-    let empty_version = (old_version + 1).to_string();
-    let contents = grid.run(&["get", "--at-version", &empty_version, &target, "-"]).expect_bytes();
-    assert_eq!(contents, b"old");
+    assert_one_overwrite(&grid, &target, old_version, b"old");
 }
 
 #[test]

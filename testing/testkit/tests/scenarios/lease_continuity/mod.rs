@@ -2,6 +2,7 @@
 
 mod dead_holders;
 mod fences;
+mod liars;
 mod records;
 
 use std::sync::Arc;
