@@ -34,6 +34,14 @@ The kernel was 7.3. The commit "Try three ways to keep a copy of cached pages wh
 - **Failing the copier's page reads after a lock** changed no result. The locker had refilled the cache or lowered the size, so the copier sent no request.
 - **Serving `FUSE_COPY_FILE_RANGE`** was not built. It is sent only within one mount, never for `sendfile`, and `generic_copy_file_checks` first cuts the length at the cached size.
 
+## Failing the `close`
+
+The trials overlooked one request that every copier sends: the `flush` of its source. It now fails with `ESTALE` if another process has moved the pages past a rewrite. The copy is still wrong, but `cp` and Python's `shutil`
+report it. Rust's `fs::copy` ignores that error. The mount cannot tell a copy from a mapping or an idle descriptor, so their `close` fails too, unless they have called `read` or their process locks or writes.
+`close_fails_after_another_process_has_moved_the_pages_of_a_copy` covers a lock of the file, a lock file and an append.
+
+My first version missed the append, after which the session's base has the new version with the old metadata, and so no trace of the rewrite.
+
 ## Why the rest stays
 
 Two processes that open an unchanged file must share its inode, by the first trial. After a lock, one's mapping must show the new version, so the inode gets the new size and pages. The other's `sendfile` then sends

@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 
 use truckee_filesystem_simulation::large_files::Role;
-use truckee_filesystem_simulation::simulation::run_large_file_seed;
+use truckee_filesystem_simulation::simulation::{LargeFileScenario, run_large_file_seed};
 
-#[test]
-fn reads_of_large_files_have_one_fresh_version() {
-    let seed_count = if std::env::var_os("TRUCKEE_LONG_TESTS").is_some() { 100 } else { 4 };
+/// Runs the seeds of `scenario`, and returns the number of categories of checked reads.
+fn check_seeds(scenario: LargeFileScenario, short_seed_count: u64) -> usize {
+    let seed_count =
+        if std::env::var_os("TRUCKEE_LONG_TESTS").is_some() { 100 } else { short_seed_count };
     let (mut check_counts, mut failures) = (BTreeMap::<_, usize>::new(), Vec::new());
     for seed in 0..seed_count {
-        match run_large_file_seed(seed) {
+        match run_large_file_seed(scenario, seed) {
             Ok(counts) => counts
                 .into_iter()
                 .for_each(|(key, count)| *check_counts.entry(key).or_default() += count),
@@ -19,5 +20,15 @@ fn reads_of_large_files_have_one_fresh_version() {
     }
     println!("{check_counts:?}");
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    assert_eq!(check_counts.len(), Role::CATEGORY_COUNT);
+    check_counts.len()
+}
+
+#[test]
+fn reads_of_large_files_have_one_fresh_version() {
+    assert_eq!(check_seeds(LargeFileScenario::AllPrograms, 4), Role::CATEGORY_COUNT);
+}
+
+#[test]
+fn copies_by_preempted_threads_have_one_fresh_version() {
+    assert_eq!(check_seeds(LargeFileScenario::PreemptedCopies, 12), 6);
 }

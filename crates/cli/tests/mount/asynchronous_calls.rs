@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 
 use memmap2::MmapMut;
 use rustix::io::Errno;
@@ -137,6 +138,38 @@ fn copy_beside_an_idle_writer_keeps_its_size_at_other_calls_by_path() {
         writer.write_all(&[3]).unwrap();
         assert_eq!(context.read_at(&later_input, &mut copy, 200).unwrap(), 1);
     }
+}
+
+/// `O_PATH` separates the two requests of a `stat` or an `open` by path, as a preemption does.
+#[test]
+fn copy_keeps_its_size_at_a_stat_whose_lookup_precedes_the_save() {
+    let (grid, root) = start_grid();
+    let [saver, copier] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let (path, mut copy) = (copier.get_path("f"), [0; 500]);
+    fs::write(saver.get_path("f"), [1; 500]).unwrap();
+    let (input, mut context) = (File::open(&path).unwrap(), AioContext::new());
+    assert_eq!(context.read_at(&input, &mut copy[..300], 0).unwrap(), 300);
+    let path_descriptor =
+        File::options().read(true).custom_flags(libc::O_PATH).open(&path).unwrap();
+    fs::write(saver.get_path("f"), [2; 200]).unwrap();
+    assert_eq!(path_descriptor.metadata().unwrap().len(), 200);
+    assert_eq!(context.read_at(&input, &mut copy[300..], 300).unwrap(), 200);
+    assert_eq!(copy, [1; 500]);
+}
+
+#[test]
+fn copy_keeps_its_size_when_another_descriptor_reads_a_smaller_version() {
+    let (grid, root) = start_grid();
+    let [saver, copier] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    fs::write(saver.get_path("f"), [1; 100]).unwrap();
+    let [input, other_input] = [(); 2].map(|()| File::open(copier.get_path("f")).unwrap());
+    let (mut context, mut copy) = (AioContext::new(), [0; 500]);
+    fs::write(saver.get_path("f"), [2; 500]).unwrap();
+    assert_eq!(context.read_at(&input, &mut copy[..300], 0).unwrap(), 300);
+    fs::write(saver.get_path("f"), [3; 200]).unwrap();
+    assert_eq!(read_range(&other_input, 0, 10).unwrap(), [3; 10]);
+    assert_eq!(context.read_at(&input, &mut copy[300..], 300).unwrap(), 200);
+    assert_eq!(copy, [2; 500]);
 }
 
 /// A known bug: Linux has one size for the old pages and for asynchronous reads, and sends no request past it.

@@ -2,9 +2,11 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::OpenOptionsExt;
-use std::process::{Command, Stdio};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
 
+use rustix::fs::{AtFlags, SeekFrom, StatxFlags, seek, statx};
 use rustix::io::Errno;
 
 use crate::harness::{Mount, assert_errno, open_read_write, read_range, start_grid};
@@ -18,6 +20,36 @@ fn send_bytes(input: &File, max_bytes: usize) -> io::Result<Vec<u8>> {
         byte_count += count;
     }
     read_range(&output, 0, byte_count)
+}
+
+/// Pauses within a copy. It prints the error of any call, or else the copy's size and its distinct bytes.
+const COPY_SCRIPT: &str = "import errno, os, sys
+output = os.memfd_create('copy')
+try:
+    with open(sys.argv[1], 'rb') as file:
+        os.sendfile(output, file.fileno(), None, 4096)
+        input('.')
+        os.sendfile(output, file.fileno(), None, 1 << 20)
+    copy = os.pread(output, 1 << 20, 0)
+    print(len(copy), set(copy))
+except OSError as error:
+    print(errno.errorcode[error.errno])";
+
+/// Runs `script` with the argument `path`, until it prints a prompt of one byte.
+fn start_python(script: &str, path: &Path) -> Child {
+    let mut command = Command::new("python3");
+    command.args(["-c", script]).arg(path).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut process = command.spawn().unwrap();
+    process.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    process
+}
+
+/// Answers the prompt of `process`, and returns its remaining output.
+fn finish_python(process: Child) -> String {
+    process.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
+    let output = process.wait_with_output().unwrap();
+    assert!(output.status.success());
+    String::from_utf8(output.stdout).unwrap()
 }
 
 #[test]
@@ -57,6 +89,73 @@ fn copy_keeps_its_version_when_a_second_writer_opens_the_file() {
             rest == vec![1; 4 * MIB - 4096],
             "the copy is cut or mixed with new_size={new_size}"
         );
+    }
+}
+
+/// Linux may ignore the short read at the end of the old version, and then pads the copy to its own size.
+#[test]
+fn page_read_restores_the_size_that_an_open_of_a_larger_version_has_raised() {
+    let (grid, root) = start_grid();
+    let [saver, copier] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    fs::write(saver.get_path("f"), vec![1; 4 * MIB]).unwrap();
+    let input = File::open(copier.get_path("f")).unwrap();
+    assert_eq!(send_bytes(&input, 4096).unwrap(), [1; 4096]);
+    fs::write(saver.get_path("f"), vec![2; 5 * MIB]).unwrap();
+    let _later_input = File::open(copier.get_path("f")).unwrap();
+    assert_eq!(send_bytes(&input, 4096).unwrap(), [1; 4096]);
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+    assert_eq!(statx(&input, "", flags, StatxFlags::SIZE).unwrap().stx_size, 4 * MIB as u64);
+}
+
+/// Linux ignores the error of a readahead, so the repeated page read must fail too.
+#[test]
+fn sparse_copy_fails_after_a_save_and_the_fstat_of_another_thread() {
+    let (grid, root) = start_grid();
+    let saver = Mount::start(&grid, &root, &[]);
+    let copier = Mount::start_in_shared_namespace(&grid, &root);
+    let save_extents = |value: u8, offsets: [u64; 2]| {
+        let output = File::create(saver.get_path("f")).unwrap();
+        offsets.into_iter().for_each(|offset| output.write_all_at(&[value; 4096], offset).unwrap());
+    };
+    save_extents(1, [0, MIB as u64]);
+    let other_input = File::open(copier.get_path("f")).unwrap();
+    let path = copier.get_path("f");
+    let input = std::thread::spawn(|| File::open(path).unwrap()).join().unwrap();
+    let hole_offset = seek(&input, SeekFrom::Hole(0)).unwrap();
+    seek(&input, SeekFrom::Data(hole_offset)).unwrap();
+    save_extents(2, [0, 2 * MIB as u64]);
+    other_input.metadata().unwrap();
+    assert_errno(send_bytes(&input, 4096).map(|copy| copy.len()), Errno::STALE);
+}
+
+/// The copy uses the pages or the size that the other process has cached, so only its `close` sends a request.
+#[test]
+fn close_fails_after_another_process_has_moved_the_pages_of_a_copy() {
+    let (grid, root) = start_grid();
+    let saver = Mount::start(&grid, &root, &[]);
+    let copier = Mount::start_in_shared_namespace(&grid, &root);
+    let statements = [
+        "fcntl.flock(file, fcntl.LOCK_SH)",
+        "fcntl.flock(open(sys.argv[1] + '.lock', 'a'), fcntl.LOCK_EX)",
+        "os.write(file, bytes([2]))",
+    ];
+    for (index, statement) in statements.into_iter().enumerate() {
+        for new_size in [MIB, 100] {
+            let name = format!("{index}-{new_size}");
+            fs::write(saver.get_path(&name), vec![1; MIB]).unwrap();
+            let script = format!(
+                "import fcntl, os, sys
+file = os.open(sys.argv[1], os.O_RDWR | os.O_APPEND)
+input('.')
+{statement}
+os.sendfile(os.memfd_create('copy'), file, 0, 1 << 20)"
+            );
+            let other_process = start_python(&script, &copier.get_path(&name));
+            let copy_process = start_python(COPY_SCRIPT, &copier.get_path(&name));
+            fs::write(saver.get_path(&name), vec![2; new_size]).unwrap();
+            assert_eq!(finish_python(other_process), "");
+            assert_eq!(finish_python(copy_process), "ESTALE\n", "{statement}, new_size={new_size}");
+        }
     }
 }
 

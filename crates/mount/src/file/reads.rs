@@ -46,10 +46,9 @@ impl Volume {
         let drop_flag = drop_flag.or_else(|| open_file.find_rewrite_drop_flag());
         base.record_rewrite_read(offset, drop_flag.filter(|_| !reader.is_pinned()));
         if !reader.is_pinned() && data.len() == length as usize {
-            let size = match session.is_current(view.get_status()) {
-                true => session.get_size(),
-                false => contents.size,
-            };
+            // The size comes first, since another client's change between the two would replace it.
+            let size = Some(session.get_size()).filter(|_| session.is_current(view.get_status()));
+            let size = size.unwrap_or(contents.size);
             if bytes.end < size {
                 session.raise_size_for_read(handle, &open_file.node, size).await;
             }
@@ -108,24 +107,32 @@ impl Volume {
         Ok(data)
     }
 
-    /// Returns whether a pass through `node` is to finish in a rewritten version of more than `size` bytes.
-    /// With `counts_listings`, one that has only made seeks counts at any size.
-    pub(crate) fn has_conflicting_pass(
-        &self,
-        node: &Node,
-        size: u64,
-        counts_listings: bool,
-    ) -> bool {
+    /// Returns the descriptors of `node` that were opened before another client's last change.
+    fn list_outdated_files(&self, node: &Node) -> Vec<Arc<OpenFile>> {
         let session = self.write_back.find_session(node.get_file_id());
         let handles = session
             .map_or(Vec::new(), |it| it.inspect_state(|state| state.list_outdated_handles()));
-        let mut open_files =
-            handles.into_iter().flat_map(|handle| self.open_files.get_handle(handle));
-        open_files.any(|it| {
-            it.node.number == node.number
-                && (it.find_superseded_size() > Some(size)
-                    || (counts_listings && it.has_superseded_listing()))
-        })
+        let open_files = handles.into_iter().flat_map(|handle| self.open_files.get_handle(handle));
+        open_files.filter(|it| it.node.number == node.number).collect()
+    }
+
+    /// Returns the size of the largest rewritten version in which a pass through `node` is to finish.
+    pub(crate) fn find_pass_size(&self, node: &Node) -> Option<u64> {
+        self.list_outdated_files(node).iter().filter_map(|it| it.find_superseded_size()).max()
+    }
+
+    /// Returns whether a pass through `node` that has only made seeks has a rewritten version.
+    pub(crate) fn has_superseded_listing(&self, node: &Node) -> bool {
+        self.list_outdated_files(node).iter().any(|it| it.has_superseded_listing())
+    }
+
+    /// Makes the kernel ignore a reply with `size`, if that would end an asynchronous pass through `node`.
+    /// It follows the record of `size`, so a pass that starts later raises the size itself.
+    pub(crate) fn protect_pass_size(&self, node: &Node, size: u64) -> Result<()> {
+        if self.find_pass_size(node) > Some(size) {
+            node.discard_size_reply(&*self.kernel, size)?;
+        }
+        Ok(())
     }
 
     /// Returns the descriptors that may see the pages which `reader` fetches, with no request of their own.
@@ -159,7 +166,8 @@ impl Volume {
             }
             session.flush_under_inode_lock(handle, FlushScope::Ready).await?;
             let result = open_file.seek_in_pass(offset, is_data).await?;
-            let size = open_file.find_superseded_size().unwrap_or_else(|| session.get_size());
+            let latest_size = session.get_size();
+            let size = open_file.find_superseded_size().unwrap_or(latest_size);
             session.raise_size_for_read(handle, &open_file.node, size).await;
             return Ok(result.ok_or(Errno::ENXIO)?);
         }

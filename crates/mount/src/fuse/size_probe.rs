@@ -185,14 +185,21 @@ impl Volume {
             let state = node.state.lock();
             (state.attributes, state.recent_sizes.front().copied().unwrap_or(0))
         };
-        let snapshot = match self.write_back.find_session(node.get_file_id()) {
-            Some(session) => {
-                let snapshot = session.build_attributes(attributes);
-                InodeAttributes { size: session.get_probe_size(number, snapshot.size), ..snapshot }
-            }
-            None => InodeAttributes { size, attributes, ..InodeAttributes::default() },
+        let Some(session) = self.write_back.find_session(node.get_file_id()) else {
+            let snapshot = InodeAttributes { size, attributes, ..InodeAttributes::default() };
+            return Ok(self.build_file_attr(&node, snapshot));
         };
-        Ok(self.build_file_attr(&node, snapshot))
+        let snapshot = session.build_attributes(attributes);
+        let Some(required_size) = session.find_required_size(number) else {
+            let size = session.get_kernel_size(number, snapshot.size);
+            return Ok(self.build_file_attr(&node, InodeAttributes { size, ..snapshot }));
+        };
+        let size = snapshot.size.max(required_size).max(self.find_pass_size(&node).unwrap_or(0));
+        if size > snapshot.size {
+            session.reset_size_verification(number);
+        }
+        let file_attr = self.build_file_attr(&node, InodeAttributes { size, ..snapshot });
+        self.protect_pass_size(&node, size).map(|()| file_attr)
     }
 
     /// Answers a probing thread's lookup in `parent`, on its way to inode `number`.

@@ -23,6 +23,7 @@ use crate::inode::scan::Scan;
 
 /// The target of a deleted file's link is in this missing directory, so that no `open` creates it.
 const DELETED_TARGET_PREFIX: &[u8] = b".truckee-deleted/";
+const RECENT_SIZE_COUNT: usize = 16;
 
 /// A directory and a name in it.
 pub(crate) type EntryKey = (FileId, Vec<u8>);
@@ -124,6 +125,14 @@ pub(crate) struct NodeState {
     pub(crate) checked_rename_id: Option<RenameId>,
     /// The version that the node's attributes and page cache show while pinned descriptors are open.
     pub(crate) pin: Weak<PinnedReader>,
+}
+
+impl NodeState {
+    /// Records that a reply or a notification tells the kernel `size`.
+    pub(crate) fn record_size(&mut self, size: u64) {
+        self.recent_sizes.truncate(RECENT_SIZE_COUNT - 1);
+        self.recent_sizes.push_front(size);
+    }
 }
 
 pub(crate) struct Node {

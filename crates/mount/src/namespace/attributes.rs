@@ -22,7 +22,6 @@ use crate::write::retention::DescriptorKind;
 
 /// `st_blksize`, by which programs size their buffers. Each read request costs a round trip.
 const PREFERRED_IO_BYTES: u32 = 1 << 20;
-const RECENT_SIZE_COUNT: usize = 16;
 
 pub(crate) fn to_file_type(kind: FileKind) -> FileType {
     match kind {
@@ -85,8 +84,7 @@ impl Volume {
         let (InodeAttributes { size, attributes, .. }, mut state) = (snapshot, node.state.lock());
         state.attributes = attributes;
         state.shown_versions = state.shown_versions.add_version(snapshot.version);
-        state.recent_sizes.truncate(RECENT_SIZE_COUNT - 1);
-        state.recent_sizes.push_front(size);
+        state.record_size(size);
         // An older count could make a dense file look sparse, which `cp` reads in several steps.
         let data_bytes = snapshot.version.and_then(|version| node.file.get_data_bytes(version));
         let file_attr = FileAttr {
@@ -209,13 +207,10 @@ impl Volume {
                 }
             }
             let request = SizeRequest { has_waited, ..build_request(size) };
-            Box::pin(session.prepare_size_reply(request)).await?;
+            Box::pin(session.prepare_size_reply(&node, request)).await?;
             session.record_known_size(request, handle);
-            // The kernel would adopt the reply, and end an asynchronous pass at its size.
-            if !(request.is_seek || follows_lookup || had_pages)
-                && self.has_conflicting_pass(&node, size, false)
-            {
-                self.kernel.invalidate_attributes(number)?;
+            if !(request.is_seek || had_pages) {
+                self.protect_pass_size(&node, size)?;
             }
         }
         Ok(file_attr)

@@ -72,7 +72,8 @@ impl Volume {
             || (lacks_pin && (!modes.is_empty() || has_other_version))
             || self.has_old_pages(node, snapshot)
             // A new descriptor's size and pages would reach a copy of the older version.
-            || self.has_conflicting_pass(node, snapshot.size, has_only_readers)
+            || self.find_pass_size(node) > Some(snapshot.size)
+|| (has_only_readers && self.has_superseded_listing(node))
     }
 
     /// Gives the file of `entry` a new node if it is closed and has another entry. That stands in for an
@@ -216,6 +217,7 @@ impl Volume {
             self.detach_closed_node(&parent, &fetched_entry.0);
         }
         let (node, file_attr) = self.register_node((&parent, name), fetched_entry, may_alias);
+        self.protect_pass_size(&node, file_attr.size)?;
         node.record_lease_outcome();
         node.state.lock().is_lookup_cached = is_cached;
         self.recent_paths.lock().record_lookup(caller, parent.number, node.number);

@@ -92,7 +92,7 @@ impl Volume {
     /// Returns whether `caller` must open another node instead of `node`, which lookups now return.
     async fn redirect_open(&self, node: &Node, access: OpenAccMode, caller: ThreadId) -> bool {
         let Some(session) = self.write_back.find_session(node.get_file_id()) else { return false };
-        let keeps_size = |node: &Node| self.has_conflicting_pass(node, session.get_size(), false);
+        let keeps_size = |node: &Node| self.find_pass_size(node) > Some(session.get_size());
         let target = session.redirect_open(node, access, caller, keeps_size).await;
         target.is_some_and(|target| self.nodes.lock().attach_node(&target))
     }

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -83,6 +84,8 @@ pub(crate) struct PassTracker {
     current: Mutex<Option<Pass>>,
     /// The version with holes that the last `fstat` has described, its time and its epoch.
     last_status: Mutex<Option<(VersionView, Instant, Epoch)>>,
+    /// Whether the descriptor has had a `read` request that bypasses the page cache.
+    has_direct_read: AtomicBool,
 }
 
 impl PassTracker {
@@ -253,11 +256,8 @@ impl OpenFile {
         }
     }
 
-    /// Returns whether another client is known to have rewritten the file since `view`.
     fn is_rewritten(&self, view: &VersionView) -> bool {
-        !self.session.is_current(view.get_status())
-            && Attributes::from_metadata(&self.session.get_base().metadata).rewrite_time
-                != get_rewrite_time(view)
+        self.session.inspect_state(|state| state.is_rewritten(view.get_status()))
     }
 
     /// Returns whether a pass that has only made seeks has a rewritten version.
@@ -275,20 +275,28 @@ impl OpenFile {
 
     /// Precedes the reply to `reader` with pages of `contents`. A copy takes their extents from any pass that
     /// has only made seeks, so that pass must keep their version. Fails with `ESTALE` if it has an older one.
+    /// That never ends the pass, because Linux ignores the error of a readahead and repeats the request.
     pub(crate) fn join_pass(&self, contents: Contents, reader: Option<ThreadId>) -> Result<()> {
-        let mut pass = match self.passes.current.lock().as_mut().filter(|pass| !pass.has_data) {
+        let (view, epoch) = match self.passes.current.lock().as_mut().filter(|pass| !pass.has_data)
+        {
             None => return Ok(()),
             Some(pass) if pass.view.get_status().content_id == contents.content_id => {
                 pass.depends_on_extents = true;
                 return Ok(());
             }
-            Some(pass) => pass.clone(),
+            Some(pass) => (pass.view.clone(), pass.epoch),
         };
-        pass.is_superseded = self.is_rewritten(&pass.view);
-        match pass.is_superseded && !self.end_pass_at_barrier(&pass, reader)? {
-            true => Err(Errno::ESTALE.into()),
-            false => Ok(()),
+        if !self.is_rewritten(&view) {
+            return Ok(());
         }
+        // An `fstat` that may have used another descriptor does not count.
+        match self.session.find_barrier(epoch, (self.base.process.pid, reader), true) {
+            Some(BarrierSource::Participant) => self.passes.end_pass(),
+            // The locking process must get its pages through its own descriptor.
+            Some(BarrierSource::Bystander) if reader.is_none() => {}
+            _ => return Err(Errno::ESTALE.into()),
+        }
+        Ok(())
     }
 
     /// Returns whether a rewrite separates `pass` from the cached pages of its inode. `sendfile` would copy
@@ -300,6 +308,23 @@ impl OpenFile {
                 && pages.get_status().content_id != pass.view.get_status().content_id
                 && get_rewrite_time(&pages) != get_rewrite_time(&pass.view)
         })
+    }
+
+    /// Fails with `ESTALE` if a copy through the page cache may be cut or mixed. One that finds its pages
+    /// cached sends no request before its `close`. A process that locks expects its pages to move.
+    pub(crate) fn check_page_copy(&self) -> Result<()> {
+        let pid = self.base.process.pid;
+        if !self.session.inspect_state(|state| state.may_mix_pages(self.handle))
+            || self.passes.has_direct_read.load(Ordering::Relaxed)
+            || self.write_back.barriers.is_locking_process(pid)
+        {
+            return Ok(());
+        }
+        let path = &self.node.get_location().path;
+        tracing::warn!(
+            "process {pid} must read {path} again: it may have used pages of two versions"
+        );
+        Err(Errno::ESTALE.into())
     }
 
     fn begin_pass(view: &VersionView, epoch: Epoch) -> Pass {
@@ -380,6 +405,7 @@ impl OpenFile {
         bytes: Range<u64>,
     ) -> Result<(VersionView, Bytes)> {
         let Self { session, reader, runs, .. } = self;
+        self.passes.has_direct_read.store(true, Ordering::Relaxed);
         let (epoch, length) = (self.write_back.barriers.get_epoch(), bytes.end - bytes.start);
         let (mut pass, mut data) =
             match self.find_pass(Some(thread), |it| it.advance_to_read(bytes.start))? {

@@ -57,6 +57,11 @@ impl MountBarriers {
         Epoch(self.count.load(Ordering::SeqCst))
     }
 
+    /// Returns whether process `pid` is known to have locked any file.
+    pub(crate) fn is_locking_process(&self, pid: u32) -> bool {
+        self.locking_processes.lock().0.contains(&pid)
+    }
+
     fn advance_epoch(&self) -> Epoch {
         Epoch(self.count.fetch_add(1, Ordering::SeqCst) + 1)
     }

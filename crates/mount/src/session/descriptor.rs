@@ -102,6 +102,8 @@ pub(crate) struct Descriptor {
     pub(super) may_share_pages: bool,
     /// Whether another process's `fstat` has replaced those, so that it must not continue in the new ones.
     pub(super) has_lost_pages: bool,
+    /// Whether any call of another process has replaced them with those of another client's rewrite.
+    pub(super) may_mix_pages: bool,
 }
 
 impl Descriptor {
@@ -144,6 +146,7 @@ impl Descriptor {
             page_reader: None,
             may_share_pages: false,
             has_lost_pages: false,
+            may_mix_pages: false,
         }
     }
 

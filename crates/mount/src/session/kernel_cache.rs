@@ -11,12 +11,23 @@
 use super::Session;
 use crate::errno::Result;
 use crate::inode::Node;
+use crate::kernel::Kernel;
 
 impl Node {
     /// Records that the kernel raises its size to `size` without a reply that has attributes.
     pub(crate) fn record_extension(&self, size: u64) {
         let mut state = self.state.lock();
         state.extended_size = state.extended_size.max(size);
+    }
+
+    /// Makes the kernel ignore the reply in flight that has `size`. Its record would otherwise displace
+    /// that of the size which the kernel keeps.
+    pub(crate) fn discard_size_reply(&self, kernel: &dyn Kernel, size: u64) -> Result<()> {
+        kernel.invalidate_attributes(self.number)?;
+        let sizes = &mut self.state.lock().recent_sizes;
+        let index = sizes.iter().position(|it| *it == size).filter(|_| sizes.len() > 1);
+        index.and_then(|index| sizes.remove(index));
+        Ok(())
     }
 
     /// Gives the kernel the `size` to which another client has grown the file, for `SEEK_END`. An older

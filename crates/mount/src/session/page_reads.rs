@@ -14,6 +14,7 @@ use super::Session;
 use super::event::Event;
 use super::pages::{PageVerdict, SizeRequest};
 use crate::errno::Result;
+use crate::inode::Node;
 use crate::inode::attributes::InodeAttributes;
 use crate::inode::contents::Contents;
 use crate::kernel::{ThreadId, list_ancestor_pids};
@@ -111,7 +112,11 @@ impl Session {
     /// Prepares the reply to `request`. If other threads still read pages of another version, the
     /// kernel passes the reply on without adopting it. A mapping of that size would then have the wrong
     /// length, so an `fstat` fails with `ESTALE`.
-    pub(crate) async fn prepare_size_reply(self: &Arc<Self>, request: SizeRequest) -> Result<()> {
+    pub(crate) async fn prepare_size_reply(
+        self: &Arc<Self>,
+        node: &Node,
+        request: SizeRequest,
+    ) -> Result<()> {
         let (SizeRequest { inode, size, is_seek, .. }, kernel) = (request, &self.write_back.kernel);
         let (has_conflict, stale_inodes) = self.update_pages(|state| {
             if request.has_waited && state.meets_page_user(request) {
@@ -137,7 +142,7 @@ impl Session {
         }
         if !is_seek && self.inspect_state(|state| state.keeps_other_version(inode, size)) {
             self.wait_for_short_reads().await;
-            kernel.invalidate_attributes(inode)?;
+            node.discard_size_reply(&**kernel, size)?;
         }
         Ok(())
     }
@@ -146,6 +151,12 @@ impl Session {
     pub(crate) async fn raise_kernel_size(&self, inode: INodeNo, size: u64) -> Result<()> {
         if let Some(last_byte) = self.get_file().read(size - 1, 1).await?.data.first() {
             self.write_back.kernel.extend_size(inode, size, *last_byte).await?;
+            let state = &mut *self.state.lock();
+            state
+                .list_descriptors(inode)
+                .next()
+                .inspect(|it| it.node.state.lock().record_size(size));
+            state.reset_size_verification(inode);
         }
         Ok(())
     }

@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Session;
 use super::pages::SizeRequest;
+use super::state::State;
 use super::write_back::STALL_TIMEOUT;
 use crate::errno::Result;
 use crate::inode::Node;
@@ -20,8 +21,15 @@ use crate::inode::Node;
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// The probes for one read. It succeeds without them, since most reads are synchronous.
-const MAX_READ_PROBE_COUNT: usize = 8;
+const MAX_READ_PROBE_COUNT: usize = 32;
 const PAGE_USER_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+impl State {
+    /// Returns whether the kernel's size of `inode` is known to include other clients' last change.
+    fn has_current_size(&self, inode: INodeNo) -> bool {
+        self.size_versions.get(&inode) == Some(&self.last_foreign_change.version)
+    }
+}
 
 impl Session {
     /// Returns once the kernel has the size of the pages of `inode`.
@@ -57,9 +65,8 @@ impl Session {
         };
         let verify_size = async || {
             let size = self.get_kernel_size(inode, self.get_size());
-            let is_unchanged = self.inspect_state(|it| {
-                it.size_versions.get(&inode) == Some(&it.last_foreign_change.version)
-            });
+            let is_unchanged =
+                self.inspect_state(|it| it.has_current_size(inode) && !it.has_stale_pages(inode));
             let (is_only_size, is_last_size) = {
                 let state = node.state.lock();
                 let is_only_size =
@@ -86,13 +93,17 @@ impl Session {
         verification.get_or_try_init(verify_size).await.copied()
     }
 
-    /// Returns the size that a probe gives the kernel for `inode`, whose file has `size`.
-    pub(crate) fn get_probe_size(&self, inode: INodeNo, size: u64) -> u64 {
-        let required_size = self.inspect_state(|state| {
+    /// Makes the next page read or lock of `inode` verify the kernel's size.
+    pub(crate) fn reset_size_verification(&self, inode: INodeNo) {
+        self.state.lock().reset_size_verification(inode);
+    }
+
+    /// Returns the size that reads in progress need a probe to give the kernel for `inode`, if any.
+    pub(crate) fn find_required_size(&self, inode: INodeNo) -> Option<u64> {
+        self.inspect_state(|state| {
             let sizes = state.list_descriptors(inode).map(|it| it.required_size);
-            sizes.max().filter(|_| !state.pages.contains_key(&inode))
-        });
-        required_size.map_or_else(|| self.get_kernel_size(inode, size), |it| it.max(size))
+            sizes.max().filter(|size| *size > 0 && !state.pages.contains_key(&inode))
+        })
     }
 
     /// Precedes the reply to a read or seek through `handle` that ends before the `size` of its version.
@@ -100,8 +111,10 @@ impl Session {
     pub(crate) async fn raise_size_for_read(&self, handle: FileHandle, node: &Node, size: u64) {
         let probed_size = self.inspect_state(|state| {
             let descriptor = state.get_descriptor(handle).ok()?;
-            (descriptor.opened_version < state.last_foreign_change.version)
-                .then_some(descriptor.probed_size)
+            // An older reply to another thread may have displaced each reply that the opener got.
+            (descriptor.opened_version < state.last_foreign_change.version
+                || !state.has_current_size(node.number))
+            .then_some(descriptor.probed_size)
         });
         let may_be_smaller = probed_size.is_some_and(|probed_size| {
             let reply_count = if probed_size == size { 1 } else { usize::MAX };
@@ -110,20 +123,20 @@ impl Session {
         if !may_be_smaller {
             return;
         }
-        let set_required_size = |required_size| {
+        let set_sizes = |sizes| {
             let descriptors = &mut self.state.lock().descriptors;
-            descriptors
-                .entry(handle)
-                .and_modify(|it| (it.required_size, it.probed_size) = (required_size, size));
+            descriptors.entry(handle).and_modify(|it| (it.required_size, it.probed_size) = sizes);
         };
-        set_required_size(size);
+        set_sizes((size, 0));
+        let mut probed_size = 0;
         for _ in (0..MAX_READ_PROBE_COUNT).take_while(|_| !self.has_pages(node.number)) {
             if !matches!(self.write_back.kernel.refresh_size(node.number).await, Ok(Some(it)) if it < size)
             {
+                probed_size = size;
                 break;
             }
         }
-        set_required_size(0);
+        set_sizes((0, probed_size));
     }
 
     /// Delays the first `fstat` after an `open` while other processes use pages of another size, because `cp`

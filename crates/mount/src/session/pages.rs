@@ -16,6 +16,7 @@ use fuser::{Errno, FileHandle, INodeNo};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 use truckee_client::{ContentId, FileStatus, Prefetcher, ReadSource, VersionView};
+use truckee_directory::Attributes;
 
 use super::batch::Batch;
 use super::descriptor::{Descriptor, Revision};
@@ -24,7 +25,7 @@ use super::state::State;
 use crate::errno::Result;
 use crate::inode::attributes::InodeAttributes;
 use crate::inode::contents::Contents;
-use crate::kernel::ThreadId;
+use crate::kernel::{ProcessId, ThreadId};
 use crate::lock::contention::RELEASE_DELAY;
 
 /// How long a reply may stay in flight to its thread, and then displace a newer one.
@@ -114,11 +115,16 @@ impl State {
         drop_flag: Option<Arc<AtomicBool>>,
     ) {
         let was_dropped = self.has_dropped_pages(inode);
-        let Some(pages) = self.pages.get_mut(&inode) else { return };
-        pages.drop_flag = drop_flag;
+        self.pages.entry(inode).and_modify(|pages| pages.drop_flag = drop_flag);
         if was_dropped {
-            pages.size_verification = Arc::default();
+            self.reset_size_verification(inode);
         }
+    }
+
+    /// Records that the kernel may have a size for `inode` other than that of its pages, or of the base.
+    pub(super) fn reset_size_verification(&mut self, inode: INodeNo) {
+        self.size_versions.remove(&inode);
+        self.pages.entry(inode).and_modify(|pages| pages.size_verification = Arc::default());
     }
 
     /// Returns the pinned version of the pages of `inode`.
@@ -174,12 +180,47 @@ impl State {
     ) -> BTreeSet<INodeNo> {
         let selected = self.descriptors.values().filter(|descriptor| predicate(self, descriptor));
         let inodes: BTreeSet<_> = selected.map(|descriptor| descriptor.inode).collect();
-        self.pages.retain(|inode, _| !inodes.contains(inode));
+        inodes.iter().for_each(|inode| self.forget_pages(*inode, None));
         inodes
     }
 
-    pub(super) fn drop_pages_in_background(&mut self, inode: INodeNo) {
+    /// Forgets the pages of `inode`, at a call of `process` if that is known. If another client has rewritten
+    /// their version, it marks the descriptors through which other processes may be copying them.
+    fn forget_pages(&mut self, inode: INodeNo, process: Option<ProcessId>) {
+        let is_rewritten =
+            self.find_page_view(inode).is_some_and(|view| self.is_rewritten(view.get_status()));
         self.pages.remove(&inode);
+        if !is_rewritten {
+            return;
+        }
+        let writers = self.descriptors.values().filter(|it| it.can_write).map(|it| it.process);
+        let participants = BTreeSet::from_iter(writers.chain(process));
+        for it in self.descriptors.values_mut().filter(|it| it.inode == inode) {
+            it.may_mix_pages |= it.may_share_pages && !participants.contains(&it.process);
+        }
+    }
+
+    /// Returns whether another client is known to have rewritten the file since `status`.
+    pub(crate) fn is_rewritten(&self, status: &FileStatus) -> bool {
+        if self.is_current(status.into()) {
+            return false;
+        }
+        // After an append to another client's version, `base` has the earlier metadata.
+        let view =
+            self.file.get_newest_view().filter(|it| it.get_status().version >= self.base.version);
+        let get_rewrite_time =
+            |it: &FileStatus| Attributes::from_metadata(&it.metadata).rewrite_time;
+        get_rewrite_time(view.as_ref().map_or(&self.base, VersionView::get_status))
+            != get_rewrite_time(status)
+    }
+
+    /// Returns whether a copy of cached pages through `handle` may have continued in another client's rewrite.
+    pub(crate) fn may_mix_pages(&self, handle: FileHandle) -> bool {
+        self.get_descriptor(handle).is_ok_and(|it| it.may_mix_pages)
+    }
+
+    pub(super) fn drop_pages_in_background(&mut self, inode: INodeNo) {
+        self.forget_pages(inode, None);
         self.jobs.push(Job::InvalidatePages(inode));
     }
 
@@ -188,7 +229,7 @@ impl State {
     fn finish_revalidation(&mut self, inode: INodeNo, caller: ThreadId) {
         let pages = self.pages.get_mut(&inode);
         if pages.and_then(|pages| pages.revalidating_thread.take()) == Some(caller) {
-            self.pages.remove(&inode);
+            self.forget_pages(inode, Some(self.write_back.kernel.get_process_id(caller)));
         }
     }
 
@@ -459,14 +500,15 @@ impl State {
         self.size_replies.insert(0, (caller, Instant::now()));
         for it in self.descriptors.values_mut().filter(|it| it.thread == caller) {
             it.has_lost_pages = false;
+            it.may_mix_pages &= follows_lookup || it.inode != target;
         }
         let mut old_sizes = Vec::new();
         let stale_inodes = self.pages.keys().copied().filter(|inode| self.has_stale_pages(*inode));
         for inode in Vec::from_iter(stale_inodes) {
             let old_size = self.pages[&inode].revision.size;
             if inode == target && self.needs_latest_pages(request) {
-                self.pages.remove(&inode);
                 let process = self.write_back.kernel.get_process_id(caller);
+                self.forget_pages(inode, Some(process));
                 for it in self
                     .descriptors
                     .values_mut()
@@ -527,7 +569,10 @@ impl State {
     /// Forgets the pages of `inode` if they are stale and it has a writer or a lock. Returns whether it did.
     pub(super) fn take_stale_pages(&mut self, inode: INodeNo) -> bool {
         let is_due = self.has_stale_pages(inode) && !self.can_keep_pages(inode);
-        is_due && self.pages.remove(&inode).is_some()
+        if is_due {
+            self.forget_pages(inode, None);
+        }
+        is_due
     }
 
     pub(super) fn refresh_mappings(&mut self, inodes: &BTreeSet<INodeNo>) {

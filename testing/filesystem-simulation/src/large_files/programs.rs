@@ -25,6 +25,10 @@ pub enum Role {
     Reader,
     /// Like `Reader`, with asynchronous calls. Those end at the size of any cached pages, so it has its own mount.
     AsynchronousReader,
+    /// Like `Reader`, but only copies the asset.
+    Copier,
+    /// Like `AsynchronousReader`, but only copies the asset.
+    AsynchronousCopier,
 }
 
 impl Role {
@@ -92,15 +96,15 @@ impl<C: DataCalls> Program<C> {
     /// Runs one step of `role`.
     pub async fn run_step(&mut self, role: Role) -> Result<()> {
         let method = self.random.choose_item(match role {
-            Role::Reader => &[Method::Synchronous, Method::PageCache],
-            Role::AsynchronousReader => &[Method::Asynchronous],
+            Role::Reader | Role::Copier => &[Method::Synchronous, Method::PageCache],
+            Role::AsynchronousReader | Role::AsynchronousCopier => &[Method::Asynchronous],
             _ => Method::VARIANTS,
         });
         self.record_index = (self.record_index + 1) % RECORD_COUNT;
         match (role, self.random.generate_index(3)) {
             (Role::Updater, _) => Box::pin(self.update_record(method)).await,
             (Role::Saver, _) => self.save_asset(method).await,
-            (_, 0) => self.read_unlocked_record(method).await,
+            (Role::Reader | Role::AsynchronousReader, 0) => self.read_unlocked_record(method).await,
             (_, index) => self.copy_asset(method, index == 1).await,
         }
     }

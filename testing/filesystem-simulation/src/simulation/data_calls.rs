@@ -28,13 +28,22 @@ pub(super) struct OpenFile {
     flags: OpenFlags,
 }
 
-async fn send_request<T>(
-    request: impl Future<Output = std::result::Result<T, Failure>>,
-) -> Result<T> {
-    Box::pin(request).await.map_err(convert_failure)
-}
-
 impl SimulatedDataCalls {
+    /// Returns the reply to `request`. The thread may be preempted before and after it.
+    async fn wait_for_reply<T>(&self, request: impl Future<Output = T>) -> T {
+        self.superblock.kernel.preempt_thread().await;
+        let reply = Box::pin(request).await;
+        self.superblock.kernel.preempt_thread().await;
+        reply
+    }
+
+    async fn send_request<T>(
+        &self,
+        request: impl Future<Output = std::result::Result<T, Failure>>,
+    ) -> Result<T> {
+        self.wait_for_reply(request).await.map_err(convert_failure)
+    }
+
     fn lock_cache(&self) -> MutexGuard<'_, PageCache> {
         self.superblock.kernel.page_cache.lock()
     }
@@ -45,7 +54,8 @@ impl SimulatedDataCalls {
 
     async fn fetch_size(&self, number: INodeNo) -> std::result::Result<u64, Failure> {
         let version = self.lock_cache().attribute_version;
-        let size = self.superblock.volume.get_attributes(number, None, self.caller).await?.size;
+        let request = self.superblock.volume.get_attributes(number, None, self.caller);
+        let size = self.wait_for_reply(request).await?.size;
         self.lock_cache().adopt_size(number, size, version);
         Ok(size)
     }
@@ -60,12 +70,13 @@ impl SimulatedDataCalls {
             let (attributes, handle) = volume.create_open_file(&creation, flags).await?;
             return Ok(OpenFile { number: attributes.ino, handle, flags });
         }
-        let attributes = volume.look_up_entry(parent, name.as_bytes(), caller).await?;
+        let attributes =
+            self.wait_for_reply(volume.look_up_entry(parent, name.as_bytes(), caller)).await?;
         let number = attributes.ino;
         self.lock_cache().adopt_size(number, attributes.size, version);
         // This is the permission check.
         self.fetch_size(number).await?;
-        let handle = volume.open_file(number, flags, caller).await?;
+        let handle = self.wait_for_reply(volume.open_file(number, flags, caller)).await?;
         self.lock_cache().inodes.entry(number).or_default().drop_pages();
         Ok(OpenFile { number, handle, flags })
     }
@@ -80,13 +91,19 @@ impl SimulatedDataCalls {
         let window = match cached {
             Some(window) => window,
             None => {
-                let read = self.superblock.volume.read_pages(
-                    file.handle,
-                    start,
-                    READAHEAD_BYTES as u32,
-                    self.caller,
-                );
-                let mut data = Vec::from(send_request(read).await?);
+                let read_pages = || {
+                    self.superblock.volume.read_pages(
+                        file.handle,
+                        start,
+                        READAHEAD_BYTES as u32,
+                        self.caller,
+                    )
+                };
+                // Linux ignores the error of a readahead, and requests the page again.
+                let mut data = Vec::from(match self.send_request(read_pages()).await {
+                    Ok(data) => data,
+                    Err(_) => self.send_request(read_pages()).await?,
+                });
                 data.resize(READAHEAD_BYTES as usize, 0);
                 data.into()
             }
@@ -109,7 +126,7 @@ impl DataCalls for SimulatedDataCalls {
     }
 
     async fn get_size(&self, file: &OpenFile) -> Result<u64> {
-        send_request(self.fetch_size(file.number)).await
+        self.send_request(self.fetch_size(file.number)).await
     }
 
     async fn read_range(
@@ -129,7 +146,7 @@ impl DataCalls for SimulatedDataCalls {
                 Method::Asynchronous if is_past_end && data.is_empty() => break,
                 Method::PageCache => self.read_cached(file, offset).await,
                 _ => {
-                    send_request(self.superblock.volume.read_file(
+                    self.send_request(self.superblock.volume.read_file(
                         file.handle,
                         offset,
                         max_bytes as u32,
@@ -167,7 +184,7 @@ impl DataCalls for SimulatedDataCalls {
                 flags,
                 self.caller,
             );
-            match send_request(write).await {
+            match self.send_request(write).await {
                 Err(_) if byte_count > 0 => break,
                 result => result?,
             }
@@ -182,7 +199,7 @@ impl DataCalls for SimulatedDataCalls {
 
     async fn seek_extent(&self, file: &OpenFile, offset: u64, is_data: bool) -> Result<u64> {
         let whence = if is_data { Whence::Data } else { Whence::Hole };
-        send_request(self.superblock.volume.seek_extent(file.handle, offset, whence)).await
+        self.send_request(self.superblock.volume.seek_extent(file.handle, offset, whence)).await
     }
 
     async fn lock_file(&self, file: &OpenFile) -> Result<()> {
@@ -192,13 +209,18 @@ impl DataCalls for SimulatedDataCalls {
             LockType::Write,
             self.caller.0,
         );
-        send_request(self.superblock.volume.set_lock(file.handle, lock, true, Default::default()))
-            .await
+        self.send_request(self.superblock.volume.set_lock(
+            file.handle,
+            lock,
+            true,
+            Default::default(),
+        ))
+        .await
     }
 
     async fn close_file(&self, file: OpenFile) -> Result<()> {
         let (volume, owner) = (&self.superblock.volume, LockOwner(self.caller.0.into()));
-        let result = send_request(volume.flush_handle(file.handle, owner, self.caller)).await;
+        let result = self.send_request(volume.flush_handle(file.handle, owner, self.caller)).await;
         Box::pin(volume.release_file(file.handle)).await;
         result
     }

@@ -9,16 +9,41 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
+use tokio::time::sleep;
 use truckee_mount::{InodeGuard, Kernel, ProcessId, ThreadId, Volume};
 
 use super::page_cache::PageCache;
+use crate::workload::Random;
 
-/// A kernel whose processes have one thread each and are unrelated.
+/// Exceeds each timer of the mount's read path.
+const MAX_STALL_MS: u64 = 8000;
+const MAX_PREEMPTION_MS: u64 = 40;
+
+/// A kernel whose processes are unrelated. By default each has one thread, which is never preempted.
 #[derive(Default)]
 pub(super) struct SimulatedKernel {
     volume: OnceLock<Weak<Volume>>,
-    pub(super) page_cache: Mutex<PageCache>,
+    pub(super) page_cache: Arc<Mutex<PageCache>>,
     inode_locks: Mutex<BTreeMap<INodeNo, Arc<tokio::sync::Mutex<()>>>>,
+    /// Generates the delays of [`Self::preempt_thread`].
+    pub(super) preemption_random: Mutex<Option<Random>>,
+    /// If it is set, all threads belong to this process.
+    pub(super) shared_pid: OnceLock<u32>,
+}
+
+impl SimulatedKernel {
+    /// Delays a thread between two steps of a call, as an overloaded CPU does.
+    pub(super) fn preempt_thread(&self) -> impl Future<Output = ()> + use<> {
+        let delay = self.preemption_random.lock().as_mut().map(|random| {
+            let limit_ms = if random.generate_bool(1) { MAX_STALL_MS } else { MAX_PREEMPTION_MS };
+            random.generate_delay(limit_ms)
+        });
+        async move {
+            if let Some(delay) = delay {
+                sleep(delay).await;
+            }
+        }
+    }
 }
 
 impl Kernel for SimulatedKernel {
@@ -35,15 +60,19 @@ impl Kernel for SimulatedKernel {
     }
 
     fn refresh_size(&self, number: INodeNo) -> BoxFuture<'static, io::Result<Option<u64>>> {
-        let cache = &mut *self.page_cache.lock();
-        let volume = self
-            .volume
-            .get()
-            .and_then(Weak::upgrade)
-            .filter(|_| cache.inodes.contains_key(&number));
-        let size = volume.and_then(|volume| Some(volume.describe_node(number).ok()?.size));
-        size.inspect(|size| cache.adopt_size(number, *size, cache.attribute_version));
-        ready(Ok(size)).boxed()
+        let (cache, volume) = (self.page_cache.clone(), self.volume.get().and_then(Weak::upgrade));
+        let [request_delay, reply_delay] = [(); 2].map(|()| self.preempt_thread());
+        let look_up_inode = async move {
+            let volume = volume.filter(|_| cache.lock().inodes.contains_key(&number))?;
+            let version = cache.lock().attribute_version;
+            request_delay.await;
+            let size = volume.describe_node(number).ok()?.size;
+            reply_delay.await;
+            let cache = &mut *cache.lock();
+            cache.adopt_size(number, size, version);
+            Some(cache.inodes[&number].size)
+        };
+        look_up_inode.map(Ok).boxed()
     }
 
     fn lock_inode(&self, number: INodeNo) -> BoxFuture<'static, io::Result<InodeGuard>> {
@@ -59,7 +88,7 @@ impl Kernel for SimulatedKernel {
     }
 
     fn get_process_id(&self, ThreadId(pid): ThreadId) -> ProcessId {
-        ProcessId { pid, generation: 0 }
+        ProcessId { pid: self.shared_pid.get().copied().unwrap_or(pid), generation: 0 }
     }
 }
 

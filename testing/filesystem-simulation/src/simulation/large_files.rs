@@ -22,7 +22,34 @@ use crate::workload::Recorder;
 const ROUND_COUNT: usize = 3;
 const STEPS_PER_ROUND: usize = 6;
 
-async fn simulate_programs(seed: u64, ledger: &Arc<Ledger>) -> Result<()> {
+/// What a seed runs.
+#[derive(Clone, Copy, PartialEq)]
+pub enum LargeFileScenario {
+    /// All programs, each in its own process.
+    AllPrograms,
+    /// Only the saves and copies of the asset, by threads that are preempted within their calls. A mount's
+    /// threads share one process in every second pair of seeds.
+    PreemptedCopies,
+}
+
+impl LargeFileScenario {
+    /// Returns the programs, each with the index of its mount.
+    fn list_assignments(self) -> Vec<(Role, usize)> {
+        match self {
+            Self::AllPrograms => Role::ASSIGNMENTS.into(),
+            Self::PreemptedCopies => {
+                let copiers = [(Role::Copier, 2), (Role::AsynchronousCopier, 3)].repeat(3);
+                [vec![(Role::Saver, 0)], copiers].concat()
+            }
+        }
+    }
+}
+
+async fn simulate_programs(
+    scenario: LargeFileScenario,
+    seed: u64,
+    ledger: &Arc<Ledger>,
+) -> Result<()> {
     let mut options = GridOptions { seed, ..GridOptions::default() };
     // One record would fill a simulated store's overlay, which then keeps no replaced version until it is pinned.
     (options.server.store.overlay_bytes, options.server.store.log_bytes) = (192 << 20, 64 << 20);
@@ -51,17 +78,37 @@ async fn simulate_programs(seed: u64, ledger: &Arc<Ledger>) -> Result<()> {
     Box::pin(create_program(&machines[0]).create_files()).await?;
     let has_faults = seed % 2 == 1;
     for _ in 0..ROUND_COUNT {
+        for machine in
+            machines[1..].iter().filter(|_| scenario == LargeFileScenario::PreemptedCopies)
+        {
+            let kernel = &machine.superblock.kernel;
+            *kernel.preemption_random.lock() = Some(grid.fork_generator());
+            if seed % 4 >= 2 {
+                kernel.shared_pid.get_or_init(|| recorder.allocate_number());
+            }
+        }
         let run_program = async |(role, index): (Role, usize)| {
             let (mut program, mut random, mut result) =
                 (create_program(&machines[index]), grid.fork_generator(), Ok(()));
             let run_steps = async {
-                let step_count =
-                    if let Role::Updater = role { STEPS_PER_ROUND } else { 4 * STEPS_PER_ROUND };
+                let (step_count, max_delay_ms) = match (role, scenario) {
+                    (Role::Updater, _) => (STEPS_PER_ROUND, 10),
+                    // The saves last about as long as the copies.
+                    (Role::Saver, LargeFileScenario::PreemptedCopies) => {
+                        (16 * STEPS_PER_ROUND, 600)
+                    }
+                    _ => (4 * STEPS_PER_ROUND, 10),
+                };
                 for _ in 0..step_count {
-                    sleep(random.generate_delay(10)).await;
+                    sleep(random.generate_delay(max_delay_ms)).await;
                     match (role, Box::pin(program.run_step(role)).await) {
                         // A save between a listing of extents and the first page read refuses that read.
                         (Role::Reader, Err(Errno::STALE)) => {}
+                        // A stall can also outlast the wait of an `fstat`, or the gap that a call's requests may have.
+                        (
+                            Role::Copier | Role::AsynchronousCopier,
+                            Err(Errno::STALE | Errno::INTR),
+                        ) => {}
                         (_, step_result) => result = result.and(step_result),
                     }
                 }
@@ -78,9 +125,8 @@ async fn simulate_programs(seed: u64, ledger: &Arc<Ledger>) -> Result<()> {
                 inject_fault(&grid, &machines, grid.fork_generator()).await;
             }
         };
-        join(try_join_all(Role::ASSIGNMENTS.map(|it| Box::pin(run_program(it)))), run_fault)
-            .await
-            .0?;
+        let programs = scenario.list_assignments().into_iter().map(|it| Box::pin(run_program(it)));
+        join(try_join_all(programs), run_fault).await.0?;
         for machine in machines.iter_mut().filter(|machine| !machine.process.is_alive()) {
             *machine = start_machine().await?;
         }
@@ -89,9 +135,12 @@ async fn simulate_programs(seed: u64, ledger: &Arc<Ledger>) -> Result<()> {
 }
 
 /// Runs and checks the programs of `seed`. Returns the number of checked reads of each category.
-pub fn run_large_file_seed(seed: u64) -> Result<BTreeMap<String, usize>> {
+pub fn run_large_file_seed(
+    scenario: LargeFileScenario,
+    seed: u64,
+) -> Result<BTreeMap<String, usize>> {
     let ledger = Arc::default();
-    let result = run_simulation(Box::pin(simulate_programs(seed, &ledger)));
+    let result = run_simulation(Box::pin(simulate_programs(scenario, seed, &ledger)));
     let check_counts = ledger.get_check_counts()?;
     result.map(|()| check_counts)
 }

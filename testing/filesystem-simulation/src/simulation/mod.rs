@@ -14,7 +14,7 @@ mod scenario;
 mod snapshots;
 mod system_calls;
 
-pub use large_files::run_large_file_seed;
+pub use large_files::{LargeFileScenario, run_large_file_seed};
 pub use runner::{Report, Summary, run_seed, run_seeds};
 pub use saves::run_save_seed;
 pub use snapshots::FIRST_SNAPSHOT_SEED;
