@@ -7,7 +7,7 @@ use std::{fmt, io};
 
 use parking_lot::Mutex;
 use rustls::{
-    ClientConfig, ClientConnection, ConnectionCommon, KeyLog, ServerConfig, ServerConnection, Side,
+    ClientConfig, ClientConnection, Connection, KeyLog, ServerConfig, ServerConnection, Side,
 };
 use tokio::net::TcpStream;
 use zeroize::Zeroizing;
@@ -43,20 +43,20 @@ pub(super) async fn connect_link(config: Arc<ClientConfig>, stream: TcpStream) -
     let (mut config, secrets) = (Arc::unwrap_or_clone(config), Arc::<TrafficSecrets>::default());
     config.key_log = secrets.clone();
     // The key identifies the server. With an IP address as its name, rustls sends no SNI.
-    let mut connection = ClientConnection::new(config.into(), Ipv4Addr::UNSPECIFIED.into())
+    let connection = ClientConnection::new(config.into(), Ipv4Addr::UNSPECIFIED.into())
         .map_err(io::Error::other)?;
-    run_handshake(&mut connection, Side::Client, &secrets, stream).await
+    run_handshake(connection.into(), Side::Client, &secrets, stream).await
 }
 
 pub(super) async fn accept_link(config: Arc<ServerConfig>, stream: TcpStream) -> io::Result<Link> {
     let (mut config, secrets) = (Arc::unwrap_or_clone(config), Arc::<TrafficSecrets>::default());
     config.key_log = secrets.clone();
-    let mut connection = ServerConnection::new(config.into()).map_err(io::Error::other)?;
-    run_handshake(&mut connection, Side::Server, &secrets, stream).await
+    let connection = ServerConnection::new(config.into()).map_err(io::Error::other)?;
+    run_handshake(connection.into(), Side::Server, &secrets, stream).await
 }
 
-async fn run_handshake<Data>(
-    connection: &mut ConnectionCommon<Data>,
+async fn run_handshake(
+    mut connection: Connection,
     side: Side,
     secrets: &TrafficSecrets,
     stream: TcpStream,
@@ -76,7 +76,15 @@ async fn run_handshake<Data>(
         while !record.is_empty() && connection.read_tls(&mut record)? > 0 {}
         connection.process_new_packets().map_err(create_format_error)?;
     }
-    let (peer_key, channel_binding) = identify_peer(connection)?;
+    let (peer_key, channel_binding) = match &connection {
+        Connection::Client(connection) => identify_peer(connection)?,
+        Connection::Server(connection) => identify_peer(connection)?,
+    };
+    if std::env::var_os("TRUCKEE_RUSTLS_RECORDS").is_some() {
+        connection.set_buffer_limit(Some(7 << 14));
+        let stream = Box::new(super::rustls_stream::RustlsStream { socket, connection });
+        return Ok(Link { stream, peer_key, channel_binding });
+    }
     let [Some(client_secret), Some(server_secret)] = std::mem::take(&mut *secrets.0.lock()) else {
         return Err(io::Error::other("the TLS handshake produced no traffic secrets"));
     };

@@ -6,6 +6,7 @@ mod handshake;
 mod identity;
 mod randomness;
 mod record;
+mod rustls_stream;
 mod socket;
 mod stream;
 
