@@ -46,16 +46,29 @@ loop took read p99 from 3 to 45 ms. None was built again.
 Tokio rounds a deadline up to a millisecond, and so does its `epoll_wait`. That put 1.2 ms into every open-loop latency. A `timerfd` for each
 client leaves about 0.1 ms. This corrects the measurement: older figures are that much too high, and the difference is no gain.
 
-## The transport alone, with rustls's records
+## The record layer by itself
 
-The `loopback` example gave these microseconds for both sides, as medians of five 0.5 s samples. It has not been rerun.
+The commit "Try rustls's own record layer behind a variable" gives both layers the same socket, buffers and allocator. The `loopback` example ran
+them at the same time on one core, three times, in the development profile with optimized dependencies. Cells are microseconds of CPU for both sides.
 
-| Request | Two cores, depth 1 | Two cores, depth 32 | One core (`taskset`), depth 1 | One core, depth 32 |
-|---|---|---|---|---|
-| Empty | 85 | 4.0 | 26 | 1.7 |
-| Read 1.5 KiB | 93 | 5.3 | 28 | 2.5 |
-| Write 1.5 KiB | 89 | 5.2 | 29 | 3.1 |
-| Read 384 KiB | 440 | 416 | 313 | 715 |
-| Write 384 KiB | 879 | 415 | 675 | 442 |
+| Request, depth | Our records | rustls's | Saved, by the median pair |
+|---|---|---|---|
+| Empty, 1 | 30.6; 28.4; 31.2 | 33.2; 30.9; 34.1 | 8% |
+| Empty, 32 | 3.7; 3.3; 3.4 | 3.9; 3.4; 3.6 | 5% |
+| Read 1.5 KiB, 1 | 36.7; 30.7; 33.9 | 41.3; 33.5; 36.9 | 8% |
+| Write 1.5 KiB, 32 | 5.4; 5.4; 5.8 | 6.2; 6.2; 6.6 | 13% |
+| Read 384 KiB, 1 | 352; 361; 391 | 499; 511; 555 | 29% |
+| Write 384 KiB, 32 | 316; 323; 337 | 465; 458; 467 | 29% |
 
-Opening a connection costs 0.75 ms of CPU and an idle one holds 22 KiB, again for both sides together.
+An idle connection holds 12 KiB instead of 26, and both take 1.05 ms to open. The layer was to be deleted unless it saved over 5%, so it stays.
+
+## Where the keys come from
+
+| Option | Verdict |
+|---|---|
+| `KeyLog`, with our own HKDF | Replaced. It is a debugging interface |
+| `dangerous_extract_secrets` on a buffered connection | It keeps the exporter, but has no key update |
+| `rustls::kernel` on an unbuffered connection | Kept. rustls derives and updates every key |
+
+The last has no exporter, which had ruled it out. But the first traffic keys derive from the same secret and transcript, so their hash now binds a writer's proof
+to its connection. That departs from RFC 9266; return to the exporter once rustls offers it there.

@@ -15,9 +15,6 @@ use truckee_protocol::{
 };
 use truckee_transport::*;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 const RUN_TIME: Duration = Duration::from_millis(500);
 const RUN_COUNT: usize = 5;
 const IDLE_CONNECTION_COUNT: usize = 400;

@@ -1,106 +1,128 @@
-//! Runs rustls's handshake, and continues with its traffic secrets in a [`TlsStream`].
+//! Runs rustls's handshake, and continues with its keys in a [`TlsStream`].
+//!
+//! `rustls::kernel` is the library's interface for an external record layer. It keeps the key schedule.
 
 use std::future::poll_fn;
+use std::io;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
-use std::{fmt, io};
 
+use aws_lc_rs::digest;
 use parking_lot::Mutex;
-use rustls::{
-    ClientConfig, ClientConnection, Connection, KeyLog, ServerConfig, ServerConnection, Side,
-};
+use rustls::client::{ClientConnectionData, UnbufferedClientConnection};
+use rustls::kernel::KernelConnection;
+use rustls::server::{ServerConnectionData, UnbufferedServerConnection};
+use rustls::unbuffered::{ConnectionState, UnbufferedConnectionCommon, UnbufferedStatus};
+use rustls::{ClientConfig, ExtractedSecrets, ServerConfig, Side};
 use tokio::net::TcpStream;
-use zeroize::Zeroizing;
+use truckee_format::PublicKey;
 
 use super::identity::identify_peer;
-use super::record::{Opener, Sealer, TrafficSecret};
+use super::record::{MAX_CONTENT_BYTES, OVERHEAD_BYTES, Opener, Sealer, split_secrets};
 use super::socket::RecordSocket;
 use super::stream::TlsStream;
 use crate::Link;
 use crate::wire::create_format_error;
 
-/// The client's and the server's first traffic secret. `KeyLog` is the only interface of rustls
-/// that gives them to a caller who also needs the exporter. Nothing is logged.
-#[derive(Default)]
-struct TrafficSecrets(Mutex<[Option<TrafficSecret>; 2]>);
-
-impl fmt::Debug for TrafficSecrets {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("TrafficSecrets")
-    }
-}
-
-impl KeyLog for TrafficSecrets {
-    fn log(&self, label: &str, _client_random: &[u8], secret: &[u8]) {
-        let labels = ["CLIENT_TRAFFIC_SECRET_0", "SERVER_TRAFFIC_SECRET_0"];
-        if let Some(index) = labels.iter().position(|expected| *expected == label) {
-            self.0.lock()[index] = secret.try_into().ok().map(Zeroizing::new);
-        }
-    }
-}
+/// rustls has a separate `process_tls_records` for each side.
+type RecordProcessor<Data> = for<'c, 'i> fn(
+    &'c mut UnbufferedConnectionCommon<Data>,
+    &'i mut [u8],
+) -> UnbufferedStatus<'c, 'i, Data>;
 
 pub(super) async fn connect_link(config: Arc<ClientConfig>, stream: TcpStream) -> io::Result<Link> {
-    let (mut config, secrets) = (Arc::unwrap_or_clone(config), Arc::<TrafficSecrets>::default());
-    config.key_log = secrets.clone();
     // The key identifies the server. With an IP address as its name, rustls sends no SNI.
-    let connection = ClientConnection::new(config.into(), Ipv4Addr::UNSPECIFIED.into())
+    let mut connection = UnbufferedClientConnection::new(config, Ipv4Addr::UNSPECIFIED.into())
         .map_err(io::Error::other)?;
-    run_handshake(connection.into(), Side::Client, &secrets, stream).await
+    let processor = UnbufferedConnectionCommon::<ClientConnectionData>::process_tls_records;
+    let (socket, peer_key) = run_handshake(&mut connection, processor, stream).await?;
+    let keys = connection.dangerous_into_kernel_connection().map_err(io::Error::other)?;
+    Ok(build_link(socket, peer_key, Side::Client, keys))
 }
 
 pub(super) async fn accept_link(config: Arc<ServerConfig>, stream: TcpStream) -> io::Result<Link> {
-    let (mut config, secrets) = (Arc::unwrap_or_clone(config), Arc::<TrafficSecrets>::default());
-    config.key_log = secrets.clone();
-    let connection = ServerConnection::new(config.into()).map_err(io::Error::other)?;
-    run_handshake(connection.into(), Side::Server, &secrets, stream).await
+    let mut connection = UnbufferedServerConnection::new(config).map_err(io::Error::other)?;
+    let processor = UnbufferedConnectionCommon::<ServerConnectionData>::process_tls_records;
+    let (socket, peer_key) = run_handshake(&mut connection, processor, stream).await?;
+    let keys = connection.dangerous_into_kernel_connection().map_err(io::Error::other)?;
+    Ok(build_link(socket, peer_key, Side::Server, keys))
 }
 
-async fn run_handshake(
-    mut connection: Connection,
-    side: Side,
-    secrets: &TrafficSecrets,
+async fn run_handshake<Data>(
+    connection: &mut UnbufferedConnectionCommon<Data>,
+    process_records: RecordProcessor<Data>,
     stream: TcpStream,
-) -> io::Result<Link> {
-    let mut socket = RecordSocket::new(stream)?;
+) -> io::Result<(RecordSocket, PublicKey)> {
+    let (mut socket, mut input) = (RecordSocket::new(stream)?, Vec::new());
     loop {
-        while connection.wants_write() {
-            connection.write_tls(socket.get_output())?;
+        let UnbufferedStatus { discard, state } = process_records(connection, &mut input);
+        let needs_input = match state.map_err(create_format_error)? {
+            ConnectionState::EncodeTlsData(mut record) => {
+                let mut bytes = [0; MAX_CONTENT_BYTES + OVERHEAD_BYTES];
+                let length = record.encode(&mut bytes).map_err(io::Error::other)?;
+                socket.get_output().extend_from_slice(&bytes[..length]);
+                false
+            }
+            ConnectionState::TransmitTlsData(transmission) => {
+                transmission.done();
+                false
+            }
+            ConnectionState::BlockedHandshake | ConnectionState::WriteTraffic(_) => true,
+            _ => return Err(create_format_error("expected a TLS handshake message")),
+        };
+        input.drain(..discard);
+        if needs_input {
+            poll_fn(|context| socket.poll_send(context)).await?;
+            if !connection.is_handshaking() {
+                return Ok((socket, identify_peer(connection)?));
+            }
+            // The unbuffered interface leaves this limit to its caller. All messages take under 1 KiB.
+            if input.len() > MAX_CONTENT_BYTES {
+                return Err(create_format_error(format!(
+                    "a TLS handshake message takes over {MAX_CONTENT_BYTES} bytes"
+                )));
+            }
+            // One record at a time, so that rustls never sees the application data after the last one.
+            let range = poll_fn(|context| socket.poll_record(context)).await?;
+            input.extend_from_slice(&socket.input[range]);
         }
-        poll_fn(|context| socket.poll_send(context)).await?;
-        if !connection.is_handshaking() {
-            break;
-        }
-        // One record at a time, so that rustls never sees the application data after the last one.
-        let range = poll_fn(|context| socket.poll_record(context)).await?;
-        let mut record = &socket.input[range];
-        while !record.is_empty() && connection.read_tls(&mut record)? > 0 {}
-        connection.process_new_packets().map_err(create_format_error)?;
     }
-    let (peer_key, channel_binding) = match &connection {
-        Connection::Client(connection) => identify_peer(connection)?,
-        Connection::Server(connection) => identify_peer(connection)?,
-    };
-    if std::env::var_os("TRUCKEE_RUSTLS_RECORDS").is_some() {
-        connection.set_buffer_limit(Some(7 << 14));
-        let stream = Box::new(super::rustls_stream::RustlsStream { socket, connection });
-        return Ok(Link { stream, peer_key, channel_binding });
+}
+
+/// The first traffic keys derive from the same master secret and transcript as the exporter (RFC 8446,
+/// section 7.1), which an unbuffered connection lacks. So only the two ends of one link share their hash.
+fn compute_channel_binding(secrets: &ExtractedSecrets, side: Side) -> [u8; 32] {
+    let mut parts = [split_secrets(&secrets.tx.1), split_secrets(&secrets.rx.1)];
+    if side == Side::Server {
+        parts.reverse();
     }
-    let [Some(client_secret), Some(server_secret)] = std::mem::take(&mut *secrets.0.lock()) else {
-        return Err(io::Error::other("the TLS handshake produced no traffic secrets"));
-    };
-    let (own_secret, peer_secret) = match side {
-        Side::Client => (client_secret, server_secret),
-        Side::Server => (server_secret, client_secret),
-    };
-    // Both sequence numbers start at 0, because the server is configured to send no session ticket.
-    let stream = TlsStream::new(socket, Sealer::new(own_secret), Opener::new(peer_secret));
-    Ok(Link { stream: Box::new(stream), peer_key, channel_binding })
+    let mut hasher = digest::Context::new(&digest::SHA256);
+    hasher.update(b"truckee channel binding");
+    parts.as_flattened().iter().for_each(|part| hasher.update(part));
+    hasher.finish().as_ref().try_into().expect("SHA-256 gives 32 bytes")
+}
+
+fn build_link<Data: Send + 'static>(
+    socket: RecordSocket,
+    peer_key: PublicKey,
+    side: Side,
+    (secrets, key_schedule): (ExtractedSecrets, KernelConnection<Data>),
+) -> Link {
+    let channel_binding = compute_channel_binding(&secrets, side);
+    let sealer_schedule = Arc::new(Mutex::new(key_schedule));
+    let opener_schedule = sealer_schedule.clone();
+    let sealer =
+        Sealer::new(secrets.tx, Box::new(move || sealer_schedule.lock().update_tx_secret()));
+    let opener =
+        Opener::new(secrets.rx, Box::new(move || opener_schedule.lock().update_rx_secret()));
+    Link { stream: Box::new(TlsStream::new(socket, sealer, opener)), peer_key, channel_binding }
 }
 
 #[cfg(test)]
 mod tests {
     use std::io::{Read, Write};
 
+    use rustls::ClientConnection;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
     use truckee_format::{Entropy, SigningKey};
@@ -150,9 +172,38 @@ mod tests {
         thread.join().unwrap();
     }
 
+    #[tokio::test]
+    async fn only_the_two_ends_of_a_link_share_a_channel_binding() {
+        let key = SigningKey::generate(&Entropy::from_system());
+        let (listener, mut bindings) =
+            (TcpListener::bind("127.0.0.1:0").await.unwrap(), Vec::new());
+        for _ in 0..2 {
+            let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let (client, server) = tokio::try_join!(
+                connect_link(create_client_config(&key), stream),
+                accept_link(create_server_config(&key), listener.accept().await.unwrap().0),
+            )
+            .unwrap();
+            assert_eq!(client.channel_binding, server.channel_binding);
+            bindings.push(client.channel_binding);
+        }
+        assert_ne!(bindings[0], bindings[1]);
+    }
+
+    #[tokio::test]
+    async fn overlong_handshake_message_is_refused() {
+        let config = create_server_config(&SigningKey::generate(&Entropy::from_system()));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (header, fragment) = ([22, 3, 3, 0, 4, 1, 0, 0xff, 0], [22, 3, 3, 0, 1, 0]);
+        stream.write_all(&[&header[..], &fragment.repeat(3000)].concat()).await.unwrap();
+        let error = accept_link(config, listener.accept().await.unwrap().0).await.err().unwrap();
+        assert_eq!(error.kind(), io::ErrorKind::InvalidData);
+    }
+
     #[test]
     fn opener_follows_the_sealers_key_updates() {
-        let (mut sealer, mut opener) = (Sealer::new([7; 32].into()), Opener::new([7; 32].into()));
+        let (mut sealer, mut opener) = crate::tls::record::create_test_ciphers();
         let (mut records, mut lengths) = (Vec::new(), Vec::new());
         (0..9).for_each(|_| sealer.seal_data(&[0; 3], &mut records));
         while let Some(length) = super::super::record::measure_record(&records).unwrap() {

@@ -6,7 +6,6 @@ mod handshake;
 mod identity;
 mod randomness;
 mod record;
-mod rustls_stream;
 mod socket;
 mod stream;
 

@@ -1,14 +1,15 @@
-//! The protection of TLS 1.3 records with AES-128-GCM (RFC 8446, sections 5.2, 5.3, 7.2 and 7.3).
+//! The protection of TLS 1.3 records with AES-128-GCM (RFC 8446, sections 5.2 and 5.3).
 //!
 //! rustls allocates for each record and copies it three times: see journal/transport-buffers.md.
 
 use std::io;
 
+use aws_lc_rs::aead;
 use aws_lc_rs::aead::{
     AES_128_GCM, Aad, NONCE_LEN, Nonce, TlsProtocolId, TlsRecordOpeningKey, TlsRecordSealingKey,
 };
 use aws_lc_rs::error::Unspecified;
-use aws_lc_rs::{aead, hkdf};
+use rustls::ConnectionTrafficSecrets;
 use zeroize::Zeroizing;
 
 use crate::wire::create_format_error;
@@ -29,26 +30,19 @@ const CLOSE_NOTIFY: &[u8] = &[1, 0];
 /// A `KeyUpdate` message that requests no update from the peer.
 const KEY_UPDATE: &[u8] = &[24, 0, 0, 1, 0];
 
-pub(super) type TrafficSecret = Zeroizing<[u8; 32]>;
+/// The next sequence number of one direction, and its key.
+type TrafficKey = (u64, ConnectionTrafficSecrets);
+/// Returns the key that follows a key update.
+type KeySchedule = Box<dyn FnMut() -> Result<TrafficKey, rustls::Error> + Send>;
 type KeyConstructor<K> =
     fn(&'static aead::Algorithm, TlsProtocolId, &[u8]) -> Result<K, Unspecified>;
 
-struct OutputLength(usize);
-
-impl hkdf::KeyType for OutputLength {
-    fn len(&self) -> usize {
-        self.0
-    }
-}
-
-/// `HKDF-Expand-Label` with an empty context.
-fn expand_label<const N: usize>(secret: &TrafficSecret, label: &[u8]) -> Zeroizing<[u8; N]> {
-    let (prefix, mut output) = (b"tls13 ", Zeroizing::new([0; N]));
-    let info = [&[0, N as u8, (prefix.len() + label.len()) as u8][..], prefix, label, &[0]];
-    (hkdf::Prk::new_less_safe(hkdf::HKDF_SHA256, &**secret).expand(&info, OutputLength(N)))
-        .and_then(|expansion| expansion.fill(&mut *output))
-        .expect("the output is at most one digest long");
-    output
+/// Returns the key and the initialization vector.
+pub(super) fn split_secrets(secrets: &ConnectionTrafficSecrets) -> [&[u8]; 2] {
+    let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else {
+        unreachable!("AES-128-GCM is the only cipher suite")
+    };
+    [&key.as_ref()[..AES_128_GCM.key_len()], iv.as_ref()]
 }
 
 /// The key and the sequence number of one direction.
@@ -56,7 +50,7 @@ pub(super) struct RecordCipher<K> {
     key: K,
     initialization_vector: Zeroizing<[u8; NONCE_LEN]>,
     sequence_number: u64,
-    secret: TrafficSecret,
+    key_schedule: KeySchedule,
     create_key: KeyConstructor<K>,
 }
 
@@ -64,16 +58,29 @@ pub(super) type Sealer = RecordCipher<TlsRecordSealingKey>;
 pub(super) type Opener = RecordCipher<TlsRecordOpeningKey>;
 
 impl<K> RecordCipher<K> {
-    fn derive_keys(secret: TrafficSecret, create_key: KeyConstructor<K>) -> Self {
+    fn from_key(
+        (sequence_number, secrets): TrafficKey,
+        key_schedule: KeySchedule,
+        create_key: KeyConstructor<K>,
+    ) -> Self {
+        let (key, initialization_vector) = Self::load_secrets(&secrets, create_key);
+        Self { key, initialization_vector, sequence_number, key_schedule, create_key }
+    }
+
+    fn load_secrets(
+        secrets: &ConnectionTrafficSecrets,
+        create_key: KeyConstructor<K>,
+    ) -> (K, Zeroizing<[u8; NONCE_LEN]>) {
+        let [key, vector] = split_secrets(secrets);
         let key =
-            create_key(&AES_128_GCM, TlsProtocolId::TLS13, &*expand_label::<16>(&secret, b"key"))
-                .expect("AES-128 takes 16 bytes");
-        let initialization_vector = expand_label(&secret, b"iv");
-        Self { key, initialization_vector, sequence_number: 0, secret, create_key }
+            create_key(&AES_128_GCM, TlsProtocolId::TLS13, key).expect("AES-128 takes 16 bytes");
+        (key, Zeroizing::new(vector.try_into().expect("the vector is as long as a nonce")))
     }
 
     fn update_key(&mut self) {
-        *self = Self::derive_keys(expand_label(&self.secret, b"traffic upd"), self.create_key);
+        let (sequence_number, secrets) = (self.key_schedule)().expect("TLS 1.3 has key updates");
+        (self.key, self.initialization_vector) = Self::load_secrets(&secrets, self.create_key);
+        self.sequence_number = sequence_number;
     }
 
     fn take_nonce(&mut self) -> Nonce {
@@ -86,8 +93,8 @@ impl<K> RecordCipher<K> {
 }
 
 impl Sealer {
-    pub(super) fn new(secret: TrafficSecret) -> Self {
-        Self::derive_keys(secret, TlsRecordSealingKey::new)
+    pub(super) fn new(key: TrafficKey, key_schedule: KeySchedule) -> Self {
+        Self::from_key(key, key_schedule, TlsRecordSealingKey::new)
     }
 
     fn append_record(&mut self, content_type: u8, content: &[u8], output: &mut Vec<u8>) {
@@ -119,8 +126,8 @@ impl Sealer {
 }
 
 impl Opener {
-    pub(super) fn new(secret: TrafficSecret) -> Self {
-        Self::derive_keys(secret, TlsRecordOpeningKey::new)
+    pub(super) fn new(key: TrafficKey, key_schedule: KeySchedule) -> Self {
+        Self::from_key(key, key_schedule, TlsRecordOpeningKey::new)
     }
 
     /// Decrypts `record` in place. Returns the length of the application data that follows its header,
@@ -157,6 +164,23 @@ pub(super) fn measure_record(input: &[u8]) -> io::Result<Option<usize>> {
     Ok(Some(HEADER_BYTES + length).filter(|record_bytes| *record_bytes <= input.len()))
 }
 
+/// Returns the two ends of one direction, whose keys repeat the bytes 0, 1, 2 and so on.
+#[cfg(test)]
+pub(super) fn create_test_ciphers() -> (Sealer, Opener) {
+    fn build_key(byte: u8) -> TrafficKey {
+        (
+            0,
+            ConnectionTrafficSecrets::Aes128Gcm {
+                key: [byte; 32].into(),
+                iv: [byte; NONCE_LEN].into(),
+            },
+        )
+    }
+    let mut bytes = 1..;
+    let key_schedule = Box::new(move || Ok(build_key(bytes.next().unwrap())));
+    (Sealer::new(build_key(0), key_schedule.clone()), Opener::new(build_key(0), key_schedule))
+}
+
 #[cfg(test)]
 mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -171,7 +195,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut sender = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let socket = RecordSocket::new(listener.accept().await.unwrap().0).unwrap();
-        let (mut sealer, mut bytes) = (Sealer::new([7; 32].into()), Vec::new());
+        let ((mut sealer, opener), mut bytes) = (create_test_ciphers(), Vec::new());
         for (content_type, content) in records {
             sealer.append_record(*content_type, content, &mut bytes);
             if *content_type == HANDSHAKE {
@@ -179,7 +203,7 @@ mod tests {
             }
         }
         tokio::spawn(async move { sender.write_all(&bytes).await });
-        let mut stream = TlsStream::new(socket, sealer, Opener::new([7; 32].into()));
+        let mut stream = TlsStream::new(socket, sealer, opener);
         let result = stream.read_to_end(&mut Vec::new()).await.map_err(|error| error.kind());
         let next_result = stream.read(&mut [0]).await.map_err(|error| error.kind());
         assert_eq!(next_result, result.map(|_| 0));
