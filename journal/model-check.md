@@ -146,6 +146,19 @@ Deciding another writer's fast body at W acceptances, as a classic ballot would,
 9. **A restarted joiner must keep its round open until the sync rule decides.** It stopped at a bare quorum,
    and failed on every attempt with the same order of replies.
 
+## Renewals as stamp rounds
+
+A lease holder skips its own round if a renewal has started within the stamp window. The main model has no clocks, and assumes that a write follows R answers.
+`leases/stamps.rs` checks that assumption with the product's session, tally and window, on five shares with one liar. It restates the driver's comparison of times,
+and has one clock and no moves. 50,000 runs pass.
+
+| Mutation | First failing seed |
+|---|---|
+| The window counts from a renewal's end | 8 |
+| R - 1 replies count as a round | 1011 |
+| A creation waits only for the renewal interval | 2 |
+| A creation returns although R members lack its catalog | 1174 |
+
 ## Limits
 
 - The manager's two rounds, the dispatch of requests, catch-up and fetches are not machines. The model

@@ -48,3 +48,19 @@ look alike. Committing the first keeps the order of writes, and committing the s
 I had expected `O_DSYNC` to lift the mix to the library's rate. It halves the edits' median and doubles the reads', so the lock is not the mix's only limit.
 An operation costs 516 to 735 us of CPU with the generator, against the library's 182 to 209. The profile is flat: 29% is in the kernel, 5% each in copies and BLAKE3,
 4% in AES-GCM, and 3% in the inode's lock. The second limit was not found.
+
+## The profile of 1 MiB writes
+
+One file of 128 MiB, uniform offsets, depth 8, ten servers on tmpfs. Each figure is one run of 3 s of the development build, on a loaded machine.
+The library made 158 MiB/s, the mount 165, NBD 211 and the mount with `O_DSYNC` 248.
+
+| CPU for 1 MiB with `O_DSYNC` | ms | Largest parts |
+|---|---|---|
+| The mount and the generator | 9.2 | BLAKE3 16%, AES-GCM 11%, erasure coding 6%, `memmove` 5%, new pages 4%, `memset` 4% |
+| Each server | 1.5 | Two thirds are on its event loop. BLAKE3 10%, `memmove` 10%, AES-GCM 4% |
+
+Nothing is saturated: the client uses 2.2 cores, and an event loop a quarter of one. A file's coding, sending, verification and log write run in turn.
+With `fdatasync`, one server's CPU alone takes most of the 1.7 ms, so 600 MiB/s needs shared commits. With `O_DSYNC` it would take 5.5 client cores.
+
+Two changes follow from the code, and neither has been tried. Whole segments do not depend on their parent, so they can be coded during the previous proposal.
+And the library merges only 4 MiB into a version, all of which travels inline and is written twice, whereas a larger batch is staged.

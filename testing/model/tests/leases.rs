@@ -6,6 +6,7 @@ use clap::ValueEnum;
 use rayon::prelude::*;
 use truckee_model::{
     LeaseRunResult, check_cache_leases, check_lock_leases, check_paused_cache_leases,
+    check_renewals_as_stamp_rounds,
 };
 
 const SEED_COUNT: u64 = 50_000;
@@ -40,4 +41,9 @@ fn cache_leases_are_never_stale() {
 #[test]
 fn cache_leases_that_clocks_confirm_after_a_pause_are_never_stale() {
     check_machines_and_mutations(check_paused_cache_leases);
+}
+
+#[test]
+fn writer_that_only_renews_its_lease_knows_every_created_snapshot() {
+    check_machines_and_mutations(check_renewals_as_stamp_rounds);
 }

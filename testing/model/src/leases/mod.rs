@@ -6,6 +6,7 @@
 mod caches;
 mod lock_shares;
 mod locks;
+mod stamps;
 
 use std::sync::Arc;
 
@@ -19,6 +20,7 @@ pub use self::caches::{
     CacheMutation, ClockMutation, check_cache_leases, check_paused_cache_leases,
 };
 pub use self::locks::{LockMutation, check_lock_leases};
+pub use self::stamps::{StampMutation, check_renewals_as_stamp_rounds};
 use crate::records::{FILE_ID, build_server_id, replace_quorums};
 
 /// The result of one run: how often a client relied on a lease, or the violated property.
