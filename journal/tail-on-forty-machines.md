@@ -10,3 +10,23 @@ The [latency pacer](repair-tail.md#ninth-shares-first-and-pacing-by-latency) may
 
 Forty two-core servers in 20 racks are the smallest grid in which two racks leave files with eight, nine and ten servers, and enough idle targets. Earlier builds have figures at that size.
 Ten client machines offer the studio's load. One short run measures the build before this work, to find what sets its tail. A second compares the result with 6236483.
+
+## The first run
+
+Commit 58e11cbf, by `scripts/benchmark-machines`. Each unselected client machine had two files of 1 GiB and 18 of 128 MiB, with uniform offsets and a file skew of 0.5. Disks were capped at 3,000 I/Os a second.
+This is one run of 5,000 operations a second, **without liars**. No operation failed, and no answer was wrong. Processors differ by up to 2x between machines.
+
+| State | Seconds | Edit p50 / p99 | Read p50 / p99 | Slowest | A server's cores; I/Os a second |
+|---|---|---|---|---|---|
+| Healthy | 46 | 3.6 / 11.8 | 2.8 / 8.7 | 38 | 0.20; 1,216 |
+| Two racks silent | 22 | 3.6 / 9.9 | 2.7 / 7.6 | 26 | 0.17; 1,126 |
+| Their repair, unfinished | 86 | 3.8 / 11.1 | 2.8 / 8.1 | 86 | 0.23; 1,257 |
+
+We expected repair to double the tail, and the pacer to run near 36 MiB/s. Both guesses were wrong. Repair cost nothing measurable, and a target rebuilt 6.0 MiB/s, which is below the pacer's floor.
+The 44 ms of an earlier build came from other hosts and from larger files, so the difference is not a measured gain.
+
+Bare TCP had an edit p99 of 4.2 ms before the load and 18 ms after it, and a read p99 of 22 and 48 ms, on the median machine. A floor cannot be three times the product's latency, so those tails are not one.
+The bare load has no hedging, and one slow machine could cause them. We did not find the cause.
+
+The machines then stayed idle for 30 minutes and were reclaimed, before the parts with liars, the farm's reads and saturation had run. That wasted 61 of the run's 83 core-hours.
+A later run should submit all its steps, the collection of results and the machines' release together.
