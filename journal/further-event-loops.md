@@ -43,4 +43,10 @@ table's ratios carry over: 2.9 for small reads, 1.7 for large ones, and 1.2 for 
 **The mix gains little, and takes up to twice the CPU at saturation.** On four racks the new build also sends a quarter more requests, probably its second round for each edit. An edit is hashed, applied and encoded
 for the log under the lock, while the other loops spin for up to 50 us. That was not profiled. Next, hash records before the lock and encode batches outside it.
 
-**Further loops are off by default.** The one run of the promise check with four forced loops did not pass, and was not diagnosed. Its [symptom](bugs/new-sparse-copy-has-zeros.md) points to the mount.
+## The promise check
+
+The first run with four forced loops failed on a [bug of the mount](bugs/new-sparse-copy-has-zeros.md). After its fix, a build of `8b17cf5` called `set_loop_count` with 4, 4, 3, 4, 1, 4 and 2 in turn,
+every 0.7 s, so that connections kept moving. All three checks passed once with `TRUCKEE_PROMISE_DURATION=100s`, in 72 rounds of faults.
+
+**Further loops are still off by default,** because their effect on the tail is unmeasured. Use at most half of the cores when turning them on: waiting loops spin, and
+a two-core machine needs its second core for the network and the disk.

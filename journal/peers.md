@@ -70,3 +70,67 @@ The script first took disk bytes from `write_bytes` in `/proc/PID/io`, which cou
 54 bytes for each byte of 4 KiB writes where `/proc/diskstats` had about 22, and 86 to 89 in the first comparison. The script now
 reads the device's counter, and the second comparison found 20. For Ceph, which uses direct I/O, the two counters agree within 3%
 under load.
+
+## Three replicas beside 8b17cf5
+
+The target was twice Ceph's rate for the mix through NBD, and it is missed. [Performance](../docs/performance.md#against-ceph) has the method. Ceph came from Debian sid.
+
+| Operations a second | Ceph | Truckee |
+|---|---|---|
+| Lone 4 KiB write | 507; 499; 485 | 696; 710; 682 |
+| Mix, Zipf | 23,865; 20,903; 25,503 | 17,573; 19,794; 20,564 |
+| Mix, uniform | 23,840; 24,574; 26,250 | 12,382; 13,904; 14,730 |
+| Lone 4 KiB read | | 1,726; 1,740; 1,871 |
+
+The mixes took 12 to 14 of 32 cores, and wrote 690 to 970 MiB/s to the one disk, where Ceph wrote 510 to 630. So the disk is the probable limit: twice Ceph's rate would take
+2.2 GiB/s, since each of ten records is written to the log and again in place. `6236483` had a ratio of 1.0, but its files were half as large as Ceph's images. It did not run
+here, so a regression is not excluded. The lone read followed the mixes, and came first in the earlier runs below.
+
+## Through NBD with fbabbb2
+
+The script fills eight files of 256 MiB, and runs fio through one export a file. Jobs last 12 s, which is too short for a steady state. They follow each
+other without a pause, so each also pays for the previous one's background work. They are closed loops, in which a stall delays few
+requests. CPU is that of servers, exports and fio for one operation. Mixes give latencies as reads / writes. The build is `fbabbb2`.
+
+| Job | Files x depth | Rate | p50 | p99 | Slowest | CPU |
+|---|---|---|---|---|---|---|
+| 4 KiB read | 1 x 1 | 2,213-2,597/s | 0.37-0.43 | 0.60-0.80 | 8 | 0.67-0.79 |
+| 4 KiB write | 1 x 1 | 706-739/s | 1.29-1.37 | 2.2 | 8-11 | 3.58-3.79 |
+| Studio mix, Zipf 1.1 offsets | 8 x 16 | 20,891-24,174/s | 1.6-1.9 / 18-21 | 8.1-9.6 / 35-37 | 51-64 | 0.59-0.68 |
+| Studio mix, uniform offsets | 8 x 16 | 13,302-17,263/s | 2.6-3.7 / 26-32 | 8.5-13 / 45-54 | 55-66 | 0.73-0.96 |
+| 4 KiB writes | 8 x 16 | 4,991-6,796/s | 19-26 | 33-46 | 49-72 | 0.54-0.79 |
+| Sequential 1 MiB reads | 8 x 4 | 2,889-3,514 MiB/s | 8.5-9.5 | 25-45 | 89-113 | 5.8-6.4 |
+| 4 KiB writes, Zipf 1.1 offsets | 1 x 64 | 7,793-11,888/s | 5.3-8.0 | 10-16 | 18-27 | 0.27-0.44 |
+| Sequential 1 MiB writes | 8 x 4 | 263-306 MiB/s | 80-106 | 283-380 | 410-607 | 19.0-25.4 |
+
+The data fits in the servers' memory, and the mixes' reads also hit the client's cache, most with Zipf offsets. Sequential writes put 3.8 bytes on the disk for each byte.
+
+## Erasure-coded Ceph beside 0046038
+
+This comparison is of the earlier build `0046038`; the [next section](#differences-between-builds) shows how these jobs have changed.
+
+Ceph 20.2.4 with fast EC 3+7 ran four of these jobs through librbd, in the same order and with the same sizes, alternating with that build.
+It had no encryption, authentication or client cache; the [journal](measured-floor.md#problem-and-method) has the configuration.
+Each ratio compares adjacent runs, and favours Truckee above 1.
+
+| Job | Ceph's rate | p50 | p99 | Slowest | CPU | Ratio of rates | Ratio of CPU |
+|---|---|---|---|---|---|---|---|
+| 4 KiB write, 1 x 1 | 211-235/s | 4.2-4.8 | 5.6-6.2 | 12-17 | 19.3-20.8 | 3.2-3.9 | 6.4-7.5 |
+| Studio mix, Zipf | 6,613-8,507/s | 8.5-10 / 26-36 | 55-65 / 70-92 | 126-179 | 2.97-3.03 | 2.5-2.9 | 4.2-4.9 |
+| Studio mix, uniform | 6,135-8,302/s | 9.1-12 / 30-44 | 42-55 / 72-96 | 118-162 | 3.08-3.20 | 2.0-2.1 | 3.6-4.3 |
+| 4 KiB writes, 8 x 16 | 2,152-3,082/s | 39-55 | 95-125 | 147-238 | 8.40-8.85 | 2.3 | 15-16 |
+
+## Differences between builds
+
+The studio's load and Ceph have not been measured with `fbabbb2`. That build alternated with `3e0ac0a`, which follows `0046038` and precedes the
+[correctness fixes](cost-of-correctness-fixes.md). Each cell is its median divided by that of `3e0ac0a`.
+
+| Job | Rate | Write p50 | CPU | Ranges of the rates overlap |
+|---|---|---|---|---|
+| 4 KiB write, 1 x 1 | 0.86 | 1.19 | 1.36 | No |
+| Studio mix, Zipf | 1.15 | 0.94 | 0.90 | Yes |
+| Studio mix, uniform | 0.98 | 1.07 | 1.01 | Yes |
+| 4 KiB writes, 8 x 16 | 1.07 | 0.92 | 1.01 | Yes |
+| Sequential 1 MiB writes | 0.86 | 1.26 | 0.99 | No |
+
+Those builds ran `RUNTIME=12 IMAGE_MIB=256 scripts/benchmark-nbd BINARY read_qd1 write_qd1 mix_zipf mix_uniform write_8x16 seq_read hot_file seq_write`.

@@ -77,3 +77,22 @@ After 2,000 files of 1,000 bytes were created and purged in eight directories, o
 
 The target is 200 bytes on each server, which is less than one signed root. So no packing reaches it, and the share must expire. That is a protocol change: clients, intents and snapshots
 tell a deleted file from an unavailable one by that root, and a server that returns with an old disk would bring back a lone share that looks like a lost file.
+
+## Where the CPU goes in 79028ca
+
+`perf` with call graphs, on the development profile, ten servers and a busy machine. The first column is of ext4, and the others of closed loops on tmpfs. Cells are percent of a server.
+
+| | The mix at 125 a second for each server | The mix | 4 KiB reads | 1 MiB reads |
+|---|---|---|---|---|
+| `sendto`, `recvfrom` and `epoll_wait` | 16 | 13 | 29 | 25 |
+| TLS records | 4 | 4 | 6 | 14 |
+| Finding and copying a reply's records and proof | 6 | 9 | 17 | 37 |
+| Accepting a proposal; applying its root | 6; 6 | 7; 5 | | |
+| Group commit and its submission | 16 | 10 | | |
+
+No part is large enough to halve the cost. A 1 MiB read costs the client about as much as the servers: receiving 24%, hashing 24%, the generator's check 17%, decrypting 14% and interpolating 11%.
+
+Transparent huge pages ran again beside a plain grid (`MIMALLOC_ALLOW_THP=1`), in four pairs. The event loops took 0 to 4% less, whole servers 1% less to 10% more, and resident memory rose by up to 13%. They stay off.
+
+Not tried, with each one's part of the profile: resolving a group's inherited slots once instead of for each slot (5% of a 1 MiB read), looking a share up once for each request
+(3% of a 4 KiB read), encoding a batch directly into its aligned buffer (1.4% of the mix), and keeping the GFNI constants between segments (3% of the client's 1 MiB read).

@@ -23,7 +23,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 /// On a saturated core, the rebuild thread gets a tenth of the time of the event loop.
 const REBUILD_NICE_INCREMENT: i32 = 10;
 /// With 4, a saturated server that has free cores serves 2.9 times as many small reads. It is 1 until the
-/// promise check has passed on several loops: see journal/further-event-loops.md.
+/// tail latency has been measured on several loops: see journal/further-event-loops.md.
 const MAX_EVENT_LOOP_COUNT: usize = 1;
 
 /// Starts the runtime that receives, verifies and rebuilds the records of copies, so that requests do
