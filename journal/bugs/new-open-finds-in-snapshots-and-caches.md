@@ -4,8 +4,6 @@ Testers found these on real processes. None has a fix or a test.
 
 | Symptom | Failing runs | Likely cause |
 |---|---|---|
-| `snapshot restore` recreates a purged file as scratch, without a warning, if its directory is scratch or a scratch directory has taken that name | 1 of 1 each | The new file follows its directory, not its source |
-| `sync --snapshot s --delete X X` moves live scratch files to the trash | 1 of 1 | The snapshot lacks them |
 | `prefetch --cache-size 0` exits with 0 if its only site cache is down, or is a third of the data | 3 of 3; 1 of 1 | Reads fall back to the servers |
 | `prefetch` of 12 MiB into a 16 MiB cache exits with 0 and keeps 70% | 6 of 12, and 0 of 12 with 80 MiB | A measurement counts active writes twice |
 | At 20 I/Os a second for each server, writes on a mount take up to 14.5 s, and 5 s or more after the first 40 s | 2 of 2 | Not diagnosed |

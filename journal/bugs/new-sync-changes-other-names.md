@@ -10,8 +10,26 @@ A tester found these in the first build with `sync`, each in 3 of 3 runs.
 
 A flag in the tag, "this file has links", would save the listing. It was rejected because a grid's source can gain a link without any change of its file.
 
+## An edit of a hard-linked local copy
+
+An edit that restored the size and the modification time was overwritten, because the records ignored the change time of a file with links: each new or removed link changes it too.
+
+| Option | Problem |
+|---|---|
+| Always compare the change time | `cp -al`, the usual rotation of backups, makes every file a conflict |
+| Compare with the source if the change time differs | No answer if the source has changed too, which is the case that loses data |
+| **Record a digest of the contents, computed during the download** | 12 bytes a file, and one read after each change of its links |
+
+The digest also decides for a record that a killed sync left pending, which had the same gap.
+
+## An overlap through a mount
+
+`sync --delete /mnt/x/d main:x` moved its own source to the trash, and `sync /mnt/x main:x/backup` copied its own output. `cp -r` had the second bug too.
+
+Parsing `mountinfo` would find the mount, but not which of its directories a mount of a subtree or a directory link shows. A mount's inode numbers already derived from the file's identifier,
+except for its root and below a directory link. Now 44 bits of each do, so `Node::is_same_file` compares a local path with a grid's file, and all overlap checks use it. A snapshot's nodes have other numbers.
+An SMB or NFS export that renumbers inodes still hides an overlap.
+
 ## Open
 
-- An edit of a hard-linked local copy that restores its size and modification time is not seen, because links change the change time too.
-- An overlap through a mount is not seen. `sync --delete /mnt/x/d main:x` moves its own source to the trash, and `sync /mnt/x main:x/backup` copies its own output.
 - If a directory or a link replaces a file, a link to that file which the source lacks ends when the trash is purged. That is by reading the code.

@@ -112,7 +112,12 @@ impl File {
     /// Makes a file from [`Client::allocate_file`] a scratch file, which no snapshot shows or retains. It
     /// has no effect once the file has a version.
     pub fn exclude_from_snapshots(&self) {
-        self.shared.creates_scratch_file.store(true, Ordering::Relaxed);
+        self.set_scratch(true);
+    }
+
+    /// Like [`File::exclude_from_snapshots`] if `is_scratch`. Otherwise it undoes that call.
+    pub fn set_scratch(&self, is_scratch: bool) {
+        self.shared.creates_scratch_file.store(is_scratch, Ordering::Relaxed);
     }
 
     /// Returns whether this client has seen a version of the file, and it is a scratch file.

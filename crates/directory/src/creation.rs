@@ -313,27 +313,47 @@ impl Directory {
         name: &[u8],
         attributes: Attributes,
     ) -> Result<(Entry, Self)> {
+        self.create_directory_with(name, attributes, true).await
+    }
+
+    /// Like [`Self::create_directory`], but the subdirectory inherits nothing from this directory.
+    pub async fn recreate_directory(
+        &self,
+        name: &[u8],
+        attributes: Attributes,
+    ) -> Result<(Entry, Self)> {
+        self.create_directory_with(name, attributes, false).await
+    }
+
+    async fn create_directory_with(
+        &self,
+        name: &[u8],
+        attributes: Attributes,
+        inherits_settings: bool,
+    ) -> Result<(Entry, Self)> {
         // The root changes now anyway. After a failure, the first change below it tries again.
         let create_schedule = async {
             if self.is_root() && self.is_writable() {
                 drop(self.get_schedule_file().await);
             }
         };
-        tokio::join!(biased; Box::pin(self.create_subdirectory(name, attributes)), create_schedule)
-            .0
+        let creation = Box::pin(self.create_subdirectory(name, attributes, inherits_settings));
+        tokio::join!(biased; creation, create_schedule).0
     }
 
     async fn create_subdirectory(
         &self,
         name: &[u8],
-        attributes: Attributes,
+        mut attributes: Attributes,
+        inherits_settings: bool,
     ) -> Result<(Entry, Self)> {
         let (kind, encoding) = (FileKind::Directory, self.directories.get_directory_encoding());
         let creation =
             Box::pin(self.allocate_creation(name, kind, Precondition::Absent, encoding)).await?;
         let file = creation.get_file().clone();
-        let is_scratch_directory = attributes.is_scratch_directory || self.is_scratch().await?;
-        let attributes = Attributes { is_scratch_directory, ..attributes };
+        if inherits_settings {
+            attributes.is_scratch_directory |= self.is_scratch().await?;
+        }
         let result = self.directories.format_directory(file, attributes, Some(&self.root)).await;
         creation.link_after_write(result).await
     }

@@ -177,11 +177,11 @@ impl Copier {
         let is_owned_file = |entry: &Entry| entry.kind != FileKind::Directory && !entry.is_link();
         let mut old_encoding = None;
         if let Some(entry) = parent.find_entry(&name).await?.filter(is_owned_file) {
+            let old_node = Node::from_entry(&parent, entry);
             ensure!(
-                Some(entry.file_id) != node.get_file_id() || node.is_in_snapshot(),
+                !node.is_same_file(&old_node),
                 "the source and the destination are the same file"
             );
-            let old_node = Node::from_entry(&parent, entry);
             if let Some(old) = ignore_deleted(old_node.fetch_description().await)? {
                 ensure!(
                     self.replaces_read_only || !is_read_only_mode(old.attributes.mode),
@@ -200,7 +200,7 @@ impl Copier {
         let settings = Edit::new().set_metadata(get_grid_attributes(description).to_metadata());
         let settings = add_extended_attributes(settings, description.extended_attributes.clone());
         let slot = (&parent, &name[..], Precondition::Any);
-        self.engine.create_file(slot, &source, encoding, settings, || Ok(())).await
+        self.engine.create_file(slot, &source, encoding, settings, |_| Ok(())).await
     }
 
     /// Creates the directory at `slot` if it is missing, and returns it as a `Root` or `LocalRoot`.
@@ -242,8 +242,13 @@ impl Copier {
             || matches!(&slot, Slot::Local(path) if is_top && path.is_dir());
         let target = Box::pin(self.prepare_directory(slot, source.attributes.mode, is_top)).await?;
         let mut ancestors = ancestors.clone();
-        let top_directory = target.get_directory().filter(|_| is_top && !node.is_in_snapshot());
-        ancestors.file_ids.extend(top_directory.map(Directory::get_file_id));
+        match &target {
+            Slot::Root(directory) if is_top => {
+                ancestors.copy = Some(Node::from_directory(directory))
+            }
+            Slot::LocalRoot(path) if is_top => ancestors.copy = Some(Node::from_local_path(path)?),
+            _ => {}
+        }
         let ancestors = ancestors.enter_directory(&node)?;
         // A copy that a sibling's failure cancels may still be applied.
         if target.get_directory().is_some() {

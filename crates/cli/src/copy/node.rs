@@ -14,8 +14,10 @@ use futures::TryStreamExt;
 use tokio::task::spawn_blocking;
 use truckee_client::{Capability, ExtendedAttributes, File, FileId, VersionView};
 use truckee_directory::{Attributes, Directories, Directory, Entry, FileKind};
+use truckee_mount::has_inode_number;
 
 use super::extended_attributes::read_local_attributes;
+use crate::exit::ignore_deleted;
 use crate::output::escape_path;
 use crate::target::Target;
 
@@ -121,6 +123,10 @@ impl Node {
         Ok((Self::Grid(directories.clone(), origin), target.list_names()?.pop()))
     }
 
+    pub fn from_local_path(path: &Path) -> io::Result<Self> {
+        Ok(Self::Local(path.into(), path.metadata()?.into()))
+    }
+
     pub fn from_directory(directory: &Directory) -> Self {
         let capability = directory.get_capability().clone().into();
         let origin = GridOrigin::Argument(capability, FileKind::Directory);
@@ -159,6 +165,46 @@ impl Node {
     /// Returns whether this node is in a snapshot, which no copy can change.
     pub fn is_in_snapshot(&self) -> bool {
         matches!(self, Self::Grid(layer, _) if layer.get_client().get_snapshot().is_some())
+    }
+
+    /// Returns whether both nodes are one live file on a grid. Either may be a path in a mount.
+    pub fn is_same_file(&self, other: &Self) -> bool {
+        match (self, other) {
+            _ if self.is_in_snapshot() || other.is_in_snapshot() => false,
+            (Self::Local(_, metadata), node) | (node, Self::Local(_, metadata)) => {
+                node.get_file_id().is_some_and(|id| has_inode_number(id, metadata.ino()))
+            }
+            _ => self.get_file_id() == other.get_file_id(),
+        }
+    }
+
+    /// Returns whether this is a scratch file or a scratch directory.
+    pub async fn is_scratch(&self) -> Result<bool> {
+        Ok(match ignore_deleted(Box::pin(self.fetch_description()).await)? {
+            Some(Description { attributes, version: NodeVersion::Grid(file, _), .. }) => {
+                attributes.is_scratch_directory || file.is_scratch()
+            }
+            _ => false,
+        })
+    }
+
+    /// Returns whether this is a scratch directory in a snapshot, and `child` is scratch data. The
+    /// snapshot then does not show whether `child` should exist.
+    pub async fn omits_child(&self, child: &Self) -> Result<bool> {
+        Ok(self.is_in_snapshot()
+            && !child.is_link()
+            && self.is_scratch().await?
+            && child.is_scratch().await?)
+    }
+
+    /// Returns whether this directory is in a snapshot and has the entry `name`, which
+    /// [`Self::list_children`] omits if it is a scratch file.
+    pub async fn has_snapshot_entry(&self, name: &[u8]) -> Result<bool> {
+        let (Self::Grid(directories, origin), true) = (self, self.is_in_snapshot()) else {
+            return Ok(false);
+        };
+        let directory = directories.open_root(&origin.get_capability()?).await?;
+        Ok(directory.find_entry(name).await?.is_some())
     }
 
     pub async fn list_children(&self) -> Result<Children> {

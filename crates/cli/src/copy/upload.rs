@@ -111,7 +111,7 @@ impl Engine {
         self.stage_ranges((file, None), source, &[range], settings).await
     }
 
-    /// Stores `source` as a new file under `name`, with the metadata of `settings`. `check_source` runs
+    /// Stores `source` as a new file under `name`, with the metadata of `settings`. `prepare_commit` runs
     /// once all data is read.
     pub(super) async fn create_file(
         &self,
@@ -119,14 +119,14 @@ impl Engine {
         source: &OpenFile,
         encoding: Encoding,
         settings: Edit,
-        check_source: impl FnOnce() -> Result<(), Error>,
+        prepare_commit: impl FnOnce(&File) -> Result<(), Error>,
     ) -> Result<()> {
         let kind = source.description.attributes.kind;
         let creation =
             parent.begin_creation_with_encoding(name, kind, precondition, encoding).await?;
         let write_data = async {
             let edit = self.stage_first_version(creation.get_file(), source, settings).await?;
-            check_source()?;
+            prepare_commit(creation.get_file())?;
             creation.get_file().commit(edit).await
         };
         let result = write_data.await;

@@ -21,8 +21,10 @@ const MAX_DEPTH: usize = 256;
 #[derive(Clone, Default)]
 pub struct Ancestors {
     pub depth: usize,
-    /// Their identifiers on a grid, and that of the top directory of a copy.
+    /// Their identifiers on a grid.
     pub file_ids: Vec<FileId>,
+    /// The top directory of the copy that is being written.
+    pub copy: Option<Node>,
 }
 
 impl Ancestors {
@@ -30,11 +32,13 @@ impl Ancestors {
     pub fn enter_directory(&self, directory: &Node) -> Result<Self> {
         ensure!(self.depth <= MAX_DEPTH, "the tree is over {MAX_DEPTH} directories deep");
         let mut file_ids = self.file_ids.clone();
-        if let Some(file_id) = directory.get_file_id() {
-            ensure!(!file_ids.contains(&file_id), "the directory contains itself or its copy");
-            file_ids.push(file_id);
-        }
-        Ok(Self { depth: self.depth + 1, file_ids })
+        ensure!(
+            directory.get_file_id().is_none_or(|file_id| !file_ids.contains(&file_id))
+                && !self.copy.as_ref().is_some_and(|copy| copy.is_same_file(directory)),
+            "the directory contains itself or its copy"
+        );
+        file_ids.extend(directory.get_file_id());
+        Ok(Self { depth: self.depth + 1, file_ids, copy: self.copy.clone() })
     }
 }
 

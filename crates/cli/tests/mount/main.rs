@@ -25,6 +25,7 @@ mod linearizability;
 mod lock_sizes;
 mod locks;
 mod mappings;
+mod overlapping_copies;
 mod page_copies;
 mod paths;
 mod programs;

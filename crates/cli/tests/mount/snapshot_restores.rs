@@ -154,3 +154,44 @@ fn killed_restore_resumes() {
     }
     fixture.assert_restore("main:show", "copied");
 }
+
+#[test]
+fn recreated_entries_are_in_later_snapshots_despite_a_scratch_directory() {
+    let fixture = Fixture::start(|fixture| {
+        fixture.run_script(CREATE_TREE);
+        fixture.run_line("mkdir --scratch main:show/tmp").expect_text();
+        fixture.run_script("cd show; mv 6 a tmp");
+    });
+    for line in [
+        "rm -r main:show/tmp/6 main:show/tmp/a main:show/c --trash-retention 0s",
+        "mkdir --scratch main:show/c",
+    ] {
+        fixture.run_line(line).expect_text();
+    }
+    // This scratch file has the bytes of the purged one.
+    fixture.run_script("echo 6 > show/tmp/6");
+    fixture.run_line("snapshot restore first main:show/c/4").expect_text();
+    assert!(!fixture.run_line("ls -l main:show/c").expect_text().contains("scratch"));
+    fixture.assert_restore("main:show", "copied");
+    fixture.run_script("echo new | tee show/c/new show/tmp/a/new");
+    fixture.run_line("snapshot create second").expect_text();
+    let script = "cd .snapshots/second/show; cat tmp/6 tmp/a/1 tmp/a/new c/4 c/new";
+    assert_eq!(fixture.run_script(script), "6\na/1\nnew\nc/4\nnew");
+}
+
+#[test]
+fn neither_sync_nor_restore_of_a_snapshot_removes_scratch_data() {
+    let fixture = Fixture::start(|fixture| {
+        fixture.run_line("mkdir --scratch main:show").expect_text();
+        fixture.run_script("echo old > show/old");
+    });
+    fixture.run_line("sync main:show output").expect_text();
+    fixture.run_line("sync --snapshot first --delete main:show output").expect_text();
+    assert!(fixture.grid.get_path("output/old").exists());
+    fixture.run_script("mkdir show/d; echo new | tee show/new show/d/new");
+    for line in ["sync --snapshot first --delete main:show", "snapshot restore first"] {
+        fixture.run_script("echo moved > moved; mv moved show");
+        fixture.run_line(&format!("{line} main:show")).expect_text();
+        assert_eq!(fixture.run_script("cd show; echo * d/*"), "d new old d/new", "{line}");
+    }
+}

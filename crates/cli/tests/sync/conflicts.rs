@@ -100,3 +100,28 @@ fn copy_that_a_user_has_renamed_over_another_is_refused() {
     run_line(&grid, "sync tree main:tree").expect_failure(3, "refused entries: 1");
     grid.assert_contents("main:tree/file", b"final");
 }
+
+#[test]
+fn edit_of_a_hard_linked_copy_is_refused_despite_an_equal_size_and_time() {
+    let (grid, mut data) = (start_grid(), crate::common::generate_data(3 << 20));
+    data[5000..2_000_000].fill(0);
+    let link_file = |name: &str| {
+        fs::hard_link(grid.get_path(name), grid.get_path(&format!("{name}-link"))).unwrap()
+    };
+    let names = ["edited", "linked", "unedited"];
+    names.iter().for_each(|name| write_file(&grid, &format!("tree/{name}"), &data));
+    link_file("tree/linked");
+    run_lines(&grid, &["sync tree main:", "sync main: output"]);
+    link_file("output/edited");
+    link_file("output/unedited");
+    for name in ["output/edited", "output/linked"] {
+        overwrite_range(&grid, name, 0, b"local");
+    }
+    run_line(&grid, "sync main: output").expect_failure(1, "failed entries: 3");
+    for name in names {
+        run_line(&grid, &format!("write main:{name} --offset 0")).expect_text();
+    }
+    run_line(&grid, "sync main: output").expect_failure(1, "failed entries: 3");
+    let read_prefix = |name| fs::read(grid.get_path("output").join(name)).unwrap()[..5].to_vec();
+    assert_eq!(names.map(read_prefix), [b"local", b"local", b"input"]);
+}

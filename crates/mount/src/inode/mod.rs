@@ -4,6 +4,7 @@ pub(crate) mod attributes;
 pub(crate) mod contents;
 pub(crate) mod directory_link;
 mod eviction;
+pub(crate) mod number;
 pub(crate) mod scan;
 
 use std::collections::{HashMap, VecDeque};
@@ -19,6 +20,7 @@ use crate::errno::Result;
 use crate::inode::contents::Contents;
 use crate::inode::directory_link::{build_target_name, is_directory_link};
 use crate::inode::eviction::EvictionOrder;
+use crate::inode::number::compute_inode_number;
 use crate::inode::scan::Scan;
 
 /// The target of a deleted file's link is in this missing directory, so that no `open` creates it.
@@ -66,10 +68,8 @@ impl NodeKey {
 
     /// Returns an inode number that is the same on every mount. A file has one for every authority,
     /// because programs compare it to recognize their own source and to share their locks.
-    fn compute_stable_number(&self) -> INodeNo {
-        let hash = self.link_hash.map_or(compute_hash(self.file_id), |_| compute_hash(self));
-        // Some programs keep inode numbers in signed integers.
-        INodeNo((hash >> 2) + 2)
+    pub(crate) fn compute_stable_number(&self) -> INodeNo {
+        INodeNo(compute_inode_number(self.file_id, self.link_hash.map(|_| compute_hash(self))))
     }
 }
 
@@ -297,14 +297,6 @@ impl NodeTable {
         numbers.find(|number| !self.by_number.contains_key(number)).expect("a number is free")
     }
 
-    /// Returns the `st_ino` that the node of `key` has or would get.
-    pub(crate) fn compute_stat_number(&self, key: &NodeKey) -> INodeNo {
-        match self.compute_number(key) {
-            INodeNo::ROOT => INodeNo::ROOT,
-            _ => key.compute_stable_number(),
-        }
-    }
-
     /// Counts one lookup of the node of `content`, which it creates if needed. The first node is the
     /// root. With `is_alias`, it creates one that no other lookup returns.
     pub(crate) fn register_lookup(
@@ -320,7 +312,7 @@ impl NodeTable {
             *lookup_count += 1;
             return node.clone();
         }
-        let (stat_number, state) = (self.compute_stat_number(&key), Mutex::default());
+        let (stat_number, state) = (key.compute_stable_number(), Mutex::default());
         let location = Mutex::new(location.clone());
         let node = Arc::new(Node {
             number,

@@ -90,9 +90,9 @@ impl Volume {
         let page = directory.list_entries(after, MAX_LIST_ENTRIES).await?;
         directory.check_active().await?;
         node.state.lock().scan = Some(Scan::new(listed_count + page.len()));
-        let (is_last, nodes) = (page.len() < MAX_LIST_ENTRIES, self.nodes.lock());
+        let is_last = page.len() < MAX_LIST_ENTRIES;
         let entries = page.into_iter().map(|entry| {
-            let number = nodes.compute_stat_number(&node.build_child_key(&entry));
+            let number = node.build_child_key(&entry).compute_stable_number();
             let kind = if is_directory_link(&entry) { FileKind::Symlink } else { entry.kind };
             ListedEntry { number, file_type: to_file_type(kind), name: entry.name }
         });

@@ -87,7 +87,12 @@ impl Restorer {
         let settings = Edit::new().set_metadata(description.attributes.to_metadata());
         let settings = add_extended_attributes(settings, description.extended_attributes.clone());
         let slot = (*parent, &pair.source.name[..], Precondition::Absent);
-        self.engine.create_file(slot, &source, encoding, settings, || Ok(())).await?;
+        // A file in a snapshot is no scratch file, whatever its directory is.
+        let prepare_commit = |file: &File| {
+            file.set_scratch(false);
+            Ok(())
+        };
+        self.engine.create_file(slot, &source, encoding, settings, prepare_commit).await?;
         self.report_change("copy", path);
         Ok(())
     }

@@ -34,7 +34,13 @@ impl Restorer {
         let Pair { source, existing: Some(entry), .. } = pair else { return Ok(None) };
         let is_similar =
             entry.kind == source.kind && !entry.is_link() && entry.file_id != source.file_id;
-        Ok((is_similar && !self.is_in_snapshot(entry).await?).then_some(entry))
+        if !is_similar || self.is_in_snapshot(entry).await? {
+            return Ok(None);
+        }
+        let nodes = [self.to_snapshot_node(source), Node::from_entry(pair.parent, entry.clone())];
+        let (was_scratch, is_scratch) =
+            tokio::try_join!(nodes[0].is_scratch(), nodes[1].is_scratch())?;
+        Ok((is_scratch == was_scratch).then_some(entry))
     }
 
     pub(super) async fn remove_entry(

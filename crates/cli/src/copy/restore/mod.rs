@@ -159,7 +159,7 @@ impl Restorer {
     ) -> Result<Directory> {
         let attributes = Attributes::from_metadata(&source.get_file().get_status().await?.metadata);
         self.steps.record_step();
-        Ok(Box::pin(parent.create_directory(name, attributes)).await?.1)
+        Ok(Box::pin(parent.recreate_directory(name, attributes)).await?.1)
     }
 
     async fn restore_tree(&self, path: &Path, source: &Directory, root: &Directory) -> Result<()> {
@@ -222,8 +222,13 @@ impl Restorer {
         if !self.keeps_new_entries && self.failed_paths.lock().is_empty() {
             let remove_entry = async |entry: Entry| {
                 let path = path.join(OsStr::from_bytes(&entry.name));
-                let result = self.remove_entry(&path, parent, &entry).await;
-                self.report_result(&path, parent, result).await
+                let remove = async {
+                    match node.omits_child(&Node::from_entry(parent, entry.clone())).await? {
+                        true => Ok(()),
+                        false => self.remove_entry(&path, parent, &entry).await,
+                    }
+                };
+                self.report_result(&path, parent, remove.await).await
             };
             walk.visit_files(new_entries.into_values().collect(), remove_entry).await?;
         }

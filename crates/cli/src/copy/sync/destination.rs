@@ -1,7 +1,7 @@
 //! A directory that `sync` writes to, with the records of what earlier syncs wrote there.
 
 use std::ffi::OsStr;
-use std::fs;
+use std::fs::{self, Metadata};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
@@ -14,6 +14,7 @@ use tokio::task::spawn_blocking;
 use truckee_client::FileStatus;
 use truckee_directory::{Attributes, Directories, Directory, Error, SourceFingerprint, SyncTag};
 
+use super::content_digest::{ContentDigest, compute_content_digest};
 use super::file::compute_local_fingerprint;
 use super::local_records::LocalRecords;
 use crate::copy::directory::{prepare_local_directory, restrict_grid_directory};
@@ -77,27 +78,61 @@ impl LocalDirectory {
         result.map(NamedTempFile::into_parts)
     }
 
-    /// Renames `temporary_path`, which is a copy of `source`, to `name`, unless that is no longer `existing`.
-    pub fn install_file(
+    /// Returns the digest of the file `name`, which has `metadata`, or `None` if it is unreadable. It
+    /// reads the file unless its record is current.
+    pub async fn fetch_content_digest(
+        &self,
+        name: &OsStr,
+        metadata: &Metadata,
+    ) -> Option<ContentDigest> {
+        if let Some(digest) = self.records.lock().find_content_digest(name, metadata) {
+            return Some(digest);
+        }
+        let node = Node::Local(self.path.join(name), metadata.clone().into());
+        let file = Box::pin(node.open_file(metadata.len())).await.ok()?;
+        compute_content_digest(&file).await.ok()
+    }
+
+    /// Returns the history of the file `name`, which has `metadata`. A new or removed hard link changes
+    /// the change time as a write does, so it then compares the contents, and renews the record.
+    pub async fn fetch_history(&self, name: &OsStr, metadata: &Metadata) -> Result<History> {
+        if let Some(history) = self.records.lock().find_history(name, metadata, None) {
+            return Ok(history);
+        }
+        let contents = self.fetch_content_digest(name, metadata).await;
+        let mut records = self.records.lock();
+        let history = records.find_history(name, metadata, contents).unwrap_or(History::Modified);
+        if let History::Unmodified(source) = history {
+            records.record_file(name, metadata, (source, contents), false)?;
+        }
+        Ok(history)
+    }
+
+    /// Renames `temporary_path` to `name`, unless that is no longer `existing`. `copy` has the fingerprint
+    /// of its source and the digest of its contents.
+    pub async fn install_file(
         &self,
         temporary_path: TempPath,
         (name, existing): (&OsStr, Option<&Node>),
-        source: SourceFingerprint,
+        copy: (SourceFingerprint, Option<ContentDigest>),
     ) -> Result<()> {
-        let (path, mut records) = (self.path.join(name), self.records.lock());
+        let path = self.path.join(name);
         if let Some(current) = ignore_not_found(path.symlink_metadata())? {
             // This sync changes the change time of a file when it replaces one of its hard links.
-            let is_unchanged =
-                matches!(records.get_history(name, &current), History::Unmodified(_))
-                    || matches!(existing, Some(Node::Local(_, listed))
-                    if compute_local_fingerprint(listed) == compute_local_fingerprint(&current));
+            let is_unchanged = matches!(existing, Some(Node::Local(_, listed))
+                    if compute_local_fingerprint(listed) == compute_local_fingerprint(&current))
+                || matches!(self.fetch_history(name, &current).await?, History::Unmodified(_));
             ensure!(is_unchanged, ChangedDestination { is_concurrent: true });
         }
-        records.record_file(name, &temporary_path.symlink_metadata()?, source, true)?;
+        let mut records = self.records.lock();
+        records.record_file(name, &temporary_path.symlink_metadata()?, copy, true)?;
         temporary_path.persist(&path)?;
         let metadata = path.symlink_metadata()?;
-        if records.get_history(name, &metadata) == History::Unmodified(source) {
-            records.record_file(name, &metadata, source, false)?;
+        if records
+            .find_history(name, &metadata, copy.1)
+            .is_none_or(|it| it == History::Unmodified(copy.0))
+        {
+            records.record_file(name, &metadata, copy, false)?;
         }
         Ok(())
     }
@@ -224,9 +259,7 @@ impl DestinationDirectory {
 
     pub fn to_node(&self) -> Result<Option<Node>> {
         Ok(match &self.location {
-            Location::Local(LocalDirectory { path, .. }) => {
-                Some(Node::Local(path.clone(), path.metadata()?.into()))
-            }
+            Location::Local(LocalDirectory { path, .. }) => Some(Node::from_local_path(path)?),
             Location::Grid(directory) => Some(Node::from_directory(directory)),
             Location::Missing => None,
         })
@@ -287,7 +320,7 @@ impl DestinationDirectory {
         let (file, status) = match (&description.version, &self.location) {
             (NodeVersion::Grid(file, view), _) => (file, view.get_status()),
             (NodeVersion::Local(metadata), Location::Local(directory)) => {
-                return Ok(directory.records.lock().get_history(name, metadata));
+                return directory.fetch_history(name, metadata).await;
             }
             (NodeVersion::Local(_), _) => return Ok(History::Unrecorded),
         };

@@ -10,10 +10,12 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use borsh::BorshSerialize;
+use futures::{StreamExt, TryStreamExt};
 use truckee_client::{Encoding, Error, Retention, Version};
 use truckee_directory::{FileKind, Precondition, SourceFingerprint, SyncTag, is_read_only_mode};
 use truckee_format::encode_to_vec;
 
+use super::content_digest::{ContentHasher, compute_content_digest};
 use super::destination::{DestinationDirectory, History, LocalDirectory, Location};
 use super::links::LINK_FINGERPRINT;
 use super::properties::{Properties, convert_time};
@@ -307,18 +309,17 @@ impl Attempt<'_> {
             }
             (Location::Local(directory), NodeVersion::Local(metadata)) => {
                 let (path, local_path) = (parent.path.join(name), directory.path.join(name));
+                let copy = (fingerprint, directory.fetch_content_digest(name, metadata).await);
                 let mut metadata = metadata.clone();
                 if is_changed {
                     let current = compute_local_fingerprint(&local_path.symlink_metadata()?);
                     let is_current = current == compute_local_fingerprint(&metadata);
                     ensure!(is_current, ChangedDestination { is_concurrent: true });
                     let time = convert_time(source.attributes.modification_time)?;
-                    directory.records.lock().record_attribute_change(
-                        name,
-                        &metadata,
-                        fingerprint,
-                        time,
-                    )?;
+                    directory
+                        .records
+                        .lock()
+                        .record_attribute_change(name, &metadata, copy, time)?;
                     is_changed = synchronizer.apply_local_properties(
                         &properties,
                         (&path, &local_path),
@@ -326,7 +327,7 @@ impl Attempt<'_> {
                     )?;
                     metadata = local_path.symlink_metadata()?;
                 }
-                directory.records.lock().record_file(name, &metadata, fingerprint, false)?;
+                directory.records.lock().record_file(name, &metadata, copy, false)?;
             }
             _ => {}
         }
@@ -477,8 +478,9 @@ impl Attempt<'_> {
         let settings = self.build_properties(description).build_edit(None, tag, false);
         let slot =
             (directory, pair.name.as_bytes(), build_precondition(pair.existing.as_ref(), existing));
-        let prepare_commit =
-            || check_source(&pair.source, source).map(|()| synchronizer.report.steps.record_step());
+        let prepare_commit = |_: &_| {
+            check_source(&pair.source, source).map(|()| synchronizer.report.steps.record_step())
+        };
         synchronizer.engine.create_file(slot, source, encoding, settings, prepare_commit).await
     }
 
@@ -506,10 +508,16 @@ impl Attempt<'_> {
                 Ok(Some(Destination::from_new_file(file, &path)))
             })?,
         };
-        if let Some(destination) = &destination {
-            let extents = synchronizer.engine.track_extents(stream_pieces(pieces));
-            destination.write_extents(skip_holes(extents), 0..description.size).await?;
-        }
+        let contents = match &destination {
+            Some(destination) => {
+                let mut hasher = ContentHasher::default();
+                let extents = skip_holes(synchronizer.engine.track_extents(stream_pieces(pieces)))
+                    .inspect_ok(|(offset, data)| hasher.add_extent(*offset, data));
+                destination.write_extents(extents.boxed(), 0..description.size).await?;
+                hasher.finish_digest()
+            }
+            None => compute_content_digest(source).await?,
+        };
         let written = Description::from_local(&temporary_path, temporary_path.symlink_metadata()?)?;
         let properties = self.build_properties(description);
         synchronizer.apply_local_properties(&properties, (&path, &temporary_path), &written)?;
@@ -517,6 +525,8 @@ impl Attempt<'_> {
             destination.finish().await?;
         }
         let slot = (pair.name.as_os_str(), pair.existing.as_ref());
-        directory.install_file(temporary_path, slot, compute_fingerprint(description))
+        directory
+            .install_file(temporary_path, slot, (compute_fingerprint(description), Some(contents)))
+            .await
     }
 }

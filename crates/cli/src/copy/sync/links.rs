@@ -16,7 +16,7 @@ use tokio::sync::OnceCell;
 use truckee_client::FileId;
 use truckee_directory::{Directory, NewEntry, Precondition, SourceFingerprint};
 
-use super::destination::{DestinationDirectory, History, Location};
+use super::destination::{DestinationDirectory, LocalDirectory, Location};
 use super::local_records::LocalRecords;
 use super::report::Action;
 use super::{Pair, Synchronizer};
@@ -118,7 +118,7 @@ pub(super) async fn find_node(root: &Node, path: &Path) -> Result<Node> {
 }
 
 /// Renews the records of the local files at `paths`, whose new links have changed their change times.
-fn record_linked_files(paths: impl Iterator<Item = PathBuf>) -> Result<()> {
+async fn record_linked_files(paths: impl Iterator<Item = PathBuf>) -> Result<()> {
     let mut directories = BTreeMap::<_, Vec<_>>::new();
     for path in paths {
         if let (Some(parent), Some(name), Ok(metadata)) =
@@ -127,12 +127,10 @@ fn record_linked_files(paths: impl Iterator<Item = PathBuf>) -> Result<()> {
             directories.entry(parent.to_owned()).or_default().push((name.to_owned(), metadata));
         }
     }
-    for (directory, files) in directories {
-        let mut records = LocalRecords::open(&directory, false)?;
+    for (path, files) in directories {
+        let directory = LocalDirectory { records: LocalRecords::open(&path, false)?.into(), path };
         for (name, metadata) in files {
-            if let History::Unmodified(source) = records.get_history(&name, &metadata) {
-                records.record_file(&name, &metadata, source, false)?;
-            }
+            directory.fetch_history(&name, &metadata).await?;
         }
     }
     Ok(())
@@ -190,10 +188,11 @@ impl Synchronizer {
             if let (Location::Local(directory), Node::Local(path, _)) = (&parent.location, existing)
             {
                 let metadata = path.symlink_metadata()?;
+                let contents = directory.fetch_content_digest(&pair.name, &metadata).await;
                 directory.records.lock().record_file(
                     &pair.name,
                     &metadata,
-                    LINK_FINGERPRINT,
+                    (LINK_FINGERPRINT, contents),
                     false,
                 )?;
             }
@@ -208,11 +207,11 @@ impl Synchronizer {
             (Location::Local(directory), Some(Node::Local(target_path, _))) => {
                 let ((), link) =
                     directory.create_temporary(|path| fs::hard_link(&target_path, path))?;
-                directory.install_file(
-                    link,
-                    (&pair.name, pair.existing.as_ref()),
-                    LINK_FINGERPRINT,
-                )?;
+                let temporary_name = link.file_name().unwrap_or_default();
+                let contents =
+                    directory.fetch_content_digest(temporary_name, &link.symlink_metadata()?).await;
+                let slot = (pair.name.as_os_str(), pair.existing.as_ref());
+                directory.install_file(link, slot, (LINK_FINGERPRINT, contents)).await?;
             }
             (Location::Grid(directory), Some(Node::Grid(_, origin))) => {
                 let capability = origin.get_capability()?;
@@ -247,7 +246,7 @@ impl Synchronizer {
         self.engine.walk.visit_directories(directories, finish_directory).await?;
         match &self.destination_root.location {
             Location::Local(root) if !self.options.dry_run => {
-                record_linked_files(primary_paths.iter().map(|path| root.path.join(path)))
+                record_linked_files(primary_paths.iter().map(|path| root.path.join(path))).await
             }
             _ => Ok(()),
         }

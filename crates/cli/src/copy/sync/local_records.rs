@@ -20,6 +20,7 @@ use truckee_config::get_user_directory;
 use truckee_directory::SourceFingerprint;
 use truckee_format::encode_to_vec;
 
+use super::content_digest::ContentDigest;
 use super::destination::History;
 use super::file::compute_digest;
 use crate::copy::node::ignore_not_found;
@@ -33,8 +34,12 @@ struct FileRecord {
     source: SourceFingerprint,
     /// The digest of the inode number, the size and the modification time.
     status: Digest,
-    /// It is `None` if a rename or a hard link may still change it.
+    /// It is `None` if this sync is about to change it.
     change_time: Option<(i64, i64)>,
+    /// Whether the file has other names, whose changes also change its change time.
+    has_links: bool,
+    /// It is `None` if the file was unreadable.
+    contents: Option<ContentDigest>,
     /// Whether the name may still have the file of the previous record.
     is_pending: bool,
 }
@@ -56,7 +61,7 @@ fn compute_status_digest(metadata: &Metadata, new_time: Option<Timespec>) -> Dig
 }
 
 fn get_change_time(metadata: &Metadata) -> Option<(i64, i64)> {
-    (metadata.nlink() == 1).then_some((metadata.ctime(), metadata.ctime_nsec()))
+    Some((metadata.ctime(), metadata.ctime_nsec()))
 }
 
 /// The records of one directory.
@@ -144,21 +149,43 @@ impl LocalRecords {
         self.is_finished
     }
 
-    pub fn get_history(&self, name: &OsStr, metadata: &Metadata) -> History {
-        let Some(records) = self.files.get(&compute_digest(&name.as_bytes())) else {
-            return History::Unrecorded;
-        };
-        let (status, change_time) =
-            (compute_status_digest(metadata, None), get_change_time(metadata));
-        let is_match = |record: &&FileRecord| {
+    /// Returns the last record of `name` that the file with `metadata` may match.
+    fn find_record(&self, name: &OsStr, metadata: &Metadata) -> Option<&FileRecord> {
+        let status = compute_status_digest(metadata, None);
+        self.files.get(&compute_digest(&name.as_bytes()))?.iter().rfind(|record| {
+            let has_links = record.has_links || metadata.nlink() > 1;
             record.status == status
-                && record.change_time.zip(change_time).is_none_or(|(old, new)| old == new)
-        };
-        match records.iter().rfind(is_match) {
-            Some(record) => History::Unmodified(record.source),
-            None if records.iter().all(|record| record.is_pending) => History::Unrecorded,
-            None => History::Modified,
-        }
+                && (has_links
+                    || record.is_pending
+                    || record.change_time == get_change_time(metadata))
+        })
+    }
+
+    /// Returns the digest of the file with `metadata`, if its change time proves that a record is current.
+    pub fn find_content_digest(&self, name: &OsStr, metadata: &Metadata) -> Option<ContentDigest> {
+        self.find_record(name, metadata)
+            .filter(|it| it.change_time == get_change_time(metadata))?
+            .contents
+    }
+
+    /// Returns the history of the file with `metadata`, or `None` if that depends on its `contents`.
+    pub fn find_history(
+        &self,
+        name: &OsStr,
+        metadata: &Metadata,
+        contents: Option<ContentDigest>,
+    ) -> Option<History> {
+        let mut records = self.files.get(&compute_digest(&name.as_bytes())).into_iter().flatten();
+        Some(match self.find_record(name, metadata) {
+            Some(record)
+                if record.change_time == get_change_time(metadata)
+                    || record.contents == Some(contents?) =>
+            {
+                History::Unmodified(record.source)
+            }
+            None if records.all(|record| record.is_pending) => History::Unrecorded,
+            _ => History::Modified,
+        })
     }
 
     /// Records that the file with `metadata` is a copy of `source`. If `is_pending`, it is about to get `name`.
@@ -166,13 +193,15 @@ impl LocalRecords {
         &mut self,
         name: &OsStr,
         metadata: &Metadata,
-        source: SourceFingerprint,
+        (source, contents): (SourceFingerprint, Option<ContentDigest>),
         is_pending: bool,
     ) -> io::Result<()> {
         let (name, status) =
             (compute_digest(&name.as_bytes()), compute_status_digest(metadata, None));
         let change_time = get_change_time(metadata).filter(|_| !is_pending);
-        let record = FileRecord { name, source, status, change_time, is_pending };
+        let has_links = metadata.nlink() > 1;
+        let record =
+            FileRecord { name, source, status, change_time, has_links, contents, is_pending };
         match self.files.get(&name).is_some_and(|records| records.last() == Some(&record)) {
             true => Ok(()),
             false => self.append_entry(LogEntry::File(record)),
@@ -185,13 +214,21 @@ impl LocalRecords {
         &mut self,
         name: &OsStr,
         metadata: &Metadata,
-        source: SourceFingerprint,
+        (source, contents): (SourceFingerprint, Option<ContentDigest>),
         modification_time: Timespec,
     ) -> io::Result<()> {
         let name = compute_digest(&name.as_bytes());
         [None, Some(modification_time)].into_iter().try_for_each(|new_time| {
             let status = compute_status_digest(metadata, new_time);
-            let record = FileRecord { name, source, status, change_time: None, is_pending: true };
+            let record = FileRecord {
+                name,
+                source,
+                status,
+                change_time: None,
+                has_links: metadata.nlink() > 1,
+                contents,
+                is_pending: true,
+            };
             self.append_entry(LogEntry::File(record))
         })
     }

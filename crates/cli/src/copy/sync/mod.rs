@@ -2,6 +2,7 @@
 //!
 //! This file walks both trees. `journal/tree-sync.md` has the design.
 
+mod content_digest;
 mod destination;
 mod extra_links;
 mod file;
@@ -73,15 +74,16 @@ struct Synchronizer {
 
 /// Returns whether the path of `target` leads through `directory`, or ends there.
 async fn is_path_through(target: (&Target, &Directories), directory: &Node) -> Result<bool> {
-    let ((target, directories), Some(file_id)) = (target, directory.get_file_id()) else {
-        return Ok(false);
-    };
-    if target.to_local_path().is_some() {
-        return Ok(false);
+    let (target, directories) = target;
+    if let Some(path) = target.to_local_path() {
+        let path = std::path::absolute(path)?;
+        let path = path.ancestors().find_map(|it| it.canonicalize().ok()).unwrap_or_default();
+        let mut ancestors = path.ancestors().flat_map(Node::from_local_path);
+        return Ok(ancestors.any(|ancestor| ancestor.is_same_file(directory)));
     }
     let mut current = target.open_names(directories, &[]).await?;
     for name in target.list_names()? {
-        if current.get_file_id() == file_id {
+        if Node::from_directory(&current).is_same_file(directory) {
             break;
         }
         match current.find_entry(&name).await? {
@@ -89,7 +91,7 @@ async fn is_path_through(target: (&Target, &Directories), directory: &Node) -> R
             None => break,
         }
     }
-    Ok(current.get_file_id() == file_id)
+    Ok(Node::from_directory(&current).is_same_file(directory))
 }
 
 /// Makes the directory `destination` a copy of the directory `source`, or copies a file into it. Each
@@ -100,18 +102,18 @@ pub async fn sync_tree(
     options: SyncOptions,
 ) -> Result<()> {
     let (source_root, name) = Node::open_argument(source.0, source.1).await?;
-    let (is_tree, may_overlap) = (source_root.is_directory(), !source_root.is_in_snapshot());
+    let is_tree = source_root.is_directory();
     let build_error = |message: &str| UsageError(message.into());
     ensure!(is_tree || !options.delete, build_error("--delete needs a directory as the source"));
     ensure!(is_tree || name.is_some(), build_error("the source is a file without a name; use cp"));
     ensure!(
-        !may_overlap || !is_path_through(destination, &source_root).await?,
+        !is_path_through(destination, &source_root).await?,
         build_error("the destination is the source, or is inside it")
     );
     let description = source_root.fetch_description().await?;
     let source_mode = is_tree.then_some(description.attributes.mode);
     let root = DestinationDirectory::open_root(destination, source_mode, options.dry_run).await?;
-    if let Some(root_node) = root.to_node()?.filter(|_| is_tree && may_overlap) {
+    if let Some(root_node) = root.to_node()?.filter(|_| is_tree) {
         let is_inside = is_path_through(source, &root_node).await?;
         ensure!(!is_inside, build_error("the source is inside the destination"));
     }
@@ -135,13 +137,13 @@ pub async fn sync_tree(
             synchronizer.visit_file(root, pair).await?;
             return root.flush_directory().await;
         }
-        let root_id = root.to_node()?.and_then(|node| node.get_file_id());
-        let file_ids = Vec::from_iter(root_id.filter(|_| may_overlap));
-        let (ancestors, children) =
-            (Ancestors { depth: 0, file_ids }, source_root.list_children().await?);
+        let ancestors = Ancestors { copy: root.to_node()?, ..Ancestors::default() };
+        let children = source_root.list_children().await?;
         let ancestors = ancestors.enter_directory(&source_root)?;
         synchronizer.record_source_omissions(&root.path, &source_root)?;
-        synchronizer.sync_directory(root.clone(), description, children, &ancestors).await?;
+        synchronizer
+            .sync_directory(root.clone(), (&source_root, description), children, &ancestors)
+            .await?;
         synchronizer.sync_deferred_links().await
     };
     let result = Box::pin(sync_root).await;
@@ -208,14 +210,20 @@ impl Synchronizer {
         if existing.is_none() {
             self.report_action(&path.join(""), Action::Create)?;
         }
-        Box::pin(self.sync_directory(directory.into(), description, children, &ancestors)).await
+        Box::pin(self.sync_directory(
+            directory.into(),
+            (&source, description),
+            children,
+            &ancestors,
+        ))
+        .await
     }
 
     /// Makes `directory` a copy of the directory `source`, whose entries are `children`.
     async fn sync_directory(
         self: &Arc<Self>,
         directory: Arc<DestinationDirectory>,
-        source: Description,
+        (source_node, source): (&Node, Description),
         children: Children,
         ancestors: &Ancestors,
     ) -> Result<()> {
@@ -241,7 +249,7 @@ impl Synchronizer {
             walk.visit_directories(subdirectories, visit_subdirectory)
         )?;
         if self.options.delete {
-            Box::pin(self.delete_children(&directory, extra_children)).await?;
+            Box::pin(self.delete_children((source_node, &directory), extra_children)).await?;
         }
         if links.is_empty() {
             return Box::pin(self.finish_directory(&directory, &source)).await;

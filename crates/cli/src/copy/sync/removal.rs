@@ -18,10 +18,9 @@ use crate::output::escape_path;
 use crate::transfer::mode::PERMISSION_BITS;
 
 impl Synchronizer {
-    /// Fails if the destination's `node` is the root of the source, which another alias can hide.
+    /// Fails if the destination's `node` is the root of the source, which another alias or a mount can hide.
     pub(super) fn check_not_source(&self, node: &Node) -> Result<()> {
-        let is_source = !self.source_root.is_in_snapshot()
-            && node.get_file_id().is_some_and(|id| Some(id) == self.source_root.get_file_id());
+        let is_source = node.is_same_file(&self.source_root);
         ensure!(!is_source || node.is_link(), "the destination's directory contains the source");
         Ok(())
     }
@@ -33,13 +32,12 @@ impl Synchronizer {
         name: &OsStr,
         node: &Node,
     ) -> Result<()> {
-        if let (Node::Grid(..), Node::Grid(..)) = (node, &self.source_root)
-            && node.is_directory()
-            && !node.is_link()
-        {
+        if node.is_directory() && !node.is_link() {
             self.check_not_source(node)?;
-            let check_child = |_: &Path, child: Result<&Node>| {
-                ignore_deleted(child)?.map_or(Ok(()), |child| self.check_not_source(child))
+            let check_child = |_: &Path, child: Result<&Node>| match ignore_deleted(child) {
+                // The removal makes an unreadable local directory readable, and then checks it.
+                Err(_) if parent.is_local => Ok(()),
+                child => child?.map_or(Ok(()), |child| self.check_not_source(child)),
             };
             Walk::default()
                 .scan_tree(node, Path::new(""), &Ancestors::default(), &check_child)
@@ -100,19 +98,27 @@ impl Synchronizer {
         self.remove_entry(parent, name, &node).await
     }
 
-    /// Deletes `children`, and reports each result. It fails only if the command must end.
+    /// Deletes `children`, except the scratch data that `source` omits, and reports each result. It
+    /// fails only if the command must end.
     pub(super) async fn delete_children(
         &self,
-        parent: &DestinationDirectory,
+        (source, parent): (&Node, &DestinationDirectory),
         children: Children,
     ) -> Result<()> {
         let delete_child = async |(name, child): (OsString, Node)| {
             let mut path = parent.path.join(&name);
             path.extend(child.is_directory().then_some(""));
-            // The status in a local listing is out of date.
-            let result =
-                self.delete_entry(parent, &name, (!parent.is_local).then_some(child)).await;
-            self.report_entry(&path, result.map(|()| Some(Action::Delete))).await
+            let delete = async {
+                if source.has_snapshot_entry(name.as_bytes()).await?
+                    || source.omits_child(&child).await?
+                {
+                    return Ok(None);
+                }
+                // The status in a local listing is out of date.
+                self.delete_entry(parent, &name, (!parent.is_local).then_some(child)).await?;
+                Ok(Some(Action::Delete))
+            };
+            self.report_entry(&path, delete.await).await
         };
         self.engine.walk.visit_files(children.into_iter().collect(), delete_child).await
     }
