@@ -41,7 +41,7 @@ checkpoint their rewrite, but changes the index entry's format. It is worth meas
 The first edit of a shared group copies its 24 KiB, so a scattered 4 KiB edit keeps 16 to 18 times its 1.5 KiB slot. The target is 1.5 times, and
 copy-on-write cannot reach it. Retaining at every edit is cheap only because most of those versions are dropped before a checkpoint.
 
-An undo tree, which saves the old slot and overwrites in place, is the known way to the target. Nothing outside the store sees how a version is held:
+An undo tree, which saves the old slot and overwrites in place, and [patched groups](patched-groups.md) are two ways towards the target. Nothing outside the store sees how a version is held:
 callers name a version for a read, a staging's base or a subtree's source.
 
 ## A checkpoint must still fit
