@@ -30,3 +30,7 @@ The bare load has no hedging, and one slow machine could cause them. We did not 
 
 The machines then stayed idle for 30 minutes and were reclaimed, before the parts with liars, the farm's reads and saturation had run. That wasted 61 of the run's 83 core-hours.
 A later run should submit all its steps, the collection of results and the machines' release together.
+
+## The second run
+
+The first left the question open for liars, for the farm's reads and for saturation. This one repeats the setup for only those, in one batch of about ten minutes. It does not compare with 6236483, since no speed change has landed in between.
