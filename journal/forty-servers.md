@@ -96,3 +96,28 @@ Before the work in [the repair's tail](repair-tail.md), on unselected client mac
 | Bare TCP | 3.4 / 8.4 | 3.8 / 11.2 | |
 
 An operation read 61 KiB in 2.7 requests. Three power losses of the whole grid left no wrong answer in 204,000 operations.
+
+## The figures of commit c45be6b
+
+Twenty racks hold 50 files of 1 GiB, and offsets are uniform. The ten client machines had the lowest bare latency of fourteen. *Capped* disks
+allow 3,000 I/Os a second. No operation failed.
+
+| State | Seconds | Edit p50 | p99 | Read p50 | p99 | Slowest | Server CPU for each operation |
+|---|---|---|---|---|---|---|---|
+| Directly after the uploads | 150 | 4.8 | 12.0 | 3.4 | 9.0 | 103 | 1.80 |
+| Files of 16 MiB, which fit in the caches | 40 | 4.9 | 12.0 | 3.1 | 8.6 | 34 | 1.34 |
+| Bare TCP | 20 | 2.8 | 7.1 | 3.2 | 9.9 | | |
+| Closed loop of depth 16: 38,200 a second | 35 | 26 | 61 | 17 | 45 | 133 | 0.67 |
+| The same with `read_leases`: 39,600 a second | 35 | 26 | 57 | 16 | 40 | 139 | 0.64 |
+| Capped; four times the load | 40 | 18 | 76 | 8.8 | 38 | 182 | 0.89 |
+| Capped | 69 | 5.2 | 15.2 | 3.8 | 12.0 | 59 | 1.68 |
+| Capped; two racks go silent | 35 | 6.1 | 23.3 | 3.7 | 11.5 | 71 | 1.68 |
+| Capped; their repair | 157 | 7.9 | 44.0 | 4.8 | 21.5 | 174 | 2.53 |
+| Bare TCP directly afterwards, with a repair's traffic | 15 | 4.0 | 17.2 | 5.6 | 63 | | |
+
+The hosts were busier during the last four rows. The first three are from commit c45be6b, and the others add 8fc9ddc's changes to catch-up.
+The repair moved 41 shares at 136 MiB/s, and had not ended. Its [later passes](repair-tail.md#capped-disks-and-the-later-passes) have the
+longest tail. Their present pacing has run only on 20 servers, where repair doubled edit p99.
+
+In the first row an operation took 7.7 requests and 0.62 ms of the client's CPU. On all servers together, it took 2.3 device reads of 38 KiB in all, and
+7.0 writes, of which 1.9 are flushes. The largest server process had 737 MiB, and 1,001 MiB at saturation.

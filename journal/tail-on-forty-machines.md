@@ -34,3 +34,15 @@ A later run should submit all its steps, the collection of results and the machi
 ## The second run
 
 The first left the question open for liars, for the farm's reads and for saturation. This one repeats the setup for only those, in one batch of about ten minutes. It does not compare with 6236483, since no speed change has landed in between.
+
+It took six minutes and 14 core-hours. [The manual](../docs/separate-machines.md#40-servers) has the table.
+
+| Finding | Evidence | Next step |
+|---|---|---|
+| Liars beside two racks stop a few files' edits for up to 16 s | Five of ten client machines had edits over a second. The manager failed to move three files with "needs 7 of the servers and got 6". We did not record which files the slow edits had, so that they are the same is an inference | Record a history. About 1.1% of files are in that state on 40 servers, which is just enough to set the p99. On 600 with two liars it is 0.001%, so a good p99 there will not show that this is fixed |
+| Repair stays at the pacer's floor | 7.4 MiB/s for each target, with servers at 0.29 cores and 1,383 of 3,000 I/Os a second | The pacer slows down when 0.25% of small requests are late. These disks may do that without any repair; that is not checked |
+| One liar was quarantined only after two minutes, and the other not in 150 s | The manager counted the second as down from its restart on, while `status` reached it | Not diagnosed |
+| The farm's load misses the targets without any fault | 2,320 of 3,000 I/Os a second, and 0.37 cores. It came 30 s after the closed loop, so checkpoints may have added to it | Repeat it without the cap, to tell the disks from the client machines |
+| Saturation is 43,750 a second | A server's process used 0.72 cores, or 0.66 ms for each operation, and its machine 1.45 of 2. The tunnel's process took a fifth of the machine. No function of the server had over 3%. Client machines were as busy | 90,000 needs fewer packets and I/Os for each operation, since there is no hot function |
+
+Bare TCP's tail was low again in this run, so the first run's was probably one machine's.
