@@ -37,6 +37,8 @@ before it replies, and the server takes no share and records no store until two 
 | Saving every position before the reply | Each server would replace and sync a file every second, and any position proves the store |
 | No reply after a failed save | A grid whose disks are all full could not gain a server. Such a witness counts as a liar until its retry succeeds |
 
+The first version waited on a tokio `watch` channel. That wakes its receivers in a random order, so equal seeds gave different traces.
+
 **Limits.** The two quorums share three of nine witnesses, so two may lie or be reinstalled. A witness that was down gets the position a second after its start.
 Once all have it: if six of the nine witnesses are reinstalled too or lie, and the other three are down, every answer equals that of a new grid with three servers not yet started, and the
 server starts empty. So does a new server whose disk

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::time::timeout;
 use truckee_protocol::{DurablePosition, ServerId, SignedPosition};
 use truckee_store::{Disk, StoreError};
@@ -23,7 +23,9 @@ pub(crate) struct WitnessTable {
     positions: Mutex<BTreeMap<ServerId, Arc<SignedPosition>>>,
     save_request: Notify,
     /// The servers whose first position waits for a write of the file.
-    unsaved_servers: watch::Sender<BTreeSet<ServerId>>,
+    unsaved_servers: Mutex<BTreeSet<ServerId>>,
+    /// A `watch` channel would wake its waiters in a random order, so a simulation would not replay.
+    unsaved_change: Notify,
 }
 
 impl WitnessTable {
@@ -33,7 +35,8 @@ impl WitnessTable {
             disk,
             positions: Mutex::new(positions),
             save_request: Notify::new(),
-            unsaved_servers: watch::Sender::default(),
+            unsaved_servers: Mutex::default(),
+            unsaved_change: Notify::new(),
         })
     }
 
@@ -60,7 +63,8 @@ impl WitnessTable {
             .is_none_or(|held| Some(held.content) == checked && *held != position)
         {
             if positions.insert(server, position).is_none() {
-                self.unsaved_servers.send_if_modified(|servers| servers.insert(server));
+                self.unsaved_servers.lock().insert(server);
+                self.unsaved_change.notify_waiters();
             }
             self.save_request.notify_one();
         }
@@ -69,23 +73,33 @@ impl WitnessTable {
     /// Waits until no first position of `server` waits for a write. A failed write ends the wait too, since
     /// a grid whose disks are all full must admit new servers.
     pub(crate) async fn wait_for_first_save(&self, server: &ServerId) {
-        _ = self.unsaved_servers.subscribe().wait_for(|servers| !servers.contains(server)).await;
+        self.wait_for_unsaved(|servers| !servers.contains(server)).await;
+    }
+
+    async fn wait_for_unsaved(&self, condition: impl Fn(&BTreeSet<ServerId>) -> bool) {
+        loop {
+            let change = self.unsaved_change.notified();
+            if condition(&self.unsaved_servers.lock()) {
+                return;
+            }
+            change.await;
+        }
     }
 
     /// Writes the table after it has changed, and retries after an error.
     pub(super) async fn run_saves(&self, pool: &Pool) {
         loop {
             self.save_request.notified().await;
-            let (roster, new_servers) = (pool.get_roster(), self.unsaved_servers.borrow().clone());
+            let (roster, new_servers) = (pool.get_roster(), self.unsaved_servers.lock().clone());
             self.positions.lock().retain(|server, _| roster.get_live_server(server).is_some());
             let positions = self.positions.lock().clone();
             if let Err(error) = save_state_file(&self.disk, POSITIONS_PATH, positions).await {
                 tracing::debug!(%error, path = POSITIONS_PATH, "cannot save the peers' positions");
                 self.save_request.notify_one();
             }
-            self.unsaved_servers.send_modify(|servers| *servers = &*servers - &new_servers);
-            let mut receiver = self.unsaved_servers.subscribe();
-            _ = timeout(SAVE_INTERVAL, receiver.wait_for(|servers| !servers.is_empty())).await;
+            self.unsaved_servers.lock().retain(|server| !new_servers.contains(server));
+            self.unsaved_change.notify_waiters();
+            _ = timeout(SAVE_INTERVAL, self.wait_for_unsaved(|servers| !servers.is_empty())).await;
         }
     }
 }
