@@ -100,7 +100,7 @@ pub(crate) async fn finish_first_start(
     config: &ServerConfig,
     server: &Server,
 ) -> Result<(), ServerError> {
-    if server.wait_for_store_status().await == StoreStatus::Rejected {
+    if server.rollback_detector.wait_for_store_status().await == StoreStatus::Rejected {
         return Err(ServerError::DifferentStore { path: config.data_directory.clone() });
     }
     record_store(config);

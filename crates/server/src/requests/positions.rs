@@ -18,18 +18,18 @@ fn require_role(caller: &Caller, role: Role) -> Result<(), Refusal> {
 }
 
 impl Server {
-    /// Answers once a position of `server` is saved, if there is one. A later position is saved within 5 s.
-    pub(super) async fn keep_position(
+    pub(super) fn keep_position(
         &self,
-        server: ServerId,
+        caller: &Caller,
         position: Option<Arc<SignedPosition>>,
         checked: Option<DurablePosition>,
-    ) -> Reply {
+    ) -> Answered {
+        require_role(caller, Role::Server)?;
+        let server = ServerId(caller.key);
         if let Some(position) = position {
             self.witness_table.replace_position(server, checked, position);
         }
-        self.witness_table.wait_for_first_save(&server).await;
-        Reply::Position(self.witness_table.get_position(&server))
+        Ok(Reply::Position(self.witness_table.get_position(&server)).into())
     }
 
     pub(super) fn report_sync_status(

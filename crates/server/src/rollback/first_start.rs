@@ -1,12 +1,14 @@
-//! Asks the witnesses whether a server that has no local record of a store has run before, and has
-//! them save its first position. [`FirstStart`] has the rule.
+//! Asks the witnesses whether a server that has no local record of a store has run before.
+//!
+//! A reinstalled host whose disk is not mounted has the same files as a new server. Until the witnesses
+//! have answered, its store is *provisional*: it takes no share and signs no position.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
-use truckee_protocol::machine::first_start::{FirstStart, HeldPosition};
 use truckee_protocol::{Reply, Request, ServerId, SignedPosition, select_witnesses};
 use truckee_transport::{Lane, Pool};
 
@@ -16,15 +18,24 @@ const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
-/// Sends `position` to `witnesses`. Returns those that answer, each with the position that it has saved for
-/// the pool's server.
+/// Whether the open store is the one that the grid knows as this server's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum StoreStatus {
+    /// The store is new, and too few witnesses have answered.
+    Provisional,
+    /// The server has recorded the store, or no witness knows of another.
+    Established,
+    /// The server has signed a position on another store, and must exit.
+    Rejected,
+}
+
+/// Returns the witnesses that answer, each with the position that it holds for the pool's server.
 async fn fetch_positions(
     pool: &Pool,
     witnesses: impl IntoIterator<Item = ServerId>,
-    position: Option<Arc<SignedPosition>>,
 ) -> Vec<(ServerId, Option<Arc<SignedPosition>>)> {
     let fetch_position = async |witness| {
-        let request = Request::KeepPosition { position: position.clone(), checked: None };
+        let request = Request::KeepPosition { position: None, checked: None };
         match timeout(WITNESS_TIMEOUT, pool.send(witness, Lane::Interactive, request, None)).await {
             Ok(Ok(Ok(Reply::Position(position)))) => Some((witness, position)),
             _ => None,
@@ -35,40 +46,28 @@ async fn fetch_positions(
 
 /// Returns whether a witness that answers now holds a position that the server `id` has signed.
 pub(crate) async fn has_signed_position(pool: &Pool, id: ServerId) -> bool {
-    let answers = fetch_positions(pool, select_witnesses(&pool.get_roster(), &id), None).await;
+    let answers = fetch_positions(pool, select_witnesses(&pool.get_roster(), &id)).await;
     answers.into_iter().filter_map(|(_, position)| position).any(|it| it.is_signed_by(&id.0))
 }
 
-/// Returns once the store is established or rejected.
+/// Returns once the store is not provisional. Two thirds of the witnesses establish it, so a new grid
+/// serves while two of its racks have never started.
 pub(super) async fn verify_first_start(server: &Server) {
-    let (detector, mut first_start) = (&server.rollback_detector, FirstStart::default());
+    let (detector, mut answered_witnesses) = (&server.rollback_detector, BTreeSet::new());
     let mut warning_time = Instant::now() + WARNING_INTERVAL;
-    while !detector.get_store_status().is_final() {
+    while detector.get_store_status() == StoreStatus::Provisional {
         let roster = server.pool.get_roster();
-        let witnesses = select_witnesses(&roster, &server.id);
-        let awaited_witnesses = first_start.list_awaited_witnesses(&witnesses);
+        let witnesses = BTreeSet::from_iter(select_witnesses(&roster, &server.id));
         for (witness, position) in
-            fetch_positions(&server.pool, awaited_witnesses, detector.sign_position()).await
+            fetch_positions(&server.pool, &witnesses - &answered_witnesses).await
         {
-            let held = match position {
-                None => HeldPosition::Absent,
-                Some(position) if detector.is_position_lost(&position) => {
-                    HeldPosition::OfAnotherStore
-                }
-                Some(_) => HeldPosition::OfThisStore,
-            };
-            first_start.handle_reply(witness, held);
+            position.inspect(|position| detector.check_position(position));
+            answered_witnesses.insert(witness);
         }
-        // A manager's probe may have rejected the store during the round.
-        if detector.get_store_status().is_final() {
-            return;
+        let silent_witnesses = &witnesses - &answered_witnesses;
+        if silent_witnesses.len() <= witnesses.len().div_ceil(3) {
+            return detector.resolve_provisional_store(StoreStatus::Established);
         }
-        let has_advanced = first_start.finish_round(&witnesses);
-        detector.set_store_status(first_start.get_status());
-        if has_advanced {
-            continue;
-        }
-        let silent_witnesses = first_start.list_awaited_witnesses(&witnesses);
         if Instant::now() >= warning_time {
             warning_time += WARNING_INTERVAL;
             let names: Vec<_> =

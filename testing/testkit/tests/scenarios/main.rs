@@ -20,7 +20,6 @@ mod edit_cost;
 mod false_holders;
 mod fast_votes;
 mod finality;
-mod first_starts;
 mod forks;
 mod full_disks;
 mod handover;
