@@ -1,0 +1,27 @@
+# Unmerged work, and failures under other schedules
+
+## Commits that the history keeps
+
+None of this code is in the product. The documents in these commits describe it as if it were.
+
+| Last commit | Content | State |
+|---|---|---|
+| 3b944774 | Servers refuse an expired proposal; a creator reports missing shares; `prefetch` verifies its cache | No test has run. The first is a deadline and not a fence, and leaves a window of 4 s without a lock |
+| f057c053 | Expiring credentials, the access log, `log`, `audit` and their runbook sections | Only its own tests have run |
+|  | Accounts and quotas | A draft |
+| 6adfe073 | `rekey`, `recode` and profiles | It compiles, and has never run. It deletes the old files |
+| 3e3b943a | Catch-up at CPU saturation, which does not converge today; repair's floor of 7 MiB/s; the pacer's test bounds; stress scripts | The whole suite has not run |
+| 3e4c03c5 | The limits of the mount's mix and large reads | Trials |
+| 2a707b16 | A new server waits until witnesses have saved its first position, with a model | Reverted: under load, a reinstalled host still started empty |
+
+## Failures while that wait was in the build
+
+The wait shifted every simulated schedule, and until 2a707b16 made them vary between runs. These tests failed once on 901eb6a7.
+The revert restores the old schedules, so it may hide their causes. None is diagnosed.
+
+| Test | Failure |
+|---|---|
+| `copies_by_preempted_threads_have_one_fresh_version` | Seed 4: a copy through the page cache mixed the generations 197 and 215 |
+| `a_removal_that_crashes_at_any_point_is_purged_without_a_walk` | Its assertion failed for a crash after 77 writes |
+| `unused_extended_turn_neither_fails_a_write_nor_hides_an_outage` | An outage was reported after 47 s |
+| `old_disks_break_no_promise_within_their_bound_and_raise_the_fork_alarm_past_it` | Two fork alarms in place of three, and no violation |
