@@ -1,18 +1,18 @@
 # Unmerged work, and failures under other schedules
 
-## Commits that the history keeps
+## Attempts
 
-None of this code is in the product. The documents in these commits describe it as if it were.
+None of this code is in the product. Only the last row's commit is in the history; the others were on local branches.
 
 | Last commit | Content | State |
 |---|---|---|
 | 3b944774 | Servers refuse an expired proposal; a creator reports missing shares; `prefetch` verifies its cache | No test has run. The first is a deadline and not a fence, and leaves a window of 4 s without a lock |
 | f057c053 | Expiring credentials, the access log, `log`, `audit` and their runbook sections | Only its own tests have run |
-|  | Accounts and quotas | A draft |
+| None | Accounts and quotas | A draft |
 | 6adfe073 | `rekey`, `recode` and profiles | It compiles, and has never run. It deletes the old files |
 | 3e3b943a | Catch-up at CPU saturation, which does not converge today; repair's floor of 7 MiB/s; the pacer's test bounds; stress scripts | The whole suite has not run |
 | 3e4c03c5 | The limits of the mount's mix and large reads | Trials |
-| 2a707b16 | A new server waits until witnesses have saved its first position, with a model | Reverted: under load, a reinstalled host still started empty |
+| 2a707b16 | A new server waits until witnesses have saved its first position, with a model | Reverted: its test failed 17 of 90 runs, because `local up` confirms new disks and so skips the wait |
 
 ## Failures while that wait was in the build
 
@@ -22,6 +22,6 @@ The revert restores the old schedules, so it may hide their causes. None is diag
 | Test | Failure |
 |---|---|
 | `copies_by_preempted_threads_have_one_fresh_version` | Seed 4: a copy through the page cache mixed the generations 197 and 215 |
-| `a_removal_that_crashes_at_any_point_is_purged_without_a_walk` | Its assertion failed for a crash after 77 writes |
+| `a_removal_that_crashes_at_any_point_is_purged_without_a_walk` | After a crash at 77 writes, a file that was still listed was deleted. This may be a loss |
 | `unused_extended_turn_neither_fails_a_write_nor_hides_an_outage` | An outage was reported after 47 s |
 | `old_disks_break_no_promise_within_their_bound_and_raise_the_fork_alarm_past_it` | Two fork alarms in place of three, and no violation |
