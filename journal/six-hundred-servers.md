@@ -1,0 +1,13 @@
+# Release 0.3.0 on 600 servers
+
+## The question
+
+Does the tail that [40 machines](tail-on-forty-machines.md) showed hold **at the studio's own size, with 3,000 clients' connections and every server repairing at once?**
+And does every acknowledged byte survive real power loss of whole racks there?
+
+One machine cannot say: it cannot serve 75,000 operations a second, and its processes share one disk and one scheduler. Forty machines cannot either. There each server has 39 peers,
+and two racks are a tenth of the grid. Only 0.1.0 has run on 600.
+
+The smallest setup that answers it has 600 servers. They get two cores, because one-core machines [stall at their CPU cap](first-release-at-scale.md#what-limits-the-latency) and the other runs had two.
+150 four-core machines offer 500 operations a second each, and two run managers. The run is one fixed sequence of about seven minutes, rehearsed in network namespaces on one machine,
+and submitted together with the collection of its results and the machines' release.
