@@ -37,3 +37,21 @@ So the position is compared when the share is unloaded, and when a comparison me
 - Members whose displaced ballots or evidence of finality differ never match, since no sync makes those equal. They cost one inspection in each sweep.
 
 [Capacity](../docs/capacity.md) has the measurements.
+
+## Measurements
+
+Twelve servers on one machine held files of 4 KiB. Each figure is one run, under a load average of 60 to 160 on 32 cores, which inflates elapsed times.
+
+| Files | 700 | 7,000 | 70,000 |
+|---|---|---|---|
+| Peer requests during a restart, for each share of that server | 0.034 | 0.007 | 0.034 |
+| The restart's duration | 0.2 s | 1.2 s | 13 s |
+| Its CPU time on all servers, once the peers have their [digests](../docs/digests.md) | 0.2 s | 1.2 s | 9.4 s |
+| `status` with a manager | 0.27 s | 1.25 s | 0.02 s |
+| From the end of the repair delay to the first move | | | 0.8 s |
+| CPU time of a move: all servers; the manager | | | 14 ms; 2.2 ms |
+
+| Synthetic entries in one digest table, with 600 peers | 80,000 | 800,000 | 8 million |
+|---|---|---|---|
+| Memory | 20 MiB | 121 MiB | 799 MiB |
+| Hashing every bucket for every peer | 0.3 s | 2.1 s | 15 s |

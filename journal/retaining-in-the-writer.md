@@ -43,7 +43,7 @@ A refusal alone never gives "not retained", since liars could invent it. The cli
 
 ## Costs
 
-With a full list, a retaining save sends up to 28 KiB more than a plain one ([figures](../docs/versions.md#cost)). A delta of the list would remove most of that, but no target needs it.
+With a full list, a retaining save sends up to 28 KiB more than a plain one ([figures](#measurements)). A delta of the list would remove most of that, but no target needs it.
 At a round trip of 100 ms, `version keep` takes 1.1 s and `version restore` 1.4 s, against 1.0 s for `write`. Most of that is a new process's connections and path lookup.
 
 In the simulation, a named version of a 64 MiB file kept 24 KiB on a share for each of 200 scattered 4 KiB edits. That is 16 times their records, since an edit copies its whole group.
@@ -52,3 +52,21 @@ In the simulation, a named version of a 64 MiB file kept 24 KiB on a share for e
 
 `cp` onto an existing file makes a new file and moves the old one to the trash, with its versions. An edit in place would put both in one list, but would also give the new contents to
 every holder of the old capability, and end the documented `trash restore`. It stays as it is.
+
+## Measurements
+
+| Operation, with 16 automatic versions | Network KiB, 64 MiB file | Network KiB, 4 GiB file | ms, 4 GiB file | ms at a round trip of 100 ms | The same without retention |
+|---|---|---|---|---|---|
+| `write` of 4 KiB | 126 | 121 | 34 | 982 | 956 |
+| The same through a mount | 93 | 94 | 18 | 425 | 425 |
+| Through NBD | 69 | 68 | 16 | 120 | 117 |
+| Through HTTP | 148 | 144 | 40 | 871 | 887 |
+| `version keep` | 185 | 187 | 36 | 1,128 | |
+| `version restore` | 131 | 129 | 46 | 1,412 | |
+
+Bytes are the maximum of three runs, and times the median. Each is a process's first write; the commands and HTTP also open their connections in it. The grid had 12
+servers of a development build on one busy machine with 32 vCPUs, with its data in tmpfs. The 4 GiB file is sparse, with 512 MiB of data. The last two columns use the 64 MiB file. As root:
+
+```sh
+unshare -n sh -c 'ip link set lo up; scripts/benchmark-versions target/debug/truckee --size-mib 4096 --data-mib 512'
+```
