@@ -15,7 +15,9 @@ use crate::support::Fixture;
 const CALLER: ThreadId = ThreadId(1);
 
 async fn look_up_path(volume: &Volume, path: &str) -> Result<FileAttr, Errno> {
-    let mut attributes = volume.get_attributes(INodeNo::ROOT, None, CALLER).await.unwrap();
+    let root = volume.get_attributes(INodeNo::ROOT, None, CALLER).await.unwrap();
+    // A lookup returns the node ID in `ino`, but `get_attributes` returns `st_ino`.
+    let mut attributes = FileAttr { ino: INodeNo::ROOT, ..root };
     for name in path.split_terminator('/') {
         let lookup = Box::pin(volume.look_up_entry(attributes.ino, name.as_bytes(), CALLER));
         attributes = lookup.await.map_err(|failure| failure.0)?;
