@@ -23,3 +23,16 @@ should truncate: on any file system, a later `O_TRUNC` would discard the first o
 - Recording the whole file as a used range at the `open`. That misses a growth by zeros, and refuses a descriptor that has since read the new contents.
 
 **Test:** `unseen_growth::rewrite_of_an_empty_file_commits_nothing_after_unseen_growth` in `crates/mount/tests/simulated`.
+
+## The same for a file that the `open` creates
+
+**Found by** a tester on real mounts, 3 of 3. The fix above keyed on the deferred rewrite, which a creation does not set: a new file's writes are
+committed each second, so that other machines can follow a log. The creator keeps a lease only briefly, so another machine can write before its first change.
+
+**Fix:** The descriptor records that its `open` guaranteed an empty file (`EmptyOpen`). That is `O_TRUNC` of an empty file, or a creation with `O_TRUNC` or
+with `O_EXCL`, as `cp` uses. The first change then takes the lease until the `close`, so only that one needs the comparison. A plain `O_CREAT` guarantees nothing,
+and its writes stay edits.
+
+**Cost:** A creator that lets other machines write their records before its own first write needs an `fsync`, a `close` or a lock first.
+
+**Tests:** `save_of_a_new_file_commits_nothing_after_unseen_growth`, which failed before, and `creator_of_a_shared_file_can_write_its_own_record`.

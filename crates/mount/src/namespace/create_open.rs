@@ -9,6 +9,7 @@ use crate::errno::{Failure, Result};
 use crate::namespace::entries::Creation;
 use crate::namespace::rename::MAX_ATTEMPT_COUNT;
 use crate::open_file::has_flag;
+use crate::session::EmptyOpen;
 use crate::volume::Volume;
 
 /// Returns whether the mode in `file_attr` allows `flags` to the user `user_id`, in any group.
@@ -53,6 +54,9 @@ impl Volume {
                         .register_open_file(node, flags.acc_mode(), creation.caller, None)
                         .await?;
                     open_file.session.record_creation(lease);
+                    if is_exclusive || has_flag(flags, OFlags::TRUNC) {
+                        open_file.session.record_empty_open(open_file.handle, EmptyOpen::Creation);
+                    }
                     open_file.base.record_creation();
                     open_file.record_flags(flags);
                     if open_file.node.state.lock().attributes.is_blind_write {

@@ -23,7 +23,7 @@ use crate::open_file::base_tracker::BaseTracker;
 use crate::open_file::read_pass::PassTracker;
 use crate::open_file::read_run::RunTracker;
 use crate::session::write_back::WriteBack;
-use crate::session::{Change, FlushScope, Session};
+use crate::session::{Change, EmptyOpen, FlushScope, Session};
 use crate::write::attribute_change::AttributeChange;
 use crate::write::retention::DescriptorKind;
 
@@ -134,7 +134,7 @@ impl OpenFile {
         // An empty file needs no lease, so a lock file can be opened while another client locks it.
         let stored_size = self.node.file.get_newest_view().map(|view| view.get_status().size);
         let change = if stored_size == Some(0) && self.session.get_size() == 0 {
-            self.session.defer_rewrite(self.handle);
+            self.session.record_empty_open(self.handle, EmptyOpen::Truncation);
             Change::Attributes(AttributeChange::from_write(false))
         } else {
             self.apply_change(caller, Change::Claim(None)).await?;

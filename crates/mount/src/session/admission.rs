@@ -10,7 +10,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use truckee_client::{Error, Lease, LeaseMode};
 
 use super::batch::{Batch, BatchKind};
-use super::descriptor::Revision;
+use super::descriptor::{EmptyOpen, Revision};
 use super::event::{Change, ChangeOutcome, Reply, WriteRequest};
 use super::job::Job;
 use super::split_calls::EndedCalls;
@@ -169,8 +169,8 @@ impl State {
         }
         let descriptor = self.get_descriptor(handle)?;
         self.check_rollback(handle, change)?;
-        // A rewrite replaces all bytes, so any unseen growth refuses its first change.
-        let replaces_contents = descriptor.has_deferred_rewrite && !change.is_part_of_emptying();
+        // A save replaces all bytes, so any unseen growth refuses its first change.
+        let replaces_contents = descriptor.empty_open.is_some() && !change.is_part_of_emptying();
         if let Some(target) =
             change.get_target().map(|target| if replaces_contents { 0..u64::MAX } else { target })
             && let Some(comparison) =
@@ -317,7 +317,12 @@ impl State {
             Change::Claim(_) => return Ok(()),
             Change::Truncate(0) => size > 0,
             Change::Rewrite => size > 0 || self.queue.find_rewrite().is_none(),
-            _ => size == 0 && has_lease && change.needs_lease() && descriptor.has_deferred_rewrite,
+            _ => {
+                size == 0
+                    && has_lease
+                    && change.needs_lease()
+                    && descriptor.empty_open == Some(EmptyOpen::Truncation)
+            }
         };
         let batch = self.queue.open_batch(self.base.size, starts_rewrite || needs_own_batch);
         batch.writers.insert(handle, descriptor.node.clone());

@@ -69,7 +69,7 @@ impl State {
         let mut handles = Vec::new();
         for (handle, descriptor) in &mut self.descriptors {
             if is_in_scope(handle, descriptor) {
-                descriptor.has_deferred_rewrite = false;
+                descriptor.empty_open = None;
                 handles.push(*handle);
             }
         }

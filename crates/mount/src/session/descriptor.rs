@@ -45,6 +45,15 @@ impl Revision {
     }
 }
 
+/// An `open` that guarantees an empty file to its program, but keeps no lease.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum EmptyOpen {
+    /// `O_TRUNC` has found the file empty. The first change starts a rewrite.
+    Truncation,
+    /// It has created the file, with `O_TRUNC` or `O_EXCL`.
+    Creation,
+}
+
 pub(crate) struct Descriptor {
     pub(super) inode: INodeNo,
     pub(super) node: Arc<Node>,
@@ -86,9 +95,8 @@ pub(crate) struct Descriptor {
     /// Whether its `O_TRUNC` was committed alone on full servers. Its writes then fail at once, because a
     /// shell ignores the error of a redirection's last `close`.
     pub(super) lacks_space: bool,
-    /// Whether its `O_TRUNC` found the file empty and is not acknowledged yet. Its first change then
-    /// starts the rewrite, unless the file has grown since.
-    pub(super) has_deferred_rewrite: bool,
+    /// It is set until the first acknowledgement. Meanwhile any unseen growth refuses a change.
+    pub(super) empty_open: Option<EmptyOpen>,
     /// Whether it has created or replaced the contents, and this mount had not read the old ones.
     pub(super) is_blind_writer: bool,
     pub(super) is_closed_by_opener: bool,
@@ -138,7 +146,7 @@ impl Descriptor {
             retention: RetentionTracker::default(),
             saved_version: None,
             lacks_space: false,
-            has_deferred_rewrite: false,
+            empty_open: None,
             is_blind_writer: false,
             is_closed_by_opener: false,
             close_time: None,

@@ -11,7 +11,7 @@ use truckee_client::{Error, FileStatus, Lease, VersionView};
 
 use super::admission::WaitingChange;
 use super::attempt::{Attempt, AttemptError, Commit};
-use super::descriptor::{Descriptor, Revision};
+use super::descriptor::{Descriptor, EmptyOpen, Revision};
 use super::locking::LockBlocker;
 use super::split_calls::EndedCalls;
 use crate::errno::{Failure, Result};
@@ -103,8 +103,7 @@ pub(super) enum Event {
         process: Option<ProcessId>,
     },
     Release(FileHandle),
-    /// The descriptor has opened an empty file with `O_TRUNC`.
-    DeferRewrite(FileHandle),
+    OpenEmpty(FileHandle, EmptyOpen),
 
     // Changes and commits.
     Change(WaitingChange),

@@ -49,7 +49,7 @@ use tokio::sync::{Notify, oneshot};
 use truckee_client::{File, FileId, FileStatus, PrefetchBudget};
 
 use self::barriers::FileBarriers;
-pub(crate) use self::descriptor::Descriptor;
+pub(crate) use self::descriptor::{Descriptor, EmptyOpen};
 pub(crate) use self::event::{Change, FlushScope, WriteRequest};
 use self::event::{Event, Reply};
 pub(crate) use self::pages::SizeRequest;

@@ -208,10 +208,8 @@ impl State {
                 });
             }
             Event::Release(handle) => self.remove_descriptor(handle),
-            Event::DeferRewrite(handle) => {
-                self.descriptors
-                    .entry(handle)
-                    .and_modify(|writer| writer.has_deferred_rewrite = true);
+            Event::OpenEmpty(handle, kind) => {
+                self.descriptors.entry(handle).and_modify(|writer| writer.empty_open = Some(kind));
             }
 
             Event::Change(change) => self.waiting_changes.push_back(change),

@@ -9,6 +9,7 @@ use truckee_client::{Error, File, FileStatus, Lease, LeaseMode};
 
 use super::Session;
 use super::admission::WaitingChange;
+use super::descriptor::EmptyOpen;
 use super::event::{Change, ChangeOutcome, Event, FlushScope, WriteRequest};
 use super::state::State;
 use crate::errno::Result;
@@ -195,9 +196,9 @@ impl Session {
         }
     }
 
-    /// Makes the first change through `handle` start a rewrite, unless an acknowledgement precedes it.
-    pub(crate) fn defer_rewrite(self: &Arc<Self>, handle: FileHandle) {
-        self.send_event(Event::DeferRewrite(handle));
+    /// Makes the changes through `handle` replace all contents, until their first acknowledgement.
+    pub(crate) fn record_empty_open(self: &Arc<Self>, handle: FileHandle, kind: EmptyOpen) {
+        self.send_event(Event::OpenEmpty(handle, kind));
     }
 
     /// Makes the changes through `handle` mark the file as a blind write.

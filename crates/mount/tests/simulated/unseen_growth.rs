@@ -1,7 +1,7 @@
 //! A change is refused if it overlaps another client's growth that its descriptor has not seen.
 
 use fuser::{Errno, FallocateFlags};
-use libc::{O_APPEND, O_RDWR, O_TRUNC, O_WRONLY};
+use libc::{O_APPEND, O_EXCL, O_RDWR, O_TRUNC, O_WRONLY};
 
 use crate::process::{File, Process, Result, run_on_two_mounts};
 
@@ -153,6 +153,36 @@ fn truncating_descriptor_can_write_once_a_call_has_shown_or_removed_the_growth()
             run_call(local, &file, call).await.unwrap();
             run_call(local, &file, "write 0").await.and(file.close_file().await).unwrap();
             assert_eq!(remote.read_file("f").await, expected, "{call}");
+        });
+    }
+}
+
+#[test]
+fn save_of_a_new_file_commits_nothing_after_unseen_growth() {
+    for flag in [O_TRUNC, O_EXCL] {
+        run_on_two_mounts(async |local, remote| {
+            let file = local.create_file("f", O_WRONLY | flag).await.unwrap();
+            remote.write_at("f", O_WRONLY, 4, "FF").await.unwrap();
+            for call in ["write 0", "write 4"] {
+                assert_eq!(run_call(local, &file, call).await, Err(Errno::ESTALE), "{call}");
+            }
+            assert_eq!(file.close_file().await, Err(Errno::ESTALE));
+            assert_eq!(remote.read_file("f").await, "\0\0\0\0FF");
+        });
+    }
+}
+
+#[test]
+fn creator_of_a_shared_file_can_write_its_own_record() {
+    for (flag, is_synced) in [(0, false), (O_TRUNC, true), (O_EXCL, true)] {
+        run_on_two_mounts(async |local, remote| {
+            let file = local.create_file("f", O_WRONLY | flag).await.unwrap();
+            if is_synced {
+                local.volume.sync_file(file.handle).await.unwrap();
+            }
+            remote.write_at("f", O_WRONLY, 2, "FF").await.unwrap();
+            file.write_bytes(0, "hh").await.and(file.close_file().await).unwrap();
+            assert_eq!(remote.read_file("f").await, "hhFF", "flag {flag}");
         });
     }
 }
