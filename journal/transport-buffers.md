@@ -13,7 +13,7 @@ into a read-ahead buffer, rustls's deframer, a vector for its record, the frame 
 | A buffer for each connection | Not built. A server has thousands of connections, so each buffer would be cold |
 | A few spare buffers for each thread | Kept. An idle connection still holds none |
 | rustls's unbuffered API, or its kernel-TLS hand-over | In 0.23 neither has the exporter that writer proofs need |
-| Extracting rustls's keys | It gives no way to update them after 2^24 records, so a busy connection would have to close |
+| Extracting rustls's keys | It gives no way to update them after 2^24 records, so a busy connection would have to close. [Kept later](#where-the-keys-come-from) |
 | rustls's handshake, and our own records from its traffic secrets | Kept. AWS-LC does the AES-GCM and HKDF, and tests run it against rustls |
 | `Blob`s that are slices of the frame | [Built later](message-cost.md) for long records. Borsh decodes through `Read`, and a short record would pin its whole frame |
 
@@ -64,11 +64,20 @@ An idle connection holds 12 KiB instead of 26, and both take 1.05 ms to open. Th
 
 ## Where the keys come from
 
+A writer's proof needs the exporter (RFC 9266), our records need the traffic keys, and one AES-GCM key is good for 2^24 full records. No supported interface of rustls 0.23.49 gives
+the exporter, the keys and key updates together: `KernelConnection` comes only from an unbuffered connection, and only a buffered one has `export_keying_material`.
+
 | Option | Verdict |
 |---|---|
-| `KeyLog`, with our own HKDF | Replaced. It is a debugging interface |
-| `dangerous_extract_secrets` on a buffered connection | It keeps the exporter, but has no key update |
-| `rustls::kernel` on an unbuffered connection | Kept. rustls derives and updates every key |
+| `KeyLog`, with our own HKDF | Used first. It is a debugging interface |
+| `rustls::kernel`, with a hash of the first traffic keys as the binding | Used in 8b17cf54. It was probably sound, but it is a construction of our own that nobody has analysed |
+| rustls's own records | It has all three, and costs the CPU above |
+| ChaCha20-Poly1305, which has no usage limit | Not measured. It cannot use the processor's AES instructions |
+| Keys for updates from the exporter | That is a key schedule of our own again |
+| A buffered connection, its exporter, then `dangerous_extract_secrets`, and a new connection in place of a key update | Kept. RFC 8446, section 5.5, asks only that a key stays within its limit |
 
-The last has no exporter, which had ruled it out. But the first traffic keys derive from the same secret and transcript, so their hash now binds a writer's proof
-to its connection. That departs from RFC 9266; return to the exporter once rustls offers it there.
+We had rejected the last because a connection would close after 2^24 records, which small requests reach in an hour. But the limit is on AES blocks: 2^34, or 256 GiB.
+
+Simply failing at the limit would be worse than it looks: a file's members carry equal traffic, so all ten connections would fail within one edit. So the caller replaces a
+connection after 64 GiB, at the first moment when no request awaits a response, and the lane keeps its queue and its order. That costs one handshake. A connection that has no such moment stops
+sending at 128 GiB. It does not stop earlier, because a written request may wait for a later one, and would then wait for its timeout. The record layer enforces the limit itself.

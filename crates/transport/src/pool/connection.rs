@@ -22,21 +22,36 @@ const TICK_INTERVAL: Duration = HEARTBEAT_INTERVAL;
 /// The least time between two records that requests advance, and the least age of such a request.
 const ADVANCE_INTERVAL: Duration = Duration::from_millis(50);
 
+/// Why a connection has ended without an error.
+enum Closure {
+    /// The lane is closed.
+    Idle,
+    /// It has carried `replacement_bytes`. The lane keeps its queue for the next connection.
+    Replacement,
+}
+
 /// Connects, then carries the lane's requests until it fails or is idle.
 pub(super) async fn run_connection(mut guard: LaneGuard) {
-    let (channel, proofs, round_trip) = match Box::pin(connect_peer(&guard.peer)).await {
-        Ok(opened) => opened,
-        Err(error) => return guard.close_with_error(&error),
-    };
-    guard.record_connected(round_trip);
-    let mut connection = Connection::new(guard, channel, proofs);
-    let result = poll_fn(|context| connection.poll_until_closed(context)).await;
-    connection.report_traffic();
-    if let Err(error) = result {
-        tracing::debug!(server = ?connection.guard.peer.id, %error, "connection closed");
-        connection.guard.close_with_error(&error);
-        for call in std::mem::take(&mut connection.written_calls).into_values() {
-            call.complete_with(Err(error.clone()));
+    loop {
+        let (channel, proofs, round_trip) = match Box::pin(connect_peer(&guard.peer)).await {
+            Ok(opened) => opened,
+            Err(error) => return guard.close_with_error(&error),
+        };
+        guard.record_connected(round_trip);
+        let mut connection = Connection::new(&mut guard, channel, proofs);
+        let result = poll_fn(|context| connection.poll_until_closed(context)).await;
+        connection.report_traffic();
+        match result {
+            Ok(Closure::Replacement) => {}
+            Ok(Closure::Idle) => return,
+            Err(error) => {
+                tracing::debug!(server = ?connection.guard.peer.id, %error, "connection closed");
+                connection.guard.close_with_error(&error);
+                for call in std::mem::take(&mut connection.written_calls).into_values() {
+                    call.complete_with(Err(error.clone()));
+                }
+                return;
+            }
         }
     }
 }
@@ -84,8 +99,8 @@ async fn open_channel(peer: &Peer, entry: &ServerEntry) -> Result<OpenChannel, C
     Ok((channel, ProofCache::new(link.channel_binding), start_time.elapsed()))
 }
 
-struct Connection {
-    guard: LaneGuard,
+struct Connection<'a> {
+    guard: &'a mut LaneGuard,
     channel: Channel,
     proofs: ProofCache,
     delta_coder: DeltaCoder,
@@ -107,7 +122,7 @@ struct Connection {
     reported_traffic: Traffic,
 }
 
-impl Drop for Connection {
+impl Drop for Connection<'_> {
     /// When the runtime shuts down, writes as many queued requests as the stream takes at once.
     fn drop(&mut self) {
         if self.guard.is_open && !std::thread::panicking() {
@@ -116,8 +131,8 @@ impl Drop for Connection {
     }
 }
 
-impl Connection {
-    fn new(guard: LaneGuard, channel: Channel, proofs: ProofCache) -> Self {
+impl<'a> Connection<'a> {
+    fn new(guard: &'a mut LaneGuard, channel: Channel, proofs: ProofCache) -> Self {
         let mut ticks = interval_at(Instant::now() + TICK_INTERVAL, TICK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
@@ -139,7 +154,7 @@ impl Connection {
         }
     }
 
-    fn poll_until_closed(&mut self, context: &mut Context<'_>) -> Poll<Result<(), CallError>> {
+    fn poll_until_closed(&mut self, context: &mut Context<'_>) -> Poll<Result<Closure, CallError>> {
         self.roster_listener.register_waker(context);
         // Reading comes first, so that a rejection is reported in place of the write error after it.
         self.read_responses(context)?;
@@ -156,7 +171,24 @@ impl Connection {
             self.check_timeouts()?;
         }
         self.report_traffic();
-        if is_unused && self.guard.close_if_idle() { Poll::Ready(Ok(())) } else { Poll::Pending }
+        if is_unused && self.guard.close_if_idle() {
+            Poll::Ready(Ok(Closure::Idle))
+        } else if self.is_draining()
+            && self.written_calls.is_empty()
+            && self.channel.writer.is_flushed()
+        {
+            Poll::Ready(Ok(Closure::Replacement))
+        } else {
+            Poll::Pending
+        }
+    }
+
+    /// Returns whether queued requests must wait for the next connection. A written request may depend on a
+    /// later one, so they wait behind it only from twice `replacement_bytes`.
+    fn is_draining(&self) -> bool {
+        let limit = self.guard.peer.shared.options.replacement_bytes;
+        let total_bytes = self.channel.writer.total_bytes + self.channel.reader.total_bytes;
+        total_bytes >= limit && (self.written_calls.is_empty() || total_bytes / 2 >= limit)
     }
 
     fn read_responses(&mut self, context: &mut Context<'_>) -> Result<(), CallError> {
@@ -250,7 +282,7 @@ impl Connection {
                 self.is_idle = false;
                 self.ticks.reset();
             }
-            let queued = lane_state.queue.pop_front_if(|_| !is_blocked);
+            let queued = lane_state.queue.pop_front_if(|_| !is_blocked && !self.is_draining());
             match &queued {
                 Some(queued) => lane_state.queued_bytes -= queued.request_bytes,
                 None => lane_state.waker = Some(context.waker().clone()),

@@ -69,6 +69,9 @@ pub struct PoolOptions {
     pub max_queued_bytes: usize,
     /// The most requests without a response.
     pub max_outstanding_requests: usize,
+    /// The frame bytes, in both directions together, after which a connection is replaced once no request
+    /// awaits a response. From twice as many, new requests wait for that. A TLS key fails at about 256 GiB.
+    pub replacement_bytes: u64,
     /// The site caches, which the pool calls like the roster's servers.
     pub site_caches: Vec<ServerEntry>,
 }
@@ -83,6 +86,7 @@ impl Default for PoolOptions {
             idle_timeout: Duration::from_secs(180),
             max_queued_bytes: 16 << 20,
             max_outstanding_requests: 16384,
+            replacement_bytes: 64 << 30,
             site_caches: Vec::new(),
         }
     }

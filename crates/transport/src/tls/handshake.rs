@@ -1,128 +1,60 @@
 //! Runs rustls's handshake, and continues with its keys in a [`TlsStream`].
-//!
-//! `rustls::kernel` is the library's interface for an external record layer. It keeps the key schedule.
 
 use std::future::poll_fn;
 use std::io;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
-use aws_lc_rs::digest;
-use parking_lot::Mutex;
-use rustls::client::{ClientConnectionData, UnbufferedClientConnection};
-use rustls::kernel::KernelConnection;
-use rustls::server::{ServerConnectionData, UnbufferedServerConnection};
-use rustls::unbuffered::{ConnectionState, UnbufferedConnectionCommon, UnbufferedStatus};
-use rustls::{ClientConfig, ExtractedSecrets, ServerConfig, Side};
+use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
 use tokio::net::TcpStream;
-use truckee_format::PublicKey;
 
 use super::identity::identify_peer;
-use super::record::{MAX_CONTENT_BYTES, OVERHEAD_BYTES, Opener, Sealer, split_secrets};
+use super::record::{Opener, Sealer};
 use super::socket::RecordSocket;
 use super::stream::TlsStream;
 use crate::Link;
 use crate::wire::create_format_error;
 
-/// rustls has a separate `process_tls_records` for each side.
-type RecordProcessor<Data> = for<'c, 'i> fn(
-    &'c mut UnbufferedConnectionCommon<Data>,
-    &'i mut [u8],
-) -> UnbufferedStatus<'c, 'i, Data>;
-
 pub(super) async fn connect_link(config: Arc<ClientConfig>, stream: TcpStream) -> io::Result<Link> {
     // The key identifies the server. With an IP address as its name, rustls sends no SNI.
-    let mut connection = UnbufferedClientConnection::new(config, Ipv4Addr::UNSPECIFIED.into())
-        .map_err(io::Error::other)?;
-    let processor = UnbufferedConnectionCommon::<ClientConnectionData>::process_tls_records;
-    let (socket, peer_key) = run_handshake(&mut connection, processor, stream).await?;
-    let keys = connection.dangerous_into_kernel_connection().map_err(io::Error::other)?;
-    Ok(build_link(socket, peer_key, Side::Client, keys))
+    let connection = ClientConnection::new(config, Ipv4Addr::UNSPECIFIED.into());
+    run_handshake(connection.map_err(io::Error::other)?.into(), stream).await
 }
 
 pub(super) async fn accept_link(config: Arc<ServerConfig>, stream: TcpStream) -> io::Result<Link> {
-    let mut connection = UnbufferedServerConnection::new(config).map_err(io::Error::other)?;
-    let processor = UnbufferedConnectionCommon::<ServerConnectionData>::process_tls_records;
-    let (socket, peer_key) = run_handshake(&mut connection, processor, stream).await?;
-    let keys = connection.dangerous_into_kernel_connection().map_err(io::Error::other)?;
-    Ok(build_link(socket, peer_key, Side::Server, keys))
+    run_handshake(ServerConnection::new(config).map_err(io::Error::other)?.into(), stream).await
 }
 
-async fn run_handshake<Data>(
-    connection: &mut UnbufferedConnectionCommon<Data>,
-    process_records: RecordProcessor<Data>,
-    stream: TcpStream,
-) -> io::Result<(RecordSocket, PublicKey)> {
-    let (mut socket, mut input) = (RecordSocket::new(stream)?, Vec::new());
+async fn run_handshake(mut connection: Connection, stream: TcpStream) -> io::Result<Link> {
+    let mut socket = RecordSocket::new(stream)?;
     loop {
-        let UnbufferedStatus { discard, state } = process_records(connection, &mut input);
-        let needs_input = match state.map_err(create_format_error)? {
-            ConnectionState::EncodeTlsData(mut record) => {
-                let mut bytes = [0; MAX_CONTENT_BYTES + OVERHEAD_BYTES];
-                let length = record.encode(&mut bytes).map_err(io::Error::other)?;
-                socket.get_output().extend_from_slice(&bytes[..length]);
-                false
-            }
-            ConnectionState::TransmitTlsData(transmission) => {
-                transmission.done();
-                false
-            }
-            ConnectionState::BlockedHandshake | ConnectionState::WriteTraffic(_) => true,
-            _ => return Err(create_format_error("expected a TLS handshake message")),
-        };
-        input.drain(..discard);
-        if needs_input {
-            poll_fn(|context| socket.poll_send(context)).await?;
-            if !connection.is_handshaking() {
-                return Ok((socket, identify_peer(connection)?));
-            }
-            // The unbuffered interface leaves this limit to its caller. All messages take under 1 KiB.
-            if input.len() > MAX_CONTENT_BYTES {
-                return Err(create_format_error(format!(
-                    "a TLS handshake message takes over {MAX_CONTENT_BYTES} bytes"
-                )));
-            }
-            // One record at a time, so that rustls never sees the application data after the last one.
-            let range = poll_fn(|context| socket.poll_record(context)).await?;
-            input.extend_from_slice(&socket.input[range]);
+        while connection.wants_write() {
+            connection.write_tls(socket.get_output())?;
         }
+        poll_fn(|context| socket.poll_send(context)).await?;
+        if !connection.is_handshaking() {
+            break;
+        }
+        // One record at a time, so that rustls never sees the application data after the last one.
+        let range = poll_fn(|context| socket.poll_record(context)).await?;
+        let mut record = &socket.input[range];
+        while !record.is_empty() && connection.read_tls(&mut record)? > 0 {}
+        connection.process_new_packets().map_err(create_format_error)?;
     }
-}
-
-/// The first traffic keys derive from the same master secret and transcript as the exporter (RFC 8446,
-/// section 7.1), which an unbuffered connection lacks. So only the two ends of one link share their hash.
-fn compute_channel_binding(secrets: &ExtractedSecrets, side: Side) -> [u8; 32] {
-    let mut parts = [split_secrets(&secrets.tx.1), split_secrets(&secrets.rx.1)];
-    if side == Side::Server {
-        parts.reverse();
-    }
-    let mut hasher = digest::Context::new(&digest::SHA256);
-    hasher.update(b"truckee channel binding");
-    parts.as_flattened().iter().for_each(|part| hasher.update(part));
-    hasher.finish().as_ref().try_into().expect("SHA-256 gives 32 bytes")
-}
-
-fn build_link<Data: Send + 'static>(
-    socket: RecordSocket,
-    peer_key: PublicKey,
-    side: Side,
-    (secrets, key_schedule): (ExtractedSecrets, KernelConnection<Data>),
-) -> Link {
-    let channel_binding = compute_channel_binding(&secrets, side);
-    let sealer_schedule = Arc::new(Mutex::new(key_schedule));
-    let opener_schedule = sealer_schedule.clone();
-    let sealer =
-        Sealer::new(secrets.tx, Box::new(move || sealer_schedule.lock().update_tx_secret()));
-    let opener =
-        Opener::new(secrets.rx, Box::new(move || opener_schedule.lock().update_rx_secret()));
-    Link { stream: Box::new(TlsStream::new(socket, sealer, opener)), peer_key, channel_binding }
+    let (peer_key, channel_binding) = match &connection {
+        Connection::Client(connection) => identify_peer(connection)?,
+        Connection::Server(connection) => identify_peer(connection)?,
+    };
+    // This is rustls's interface for an external record layer.
+    let keys = connection.dangerous_extract_secrets().map_err(io::Error::other)?;
+    let stream = TlsStream::new(socket, Sealer::new(keys.tx), Opener::new(keys.rx));
+    Ok(Link { stream: Box::new(stream), peer_key, channel_binding })
 }
 
 #[cfg(test)]
 mod tests {
     use std::io::{Read, Write};
 
-    use rustls::ClientConnection;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
     use truckee_format::{Entropy, SigningKey};
@@ -150,9 +82,8 @@ mod tests {
         (accept_link(create_server_config(&key), stream).await.unwrap(), thread)
     }
 
-    /// A key seals only five records in tests, so the reply updates it many times.
     #[tokio::test]
-    async fn records_key_updates_and_shutdowns_interoperate_with_rustls() {
+    async fn records_and_shutdowns_interoperate_with_rustls() {
         let (mut link, thread) = accept_rustls_client(|client| {
             let expected = Vec::from_iter((0..1_000_000_u32).map(|index| (index % 251) as u8));
             for chunk in expected.chunks(70_000) {
@@ -170,6 +101,18 @@ mod tests {
         link.stream.write_all(&data).await.unwrap();
         link.stream.shutdown().await.unwrap();
         thread.join().unwrap();
+    }
+
+    #[tokio::test]
+    async fn channel_binding_is_the_tls_exporter_value_of_rfc_9266() {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let (link, thread) = accept_rustls_client(move |client| {
+            let label = b"EXPORTER-Channel-Binding";
+            sender.send(client.conn.export_keying_material([0; 32], label, None)).unwrap();
+        })
+        .await;
+        thread.join().unwrap();
+        assert_eq!(receiver.recv().unwrap(), Ok(link.channel_binding));
     }
 
     #[tokio::test]
@@ -195,22 +138,10 @@ mod tests {
         let config = create_server_config(&SigningKey::generate(&Entropy::from_system()));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let (header, fragment) = ([22, 3, 3, 0, 4, 1, 0, 0xff, 0], [22, 3, 3, 0, 1, 0]);
-        stream.write_all(&[&header[..], &fragment.repeat(3000)].concat()).await.unwrap();
+        // The header announces a message of 65,536 bytes.
+        stream.write_all(&[22, 3, 3, 0, 4, 1, 1, 0, 0]).await.unwrap();
         let error = accept_link(config, listener.accept().await.unwrap().0).await.err().unwrap();
         assert_eq!(error.kind(), io::ErrorKind::InvalidData);
-    }
-
-    #[test]
-    fn opener_follows_the_sealers_key_updates() {
-        let (mut sealer, mut opener) = crate::tls::record::create_test_ciphers();
-        let (mut records, mut lengths) = (Vec::new(), Vec::new());
-        (0..9).for_each(|_| sealer.seal_data(&[0; 3], &mut records));
-        while let Some(length) = super::super::record::measure_record(&records).unwrap() {
-            lengths.push(opener.open_record(&mut records[..length]).unwrap().unwrap());
-            records.drain(..length);
-        }
-        assert_eq!(lengths, [3, 3, 3, 3, 0, 3, 3, 3, 3, 0, 3]);
     }
 
     #[tokio::test]

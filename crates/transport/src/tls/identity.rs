@@ -14,8 +14,8 @@ use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::{
-    CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error,
-    PeerIncompatible, ServerConfig, SignatureScheme,
+    CertificateError, ClientConfig, ConnectionCommon, DigitallySignedStruct, DistinguishedName,
+    Error, PeerIncompatible, ServerConfig, SignatureScheme,
 };
 use truckee_format::{PublicKey, SigningKey};
 use zeroize::Zeroizing;
@@ -27,6 +27,8 @@ const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\
 /// The DER that precedes an Ed25519 seed in a PKCS #8 document (RFC 8410).
 const PRIVATE_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+/// The exporter label of the `tls-exporter` channel binding (RFC 9266).
+const CHANNEL_BINDING_LABEL: &[u8] = b"EXPORTER-Channel-Binding";
 
 fn create_provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider {
@@ -78,13 +80,16 @@ fn parse_public_key(certificate: &CertificateDer<'_>) -> Result<PublicKey, Error
     key.map(PublicKey).ok_or(CertificateError::BadEncoding.into())
 }
 
-/// Returns the key that the peer of a completed handshake has proved.
-pub(super) fn identify_peer(connection: &CommonState) -> io::Result<PublicKey> {
-    let certificate = connection.peer_certificates().and_then(<[_]>::first);
-    certificate
-        .ok_or(Error::NoCertificatesPresented)
-        .and_then(parse_public_key)
-        .map_err(io::Error::other)
+/// Returns the peer's key and the channel binding of a completed handshake.
+pub(super) fn identify_peer<Side>(
+    connection: &ConnectionCommon<Side>,
+) -> io::Result<(PublicKey, [u8; 32])> {
+    let identify = || {
+        let certificate = connection.peer_certificates().and_then(<[_]>::first);
+        let key = parse_public_key(certificate.ok_or(Error::NoCertificatesPresented)?)?;
+        Ok((key, connection.export_keying_material([0; 32], CHANNEL_BINDING_LABEL, Some(&[]))?))
+    };
+    identify().map_err(io::Error::other::<Error>)
 }
 
 /// Checks that the peer holds the key that it presents. Whether that key is trusted is decided

@@ -12,7 +12,7 @@ use super::socket::{BUFFER_BYTES, RecordSocket};
 use crate::wire::create_format_error;
 
 /// The limit of consecutive records without application data, as in rustls. No frame limit counts
-/// them, and each key update costs a key derivation.
+/// them.
 const MAX_EMPTY_RECORD_COUNT: u8 = 32;
 
 pub(super) struct TlsStream {
@@ -113,7 +113,7 @@ impl AsyncWrite for TlsStream {
             if output.len() + content.len() + OVERHEAD_BYTES > BUFFER_BYTES {
                 break;
             }
-            sealer.seal_data(content, output);
+            sealer.seal_data(content, output)?;
             byte_count += content.len();
         }
         Poll::Ready(Ok(byte_count))

@@ -12,7 +12,9 @@ use truckee_protocol::{
     Credential, FileRequest, Reply, Request, Response, Role, Roster, ServerEntry, ServerId,
     ServerState, SignedCredential, SignedRoster, StagingStep, VerifiedRoster,
 };
-use truckee_transport::{Caller, Handler, MemoryNetwork, Outcome, Pool, PoolOptions, RosterCell};
+use truckee_transport::{
+    Caller, Handler, MemoryNetwork, NoticeSender, Outcome, Pool, PoolOptions, RosterCell,
+};
 
 pub const AUTHORITY: u8 = 1;
 pub const SERVER: u8 = 2;
@@ -104,11 +106,17 @@ type Responder = Box<dyn Fn(&Request) -> Outcome + Send + Sync>;
 pub struct RecordingHandler {
     pub calls: Mutex<Vec<(Caller, Request)>>,
     responder: Responder,
+    /// It numbers the connections.
+    notices: NoticeSender,
 }
 
 impl RecordingHandler {
     pub fn new(responder: impl Fn(&Request) -> Outcome + Send + Sync + 'static) -> Arc<Self> {
-        Arc::new(Self { calls: Mutex::default(), responder: Box::new(responder) })
+        Arc::new(Self {
+            calls: Mutex::default(),
+            responder: Box::new(responder),
+            notices: NoticeSender::default(),
+        })
     }
 
     pub fn count_calls(&self) -> usize {
@@ -121,6 +129,10 @@ impl Handler for RecordingHandler {
         let outcome = (self.responder)(&request);
         self.calls.lock().push((*caller, request));
         outcome
+    }
+
+    fn get_notice_sender(&self) -> NoticeSender {
+        self.notices.clone()
     }
 }
 

@@ -32,10 +32,12 @@ fn create_roster_cell(address: SocketAddr) -> RosterCell {
 fn create_pool(address: SocketAddr, credential_holder: u8) -> Pool {
     let network = Arc::new(TlsNetwork::new(create_key(CLIENT)));
     let credential = issue_credential(AUTHORITY, credential_holder, Role::Client);
+    Pool::new(network, credential, create_roster_cell(address), create_options())
+}
+
+fn create_options() -> PoolOptions {
     let timeout = Duration::from_secs(300);
-    let options =
-        PoolOptions { connect_timeout: timeout, stall_timeout: timeout, ..PoolOptions::default() };
-    Pool::new(network, credential, create_roster_cell(address), options)
+    PoolOptions { connect_timeout: timeout, stall_timeout: timeout, ..PoolOptions::default() }
 }
 
 #[tokio::test]
@@ -53,6 +55,34 @@ async fn carries_every_frame_size_with_a_writer_proof() {
         Caller { role: Role::Client, key, connection_id: Default::default(), is_writer: true };
     assert!(handler.calls.lock().iter().all(|(caller, _)| *caller == expected));
     assert_eq!(handler.count_calls(), 206);
+}
+
+#[tokio::test]
+async fn replaced_connections_fail_and_reorder_no_request() {
+    let (address, handler, _task) = start_server("127.0.0.1:0", SERVER).await;
+    let (network, writer_key) = (Arc::new(TlsNetwork::new(create_key(CLIENT))), create_key(FILE));
+    let options = PoolOptions { replacement_bytes: 1 << 20, ..create_options() };
+    let credential = issue_credential(AUTHORITY, CLIENT, Role::Client);
+    let pool = Pool::new(network, credential, create_roster_cell(address), options);
+    let sizes = 50_000..50_200;
+    // At depth 200 the connection is never without a written request until it stops sending.
+    for depth in [1, 200] {
+        let send =
+            |size| pool.send(get_server_id(), Lane::Bulk, create_upload(size), Some(&writer_key));
+        for batch in Vec::from_iter(sizes.clone()).chunks(depth) {
+            for (size, response) in
+                batch.iter().zip(join_all(batch.iter().copied().map(send)).await)
+            {
+                assert!(response == Ok(create_range_reply(*size)), "size {size}");
+            }
+        }
+        let (callers, requests): (Vec<_>, Vec<_>) = handler.calls.lock().drain(..).unzip();
+        assert!(requests.into_iter().eq(sizes.clone().map(create_upload)));
+        assert!(callers.iter().all(|caller| caller.is_writer));
+        // Requests alone fill 2 MiB after 42 of them, and one chunk of three may be queued by then.
+        let mut connections = callers.chunk_by(|a, b| a.connection_id == b.connection_id);
+        assert!(connections.all(|calls| calls.len() <= if depth == 1 { 11 } else { 45 }));
+    }
 }
 
 #[tokio::test]
