@@ -1,7 +1,7 @@
 //! Parses and formats sizes and durations.
 
 use std::num::NonZeroUsize;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytesize::ByteSize;
 use truckee_client::{MAX_CACHE_BYTES, MAX_TIMEOUT};
@@ -9,6 +9,7 @@ use truckee_config::{check_duration_text, check_size_text};
 
 const MAX_THREAD_COUNT: usize = 1024;
 const MAX_INTERVAL: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+const MAX_TIME_OFFSET: Duration = Duration::from_hours(100 * 366 * 24);
 
 /// Parses a byte count such as `4096`, `4KiB` or `1.5GB`. As in `dd`, `4K` is 4096 and `4KB` 4000.
 pub fn parse_size(text: &str) -> Result<u64, String> {
@@ -41,6 +42,28 @@ pub fn parse_interval(text: &str) -> Result<Duration, String> {
         return Err("expected a duration of up to 365 days".into());
     }
     Ok(interval)
+}
+
+/// Parses a UTC time, a date, which means its start, or a duration that `apply_offset` turns into a time.
+fn parse_time(
+    text: &str,
+    apply_offset: fn(SystemTime, Duration) -> SystemTime,
+) -> Result<SystemTime, String> {
+    let time = humantime::parse_rfc3339_weak(text)
+        .or_else(|_| humantime::parse_rfc3339_weak(&format!("{text}T00:00:00")));
+    let offset = parse_duration(text).ok().filter(|offset| *offset <= MAX_TIME_OFFSET);
+    time.ok().or(offset.map(|offset| apply_offset(SystemTime::now(), offset))).ok_or_else(|| {
+        "expected a duration of up to 100 years such as 90d, or a UTC time such as 2027-06-30 or \
+         2027-06-30T18:00:00Z"
+            .into()
+    })
+}
+
+/// Parses a future UTC time or date, or a duration from now.
+pub fn parse_future_time(text: &str) -> Result<SystemTime, String> {
+    let time = Some(parse_time(text, |now, offset| now + offset)?);
+    time.filter(|time| *time > SystemTime::now())
+        .ok_or_else(|| "expected a time in the future".into())
 }
 
 /// Parses the size of a client's cache.

@@ -59,7 +59,7 @@ impl Authority {
 
     /// Admits the holder of `key` in `role`, which is `Client` or `Manager`.
     pub fn issue_credential(&self, key: PublicKey, role: Role, name: &str) -> SignedCredential {
-        self.0.sign_record(Credential { key, role, name: name.into() })
+        self.0.sign_record(Credential::new(key, role, name))
     }
 
     /// Returns the key of the credential called `name` in `role`: the first of a fixed sequence that
@@ -100,6 +100,7 @@ impl Authority {
             private_key,
             credential,
             roster_path,
+            source_path: None,
             read_leases: false,
             site_caches: Vec::new(),
         }

@@ -3,6 +3,7 @@
 use std::env;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use truckee_format::{PublicKey, Signature, Signed, SigningKey};
@@ -11,6 +12,7 @@ use truckee_transport::{Pool, PoolOptions, TlsNetwork};
 
 use crate::atomic_write::FileKind;
 use crate::file::{PrivateKey, Text, read_toml, relativize_path, resolve_path, write_toml};
+use crate::renewal::watch_credential;
 use crate::values::check_path;
 use crate::{ConfigError, SiteCacheEntry, load_roster, open_roster};
 
@@ -37,6 +39,9 @@ struct CredentialTable {
     #[serde(with = "RoleName")]
     role: Role,
     key: Text<PublicKey>,
+    #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    expires: Option<SystemTime>,
+    account: Option<String>,
     signature: Text<Signature>,
 }
 
@@ -65,6 +70,8 @@ pub struct ClientConfig {
     pub credential: SignedCredential,
     /// The roster file. `load` resolves a relative path against the configuration's directory.
     pub roster_path: PathBuf,
+    /// The file that `load` read, from which a pool takes renewals of an expiring credential.
+    pub source_path: Option<PathBuf>,
     /// Whether reads of bytes use cache leases.
     pub read_leases: bool,
     /// The site caches through which the client reads.
@@ -94,11 +101,13 @@ impl ClientConfig {
         check_path("roster", &file.roster)
             .and_then(|()| SiteCacheEntry::check_entries(&file.site_caches))
             .map_err(|cause| ConfigError::from_invalid(path, cause))?;
-        let CredentialTable { name, role, key, signature } = file.credential;
+        let CredentialTable { name, role, key, expires, account, signature } = file.credential;
+        let credential = Credential { account, ..Credential::new(key.0, role, &name) };
         let config = Self {
             authority: file.authority.0,
             private_key: file.private_key.0,
-            credential: Signed::from_parts(Credential { key: key.0, role, name }, signature.0),
+            credential: Signed::from_parts(credential.with_expiry_time(expires), signature.0),
+            source_path: std::path::absolute(path).ok(),
             roster_path: resolve_path(path, &file.roster)?,
             read_leases: file.read_leases,
             site_caches: file.site_caches,
@@ -109,7 +118,8 @@ impl ClientConfig {
     /// Writes the file at `path`.
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
         self.check_credential(path)?;
-        let Credential { key, role, name } = self.credential.content.clone();
+        let expires = self.credential.get_expiry_time();
+        let Credential { key, role, name, account, .. } = self.credential.content.clone();
         let signature = Text(self.credential.signature);
         let file = ClientFile {
             authority: Text(self.authority),
@@ -117,7 +127,7 @@ impl ClientConfig {
             roster: relativize_path(path, &self.roster_path)?,
             read_leases: self.read_leases,
             site_caches: self.site_caches.clone(),
-            credential: CredentialTable { name, role, key: Text(key), signature },
+            credential: CredentialTable { name, role, key: Text(key), expires, account, signature },
         };
         write_toml(path, "Truckee client. Keep this file secret.", &file, FileKind::Secret)
     }
@@ -142,12 +152,17 @@ impl ClientConfig {
         load_roster(&self.roster_path, self.authority)
     }
 
-    /// Returns a TLS pool that saves newer rosters to the roster file. It needs a tokio runtime.
+    /// Returns a TLS pool that saves newer rosters to the roster file, and follows renewals of its
+    /// credential. It needs a tokio runtime.
     pub fn connect_pool(&self) -> Result<Pool, ConfigError> {
         let roster = open_roster(&self.roster_path, self.authority)?;
         let network = Arc::new(TlsNetwork::new(self.private_key.clone()));
         let site_caches = self.site_caches.iter().map(SiteCacheEntry::to_server_entry).collect();
         let options = PoolOptions { site_caches, ..PoolOptions::default() };
-        Ok(Pool::new(network, Some(self.credential.clone()), roster, options))
+        let pool = Pool::new(network, Some(self.credential.clone()), roster, options);
+        if let Some(path) = &self.source_path {
+            watch_credential(&pool, path.clone());
+        }
+        Ok(pool)
     }
 }

@@ -1,6 +1,7 @@
 //! The authority's list of the credentials that it has issued. It holds no secret.
 
 use std::path::Path;
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use truckee_format::PublicKey;
@@ -25,20 +26,27 @@ struct CredentialTable {
     #[serde(with = "RoleName")]
     role: Role,
     key: Text<PublicKey>,
+    #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    expires: Option<SystemTime>,
+    account: Option<String>,
 }
 
 /// Reads the list at `path`.
 pub fn load_credentials(path: &Path) -> Result<Vec<Credential>, ConfigError> {
     let file: CredentialsFile = read_toml(path)?;
-    let create_credential =
-        |CredentialTable { name, role, key }| Credential { key: key.0, role, name };
+    let create_credential = |CredentialTable { name, role, key, expires, account }| {
+        Credential { account, ..Credential::new(key.0, role, &name) }.with_expiry_time(expires)
+    };
     Ok(file.credentials.into_iter().map(create_credential).collect())
 }
 
 /// Writes `credentials` to `path`.
 pub fn save_credentials(path: &Path, credentials: &[Credential]) -> Result<(), ConfigError> {
-    let create_table =
-        |Credential { key, role, name }| CredentialTable { name, role, key: Text(key) };
+    let create_table = |credential: Credential| {
+        let expires = credential.get_expiry_time();
+        let Credential { key, role, name, account, .. } = credential;
+        CredentialTable { name, role, key: Text(key), expires, account }
+    };
     let file =
         CredentialsFile { credentials: credentials.iter().cloned().map(create_table).collect() };
     write_toml(path, "Truckee credentials that were issued.", &file, FileKind::Public)

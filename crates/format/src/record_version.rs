@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub enum RecordVersion {
     /// The records of stored formats 1 to 4.
     V1 = 1,
-    /// Appends fields to ballots, proposals, roots and rosters.
+    /// Appends fields to ballots, proposals, roots, rosters and credentials.
     V2 = 2,
 }
 

@@ -182,8 +182,7 @@ async fn main() {
             network.add_server(roster.servers[index].id, cell.clone(), Arc::new(server));
         }
     }
-    let credential =
-        Credential { key: key.get_public_key(), role: Role::Manager, name: "bench".into() };
+    let credential = Credential::new(key.get_public_key(), Role::Manager, "bench");
     let (credential, endpoint) =
         (authority.sign_record(credential), network.create_endpoint(key.get_public_key()));
     let pool = Pool::new(endpoint, Some(credential.clone()), cell, PoolOptions::default());

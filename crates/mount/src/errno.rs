@@ -41,6 +41,10 @@ impl From<ClientError> for Failure {
                 tracing::warn!("{error}");
                 Errno::EBUSY
             }
+            ClientError::Unavailable(ref cause) if cause.has_expired_credential() => {
+                tracing::warn!("{error}");
+                Errno::from_i32(rustix::io::Errno::KEYEXPIRED.raw_os_error())
+            }
             ClientError::DiskFull { .. } => Errno::ENOSPC,
             ClientError::PermissionDenied { .. } | ClientError::HistoryForbidden => Errno::EACCES,
             ClientError::TooLarge { .. } => Errno::EFBIG,

@@ -53,7 +53,7 @@ pub use announcement::{
 pub use boot_time::BootTime;
 pub use comparison::{Bucket, BucketAnswer, MAX_COMPARED_SHARES, ShareDigest, ShareFilter};
 pub use corroboration::{Corroboration, get_reported_root};
-pub use credential::{Credential, CredentialError, Role, SignedCredential};
+pub use credential::{Credential, CredentialError, Role, SignedCredential, convert_expiry};
 pub use decision_audit::{AuditVerdict, CastVote, DecisionAudit, VersionVotes};
 pub use exclusion::Evidence;
 pub use false_holders::FalseHolders;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use truckee_format::FileId;
 use truckee_protocol::{Fork, Refusal, SignedTombstone, VerifiedRoster};
-use truckee_transport::CallError;
+use truckee_transport::{CallError, Rejection};
 
 /// The most server names that a message lists for one reason.
 const MAX_LISTED_SERVERS: usize = 10;
@@ -109,6 +109,14 @@ impl Unavailable {
     /// Returns whether some server has proved that the grid authority deleted the file.
     pub fn has_tombstone(&self) -> bool {
         self.failures.iter().any(|(_, failure)| failure.get_tombstone().is_some())
+    }
+
+    /// Returns whether most of the failures are rejections of the client's expired credential.
+    pub fn has_expired_credential(&self) -> bool {
+        let is_expiry = |(_, failure): &&(String, Failure)| {
+            matches!(failure, Failure::Call(CallError::Rejected(Rejection::Expired { .. })))
+        };
+        2 * self.failures.iter().filter(is_expiry).count() > self.failures.len()
     }
 
     /// Returns the number of servers that refused because their disks are full.

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::{ReentrantMutex, ReentrantMutexGuard};
-use truckee_protocol::Request;
+use truckee_protocol::{Credential, Request};
 use truckee_transport::{Admission, Caller, Handler, NoticeSender, Outcome};
 
 use crate::requests::RequestHandler;
@@ -97,9 +97,9 @@ impl Handler for LockingHandler {
         self.0.get_notice_sender()
     }
 
-    fn open_connection(&self, caller: &Caller, credential_name: &str) {
+    fn open_connection(&self, caller: &Caller, credential: Option<&Credential>) {
         let _guard = self.get_lock().acquire_guard();
-        self.0.open_connection(caller, credential_name);
+        self.0.open_connection(caller, credential);
     }
 
     fn close_connection(&self, caller: &Caller) {

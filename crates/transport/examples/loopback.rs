@@ -112,8 +112,7 @@ async fn main() {
 
     let roster = roster_receiver.recv().unwrap();
     let key = client_key.get_public_key();
-    let credential =
-        authority.sign_record(Credential { key, role: Role::Client, name: "client".into() });
+    let credential = authority.sign_record(Credential::new(key, Role::Client, "client"));
     let network = Arc::new(TlsNetwork::new(client_key));
     let open_pool = async || {
         let options = PoolOptions::default();

@@ -19,9 +19,9 @@ pub use link::{Link, Network, Stream};
 #[cfg(feature = "memory-network")]
 pub use memory::MemoryNetwork;
 pub use pool::{
-    BusyReport, CallError, Direction, Lane, NoticeSubscription, PAUSE_CHECK_INTERVAL,
-    PauseDetector, PendingResponse, Pool, PoolOptions, ServerPenalties, Traffic, Transfer,
-    WindowPermit, repeat_if_paused,
+    BusyReport, CallError, CredentialCell, Direction, Lane, NoticeSubscription,
+    PAUSE_CHECK_INTERVAL, PauseDetector, PendingResponse, Pool, PoolOptions, ServerPenalties,
+    Traffic, Transfer, WindowPermit, repeat_if_paused,
 };
 pub use roster_cell::RosterCell;
 pub use serve::{

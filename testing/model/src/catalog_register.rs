@@ -79,8 +79,7 @@ fn add_snapshot(base: &Catalog, manager_index: usize) -> Arc<Catalog> {
 impl RegisterScenario {
     fn build_initial_state(&self) -> RegisterState {
         let server_count = self.rosters.iter().map(|(servers, _)| servers.end).max().unwrap_or(0);
-        let credential =
-            Credential { key: PublicKey([0; 32]), role: Role::Manager, name: String::new() };
+        let credential = Credential::new(PublicKey([0; 32]), Role::Manager, "");
         let build_manager = |index| {
             let ballot = Ballot { counter: index as u64, writer_id: 0 };
             let ballot =

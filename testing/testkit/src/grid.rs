@@ -251,7 +251,7 @@ impl SimulatedGrid {
     pub fn create_custom_client(&self, role: Role, options: ClientOptions) -> SimulatedClient {
         let key = Arc::new(SigningKey::generate(&self.fork_entropy()));
         let process = self.network.start_process(self.network.add_node(key.get_public_key()));
-        let credential = Credential { key: key.get_public_key(), role, name: "simulated".into() };
+        let credential = Credential::new(key.get_public_key(), role, "simulated");
         let credential = self.authority.sign_record(credential);
         let pool = self.create_pool(&process, Some(credential.clone()));
         // The length of the host name affects the schedule, so it must not depend on the machine.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use truckee_protocol::Request;
+use truckee_protocol::{Credential, Request};
 use truckee_transport::{Admission, Caller, Handler, Link, NoticeSender, Outcome, RequestPermit};
 
 /// Stands between a server's connections and its production handler.
@@ -109,8 +109,8 @@ impl Handler for InterceptedHandler {
         self.inner.close_connection(caller)
     }
 
-    fn open_connection(&self, caller: &Caller, credential_name: &str) {
-        self.inner.open_connection(caller, credential_name)
+    fn open_connection(&self, caller: &Caller, credential: Option<&Credential>) {
+        self.inner.open_connection(caller, credential)
     }
 
     fn admit_request(&self, caller: &Caller, request: &Request) -> Admission {

@@ -11,6 +11,7 @@ mod caching;
 mod callers;
 mod capacity;
 mod conflicts;
+mod credentials;
 mod disk_cache;
 mod environments;
 mod exits;

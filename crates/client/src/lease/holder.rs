@@ -117,7 +117,7 @@ impl ClientIdentity {
     /// Builds a claim that belongs to no session.
     pub(crate) fn build_claim(&self, mode: LeaseMode, ticket: u64) -> Result<LeaseClaim> {
         let reason = "a lease needs a client credential, and the pool has none";
-        let credential = self.pool.get_credential().ok_or(Error::Rejected { reason })?.clone();
+        let credential = self.pool.get_credential().ok_or(Error::Rejected { reason })?;
         let host = truncate_host_name(&self.host_name);
         Ok(LeaseClaim {
             client_id: self.retain_client_id(),

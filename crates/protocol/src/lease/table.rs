@@ -680,8 +680,7 @@ mod tests {
     #[test]
     fn record_of_many_grants_copies_few_claims_and_covers_all() {
         let key = SigningKey::from_seed([1; 32]);
-        let credential =
-            Credential { key: key.get_public_key(), role: Role::Client, name: String::new() };
+        let credential = Credential::new(key.get_public_key(), Role::Client, "");
         let template = LeaseClaim {
             client_id: ClientId(0),
             generation: 0,

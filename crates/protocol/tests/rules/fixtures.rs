@@ -58,7 +58,7 @@ pub fn verify_roster(roster: Roster) -> VerifiedRoster {
 /// Issues a credential for the manager key.
 pub fn issue_credential(role: Role) -> SignedCredential {
     let key = create_manager_key().get_public_key();
-    create_authority_key().sign_record(Credential { key, role, name: "m".into() })
+    create_authority_key().sign_record(Credential::new(key, role, "m"))
 }
 
 pub fn build_placement<'a>(

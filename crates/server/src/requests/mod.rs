@@ -38,7 +38,8 @@ use tokio::time::Instant;
 use truckee_format::{FileId, SignedRoot, View};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    FileRequest, Finality, MembershipState, Refusal, Reply, Request, Response, Role, ServerId,
+    Credential, FileRequest, Finality, MembershipState, Refusal, Reply, Request, Response, Role,
+    ServerId,
 };
 use truckee_transport::{Admission, Caller, Handler, NoticeSender, Outcome};
 pub(crate) use uploads::Uploads;
@@ -191,8 +192,8 @@ impl Handler for RequestHandler {
         self.0.leases.notices.clone()
     }
 
-    fn open_connection(&self, caller: &Caller, credential_name: &str) {
-        self.0.scheduler.open_connection(caller.key, credential_name);
+    fn open_connection(&self, caller: &Caller, credential: Option<&Credential>) {
+        self.0.scheduler.open_connection(caller.key, credential.map_or("", |it| &it.name));
     }
 
     fn close_connection(&self, caller: &Caller) {

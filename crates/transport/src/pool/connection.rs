@@ -84,7 +84,7 @@ async fn open_channel(peer: &Peer, entry: &ServerEntry) -> Result<OpenChannel, C
     channel.writer.push_frame(Frame::Hello {
         wire_version: WIRE_VERSION,
         roster_serial: shared.roster.get_serial(),
-        credential: shared.credential.clone(),
+        credential: shared.credential.get_credential(),
     });
     let mut answer = channel.exchange_frames(MAX_HELLO_BYTES).await?;
     if let Frame::RosterNeeded = answer {
@@ -93,7 +93,7 @@ async fn open_channel(peer: &Peer, entry: &ServerEntry) -> Result<OpenChannel, C
     }
     match answer {
         Frame::Welcome { roster_serial } => channel.peer_serial = roster_serial,
-        Frame::Rejected(rejection) => return Err(CallError::Rejected(rejection)),
+        Frame::Rejected(rejection) => return Err(shared.credential.convert_rejection(rejection)),
         _ => return Err(CallError::MalformedReply),
     }
     Ok((channel, ProofCache::new(link.channel_binding), start_time.elapsed()))
@@ -206,7 +206,9 @@ impl<'a> Connection<'a> {
                 Frame::Heartbeat => {}
                 Frame::Receiving(id) => self.record_advance(Direction::Upload, id),
                 Frame::Busy(stall_ms) => self.guard.peer.record_busy_report(stall_ms),
-                Frame::Rejected(rejection) => return Err(CallError::Rejected(rejection)),
+                Frame::Rejected(rejection) => {
+                    return Err(self.guard.peer.shared.credential.convert_rejection(rejection));
+                }
                 _ => return Err(CallError::MalformedReply),
             }
         }
@@ -288,7 +290,7 @@ impl<'a> Connection<'a> {
                 None => lane_state.waker = Some(context.waker().clone()),
             }
             drop(state);
-            self.channel.announce_roster(self.guard.peer.shared.credential.is_none());
+            self.channel.announce_roster(self.guard.peer.shared.credential.0.read().is_none());
             match queued {
                 Some(queued) => self.encode_request(queued),
                 None if is_blocked => return Ok(is_pool_dropped),

@@ -1,6 +1,7 @@
 //! The calling side: lazily opened connections to every server, shared by all files.
 
 mod connection;
+mod credential;
 mod error;
 mod notices;
 mod pauses;
@@ -9,6 +10,7 @@ mod penalties;
 mod transfer;
 mod window;
 
+pub use credential::CredentialCell;
 pub use error::CallError;
 pub use notices::NoticeSubscription;
 pub use pauses::repeat_if_paused;
@@ -106,7 +108,7 @@ pub struct Traffic {
 /// What the pool and its connection tasks share.
 struct Shared {
     network: Arc<dyn Network>,
-    credential: Option<SignedCredential>,
+    credential: Arc<CredentialCell>,
     roster: RosterCell,
     options: PoolOptions,
     subscribers: RwLock<notices::Subscribers>,
@@ -178,7 +180,7 @@ impl Pool {
         let (bytes_sent, bytes_received, request_count) = Default::default();
         let shared = Shared {
             network,
-            credential,
+            credential: Arc::new(CredentialCell(credential.into())),
             roster,
             options,
             subscribers: RwLock::default(),
@@ -236,8 +238,13 @@ impl Pool {
     }
 
     /// Returns the credential that the pool presents to servers.
-    pub fn get_credential(&self) -> Option<&SignedCredential> {
-        self.0.shared.credential.as_ref()
+    pub fn get_credential(&self) -> Option<SignedCredential> {
+        self.0.shared.credential.get_credential()
+    }
+
+    /// Returns the cell in which a renewal replaces that credential.
+    pub fn get_credential_cell(&self) -> &Arc<CredentialCell> {
+        &self.0.shared.credential
     }
 
     /// Returns the time by which leases expire.

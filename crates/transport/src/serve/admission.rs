@@ -1,12 +1,14 @@
 //! Decides whether a caller may use the server.
 
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 use truckee_format::PublicKey;
-use truckee_protocol::{CredentialError, Role, ServerId, SignedCredential, VerifiedRoster};
+use truckee_protocol::{
+    CredentialError, Role, ServerId, SignedCredential, VerifiedRoster, convert_expiry,
+};
 
 use super::ServeBudget;
 use crate::Rejection;
@@ -18,12 +20,12 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a rejected caller has to read the reason.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Reads the hello and returns the caller's role and credential name, with the welcome queued.
+/// Reads the hello and returns the caller's role and credential, with the welcome queued.
 pub(super) async fn admit_caller(
     channel: &mut Channel,
     key: PublicKey,
     budget: &ServeBudget,
-) -> io::Result<(Role, String)> {
+) -> io::Result<(Role, Option<SignedCredential>)> {
     match timeout(HELLO_TIMEOUT, read_hello(channel, key, budget)).await?? {
         Ok(admitted) => {
             let roster_serial = channel.roster.get_serial();
@@ -39,7 +41,7 @@ async fn read_hello(
     channel: &mut Channel,
     key: PublicKey,
     budget: &ServeBudget,
-) -> io::Result<Result<(Role, String), Rejection>> {
+) -> io::Result<Result<(Role, Option<SignedCredential>), Rejection>> {
     let Frame::Hello { wire_version, roster_serial, credential } =
         channel.exchange_frames(MAX_HELLO_BYTES).await?
     else {
@@ -54,10 +56,9 @@ async fn read_hello(
         )));
     }
     (channel.peer_serial, channel.caller_level) = (roster_serial, caller_level.unwrap_or(0));
-    let name = credential.as_ref().map_or("", |credential| &credential.name);
     let decide = |channel: &Channel| {
         find_role(&channel.roster.get(), key, credential.as_ref())
-            .map(|role| (role, name.to_owned()))
+            .map(|role| (role, credential.clone()))
     };
     let decision = decide(channel);
     if decision != Err(Rejection::UnknownServer) || roster_serial <= channel.roster.get_serial() {
@@ -84,11 +85,21 @@ fn find_role(
         return check_revocation(roster, Role::Server, key).map(|()| Role::Server);
     };
     match roster.check_credential(credential) {
-        Ok(()) if credential.key == key => Ok(credential.role),
+        Ok(()) if credential.key == key => {
+            check_expiry(credential.expiry_unix_seconds).map(|()| credential.role)
+        }
         Ok(()) => Err(Rejection::WrongKey),
         Err(CredentialError::WrongAuthority) => Err(Rejection::WrongAuthority),
         Err(CredentialError::Revoked) => Err(Rejection::Revoked),
         Err(CredentialError::WrongRole) => Err(Rejection::WrongRole),
+    }
+}
+
+/// Checks a credential's expiry against the system's clock, which it reads only if there is one.
+pub(super) fn check_expiry(expiry_unix_seconds: Option<u64>) -> Result<(), Rejection> {
+    match expiry_unix_seconds.filter(|expiry| convert_expiry(*expiry) <= SystemTime::now()) {
+        Some(expiry_unix_seconds) => Err(Rejection::Expired { expiry_unix_seconds }),
+        None => Ok(()),
     }
 }
 

@@ -14,7 +14,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::{Sleep, sleep, timeout};
 use truckee_protocol::{MAX_MESSAGE_BYTES, Refusal, Request, Response, Role};
 
-use super::admission::{check_feature_level, check_revocation, reject_caller};
+use super::admission::{check_expiry, check_feature_level, check_revocation, reject_caller};
 use super::budget::{ConnectionBudget, Reservation};
 use super::monitor::TransferMonitor;
 use super::notices::NoticeReceiver;
@@ -60,6 +60,8 @@ pub(super) struct Connection {
     roster_listener: RosterListener,
     /// The serial of the last roster that was checked for the caller's revocation.
     checked_serial: Option<u64>,
+    /// The expiry of the caller's credential.
+    expiry_unix_seconds: Option<u64>,
     awaited_reservation: Option<BoxFuture<'static, Reservation>>,
     /// Covers a large frame from its header until its dispatch.
     reservation: Option<Reservation>,
@@ -99,6 +101,7 @@ impl Connection {
             notices,
             budget,
             checked_serial: None,
+            expiry_unix_seconds: None,
             awaited_reservation: None,
             reservation: None,
             blocked_request: None,
@@ -113,6 +116,11 @@ impl Connection {
             input_monitor: TransferMonitor::default(),
             output_monitor: TransferMonitor::default(),
         }
+    }
+
+    pub(super) fn with_expiry(mut self, expiry_unix_seconds: Option<u64>) -> Self {
+        self.expiry_unix_seconds = expiry_unix_seconds;
+        self
     }
 
     pub(super) async fn run_until_closed(mut self) {
@@ -140,6 +148,7 @@ impl Connection {
     /// Is ready if the connection has used up its time slice.
     fn poll_time_slice(&mut self, context: &mut Context<'_>) -> Poll<Result<(), CloseReason>> {
         self.roster_listener.register_waker(context);
+        check_expiry(self.expiry_unix_seconds)?;
         self.check_roster()?;
         let mut is_paused = false;
         self.time_slice_bytes = 0;

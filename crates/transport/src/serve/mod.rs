@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use truckee_format::PublicKey;
-use truckee_protocol::{ConnectionId, Request, Response, Role};
+use truckee_protocol::{ConnectionId, Credential, Request, Response, Role};
 
 use crate::wire::{Channel, ProofCache};
 use crate::{Link, RosterCell};
@@ -67,8 +67,8 @@ pub trait Handler: Send + Sync + 'static {
         NoticeSender::default()
     }
 
-    /// Records that `caller` has connected. A server has an empty `credential_name`.
-    fn open_connection(&self, _caller: &Caller, _credential_name: &str) {}
+    /// Records that `caller` has connected. A server has no `credential`.
+    fn open_connection(&self, _caller: &Caller, _credential: Option<&Credential>) {}
 
     /// Records that the connection of `caller` has closed.
     fn close_connection(&self, _caller: &Caller) {}
@@ -98,20 +98,23 @@ pub async fn serve_link(
 ) {
     let key = link.peer_key;
     let mut channel = Channel::new(link.stream, roster);
-    let (role, credential_name) =
+    let (role, credential) =
         match Box::pin(admission::admit_caller(&mut channel, key, &budget)).await {
             Ok(admitted) => admitted,
             Err(error) => return tracing::debug!(caller = ?key, %error, "caller not admitted"),
         };
+    let credential = credential.map(|signed| signed.content);
+    let credential_name = credential.as_ref().map_or("", |credential| &credential.name);
     let levels = channel.roster.get_caller_levels();
     let is_admin = role == Role::Manager && credential_name == ADMIN_CREDENTIAL_NAME;
     let _token = (role != Role::Server && !is_admin)
-        .then(|| levels.add_connection(key, &credential_name, channel.caller_level));
+        .then(|| levels.add_connection(key, credential_name, channel.caller_level));
     let notices = handler.get_notice_sender().add_connection();
     let caller = Caller { role, key, connection_id: notices.connection_id, is_writer: false };
-    handler.open_connection(&caller, &credential_name);
+    handler.open_connection(&caller, credential.as_ref());
     let proofs = ProofCache::new(link.channel_binding);
     Connection::new(channel, caller, proofs, handler, notices, budget.open_account(key))
+        .with_expiry(credential.and_then(|credential| credential.expiry_unix_seconds))
         .run_until_closed()
         .await;
 }

@@ -52,6 +52,15 @@ pub enum Rejection {
     /// The caller has no credential and is no live server.
     #[error("the caller has no credential, and the roster omits its key or marks it lost")]
     UnknownServer,
+    /// The credential has expired by the server's clock.
+    #[error(
+        "the credential expired at {}; ask the administrator to run `truckee admin credential renew`",
+        humantime::format_rfc3339_seconds(truckee_protocol::convert_expiry(*.expiry_unix_seconds))
+    )]
+    Expired {
+        /// The expiry of the credential that the caller presented.
+        expiry_unix_seconds: u64,
+    },
 }
 
 /// The first two variants keep their encoding in every wire version, so that any two releases can

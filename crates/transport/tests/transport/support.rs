@@ -55,7 +55,7 @@ pub fn create_cell(signed: SignedRoster) -> RosterCell {
 
 pub fn issue_credential(signer: u8, holder: u8, role: Role) -> Option<SignedCredential> {
     let key = create_key(holder).get_public_key();
-    Some(create_key(signer).sign_record(Credential { key, role, name: "test".into() }))
+    Some(create_key(signer).sign_record(Credential::new(key, role, "test")))
 }
 
 pub fn create_file_request(request: FileRequest) -> Request {

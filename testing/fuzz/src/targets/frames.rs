@@ -99,7 +99,7 @@ impl Network for SingleLink {
 /// Sends the requests of `exchanges`, and returns whether all were answered.
 async fn run_caller(stream: DuplexStream, serial: u64, exchanges: &[(Request, Response)]) -> bool {
     let key = create_key(CALLER).get_public_key();
-    let credential = Credential { key, role: Role::Client, name: "caller".into() };
+    let credential = Credential::new(key, Role::Client, "caller");
     let credential =
         (serial < CALLER_SERIAL).then(|| create_key(AUTHORITY).sign_record(credential));
     let network = Arc::new(SingleLink(Mutex::new(Some(stream))));

@@ -68,11 +68,7 @@ impl ManagerDriver {
                 counter: self.counter.into(),
                 writer_id: (self.planned as u128) << 64,
             },
-            manager: sign_record(Credential {
-                key: FILE_ID.0,
-                role: Role::Manager,
-                name: String::new(),
-            }),
+            manager: sign_record(Credential::new(FILE_ID.0, Role::Manager, "")),
         })
     }
 

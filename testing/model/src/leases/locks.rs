@@ -142,11 +142,7 @@ impl Run {
             ranges: terms.ranges.clone(),
             ticket: LeaseClaim::FIRST_TICKET,
             fence_version: terms.fence_version,
-            credential: sign_record(Credential {
-                key: CALLER.key,
-                role: Role::Client,
-                name: String::new(),
-            }),
+            credential: sign_record(Credential::new(CALLER.key, Role::Client, "")),
             host: String::new(),
         })
     }

@@ -110,8 +110,7 @@ impl Forgery {
     pub(super) fn invent_lease(&mut self, records: &FileRecords, response: &mut Response) {
         let claim = self.random.find_item(&records.claims).unwrap_or_else(|| {
             let (key, name) = (self.get_signing_key(), "\u{1b}[2J".to_string());
-            let credential =
-                Credential { key: key.get_public_key(), role: Role::Client, name: name.clone() };
+            let credential = Credential::new(key.get_public_key(), Role::Client, &name);
             Arc::new(LeaseClaim {
                 client_id: ClientId(1),
                 generation: u64::MAX,

@@ -57,7 +57,7 @@ impl Fixture {
         let (network, authority) = (self.grid.get_network(), self.grid.get_authority());
         let key = SigningKey::generate(&self.fork_entropy()).get_public_key();
         let process = network.start_process(network.add_node(key));
-        let credential = authority.sign_record(Credential { key, role, name: "test".into() });
+        let credential = authority.sign_record(Credential::new(key, role, "test"));
         let roster =
             VerifiedRoster::new(authority.get_public_key(), self.grid.get_roster()).unwrap();
         let options = PoolOptions { site_caches, ..PoolOptions::default() };

@@ -1,18 +1,21 @@
 //! `admin credential`.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use tokio::time::timeout;
-use truckee_config::{GridDirectory, load_credentials, save_credentials, save_roster};
+use truckee_config::{
+    ClientConfig, GridDirectory, load_credentials, save_credentials, save_roster,
+};
 use truckee_format::PublicKey;
 use truckee_protocol::{Credential, Role, Roster, ServerId, VerifiedRoster};
 
 use super::placements::{resign_placements, restore_placements};
 use super::session::AdminSession;
-use crate::output::{print_applied_result, print_json, print_message, print_table};
+use crate::output::{format_time, print_applied_result, print_json, print_message, print_table};
+use crate::units::parse_future_time;
 
 const MAX_NAME_BYTES: usize = 64;
 /// A credential can be issued while no server runs.
@@ -21,19 +24,14 @@ const ROSTER_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(clap::Subcommand)]
 pub enum Action {
     /// Writes a directory with a new credential and the roster, and prints the configuration's path
-    Issue {
-        /// A name for logs and revocation, such as the user's
-        #[arg(value_parser = parse_name)]
+    Issue(IssueArguments),
+    /// Signs a credential again with a later expiry and the same key, and prints the configuration's path
+    Renew {
+        /// The credential's name
         name: String,
-        /// Issues a manager's credential, which can also list and move every share
-        #[arg(long)]
-        manager: bool,
-        /// Lets the client read retained versions with only a read capability, as a backup must
-        #[arg(long, conflicts_with = "manager")]
-        read_history: bool,
-        /// Sets read_leases = true, for fast reads on a physical machine
-        #[arg(long, conflicts_with = "manager")]
-        read_leases: bool,
+        /// The new expiry: a duration from now such as 90d, or a UTC time such as 2027-06-30
+        #[arg(long, value_name = "TIME", value_parser = parse_future_time)]
+        expires: SystemTime,
         /// The directory to write [default: credentials/NAME in the grid's directory]
         #[arg(long, value_name = "DIR")]
         output: Option<PathBuf>,
@@ -54,7 +52,29 @@ pub enum Action {
     },
 }
 
-fn parse_name(text: &str) -> Result<String> {
+#[derive(clap::Args)]
+pub struct IssueArguments {
+    /// A name for logs and revocation, such as the user's
+    #[arg(value_parser = parse_name)]
+    name: String,
+    /// Issues a manager's credential, which can also list and move every share
+    #[arg(long)]
+    manager: bool,
+    /// Lets the client read retained versions with only a read capability, as a backup must
+    #[arg(long, conflicts_with = "manager")]
+    read_history: bool,
+    /// Sets read_leases = true, for fast reads on a physical machine
+    #[arg(long, conflicts_with = "manager")]
+    read_leases: bool,
+    /// The directory to write [default: credentials/NAME in the grid's directory]
+    #[arg(long, value_name = "DIR")]
+    output: Option<PathBuf>,
+    /// When it expires: a duration from now such as 90d, or a UTC time such as 2027-06-30 [default: never]
+    #[arg(long, value_name = "TIME", value_parser = parse_future_time, conflicts_with = "manager")]
+    expires: Option<SystemTime>,
+}
+
+pub(super) fn parse_name(text: &str) -> Result<String> {
     let is_valid_character =
         |character: char| character.is_alphanumeric() || " .-_@'".contains(character);
     ensure!(
@@ -81,15 +101,14 @@ impl Action {
     pub async fn run(self, session: &AdminSession) -> Result<()> {
         let issued = load_credentials(&session.layout.get_credentials_path())?;
         match self {
-            Self::Issue { name, manager, read_history, read_leases, output } => {
-                let role = match (manager, read_history) {
-                    (true, _) => Role::Manager,
-                    (false, true) => Role::HistoryClient,
-                    (false, false) => Role::Client,
-                };
+            Self::Issue(arguments) => {
                 // The key depends on the revocations, which a restored roster may lack.
                 let _ = timeout(ROSTER_FETCH_TIMEOUT, session.probe_servers()).await;
-                issue_credential(session, issued, &name, role, read_leases, output)
+                issue_credential(session, issued, arguments)
+            }
+            Self::Renew { name, expires, output } => {
+                let _ = timeout(ROSTER_FETCH_TIMEOUT, session.probe_servers()).await;
+                renew_credential(session, issued, &name, expires, output)
             }
             Self::List { json } => print_credentials(session, &issued, json),
             Self::Revoke { name, force } => revoke_credential(session, &issued, &name, force).await,
@@ -100,15 +119,18 @@ impl Action {
 fn issue_credential(
     session: &AdminSession,
     mut issued: Vec<Credential>,
-    name: &str,
-    role: Role,
-    read_leases: bool,
-    output_directory: Option<PathBuf>,
+    arguments: IssueArguments,
 ) -> Result<()> {
+    let (name, output_directory) = (&arguments.name[..], arguments.output);
+    let role = match (arguments.manager, arguments.read_history) {
+        (true, _) => Role::Manager,
+        (false, true) => Role::HistoryClient,
+        (false, false) => Role::Client,
+    };
     let roster = session.pool.get_roster();
     ensure!(
         !issued.iter().any(|other| other.name == name && !roster.is_revoked(&other.key)),
-        "a valid credential is already called {name:?}; revoke it or choose another name"
+        "a valid credential is already called {name:?}; renew it, revoke it or choose another name"
     );
     let is_explicit = output_directory.is_some();
     let layout = GridDirectory::new(
@@ -123,7 +145,9 @@ fn issue_credential(
     let roster_path = std::path::absolute(layout.get_roster_path())?;
     let private_key = session.authority.derive_credential_key(role, name, &roster);
     let mut config = session.authority.build_client_config(private_key, role, name, roster_path);
-    config.read_leases = read_leases;
+    config.read_leases = arguments.read_leases;
+    let credential = config.credential.content.clone().with_expiry_time(arguments.expires);
+    config.credential = session.authority.get_signing_key().sign_record(credential);
     save_roster(&config.roster_path, roster.get_signed())?;
     // The list is saved before the key, so that no usable credential is unlisted.
     issued.push(config.credential.content.clone());
@@ -133,17 +157,69 @@ fn issue_credential(
     Ok(())
 }
 
+fn renew_credential(
+    session: &AdminSession,
+    mut issued: Vec<Credential>,
+    name: &str,
+    expiry_time: SystemTime,
+    output_directory: Option<PathBuf>,
+) -> Result<()> {
+    let roster = session.pool.get_roster();
+    let listed = issued.iter_mut().rfind(|other| other.name == name).with_context(|| {
+        format!("no credential is called {name:?}; see `truckee admin credential list`")
+    })?;
+    ensure!(!roster.is_revoked(&listed.key), "the credential {name:?} is revoked; issue a new one");
+    // Servers keep no list of renewals, so the earlier signature stays valid until its own expiry.
+    ensure!(
+        listed.get_expiry_time().is_some_and(|previous| previous <= expiry_time),
+        "the expiry of {name:?} is {}, and a renewal cannot make it earlier; revoke the credential \
+         and issue a new one",
+        listed.get_expiry_time().map_or("never".into(), format_time)
+    );
+    let private_key = session.authority.derive_credential_key(listed.role, name, &roster);
+    let layout = GridDirectory::new(
+        output_directory.unwrap_or_else(|| session.directory.join("credentials").join(name)),
+    );
+    let (path, roster_path) =
+        (layout.get_client_path(), std::path::absolute(layout.get_roster_path())?);
+    let mut config = match path.exists() {
+        true => ClientConfig::load(&path)?,
+        false => session.authority.build_client_config(private_key, listed.role, name, roster_path),
+    };
+    ensure!(config.credential.key == listed.key, "{} has another credential's key", path.display());
+    *listed = listed.clone().with_expiry_time(Some(expiry_time));
+    config.credential = session.authority.get_signing_key().sign_record(listed.clone());
+    if !config.roster_path.exists() {
+        save_roster(&config.roster_path, roster.get_signed())?;
+    }
+    save_credentials(&session.layout.get_credentials_path(), &issued)?;
+    config.save(&path)?;
+    print_applied_result("the credential's path", path.display());
+    Ok(())
+}
+
 fn print_credentials(session: &AdminSession, issued: &[Credential], is_json: bool) -> Result<()> {
     let roster = session.pool.get_roster();
-    let rows = issued.iter().map(|Credential { key, role, name }| {
-        let state = if roster.is_revoked(key) { "revoked" } else { "valid" };
-        [name.clone(), get_role_name(*role).into(), state.into(), key.to_string()]
+    let rows = issued.iter().map(|credential| {
+        let state = match credential.get_expiry_time() {
+            _ if roster.is_revoked(&credential.key) => "revoked",
+            Some(expiry_time) if expiry_time <= SystemTime::now() => "expired",
+            _ => "valid",
+        };
+        (credential.clone(), state, credential.get_expiry_time().map(format_time))
     });
     if is_json {
-        let build_object = |[name, role, state, key]: [String; 4]| json!({ "name": name, "role": role, "state": state, "key": key });
-        return print_json(&json!({ "credentials": rows.map(build_object).collect::<Vec<_>>() }));
+        let objects = rows.map(|(Credential { key, role, name, account, .. }, state, expiry)| {
+            let (role, key) = (get_role_name(role), key.to_string());
+            json!({ "name": name, "role": role, "state": state, "key": key, "expiry_time": expiry, "account": account })
+        });
+        return print_json(&json!({ "credentials": Vec::from_iter(objects) }));
     }
-    print_table(["NAME", "ROLE", "STATE", "KEY"], rows)
+    let rows = rows.map(|(Credential { key, role, name, account, .. }, state, expiry)| {
+        let (expiry, account) = (expiry.unwrap_or("never".into()), account.unwrap_or("-".into()));
+        [name, get_role_name(role).into(), state.into(), key.to_string(), expiry, account]
+    });
+    print_table(["NAME", "ROLE", "STATE", "KEY", "EXPIRES", "ACCOUNT"], rows)
 }
 
 async fn revoke_credential(
