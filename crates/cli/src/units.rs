@@ -66,6 +66,11 @@ pub fn parse_future_time(text: &str) -> Result<SystemTime, String> {
         .ok_or_else(|| "expected a time in the future".into())
 }
 
+/// Parses a UTC time or date, or a duration before now.
+pub fn parse_past_time(text: &str) -> Result<SystemTime, String> {
+    parse_time(text, |now, offset| now - offset)
+}
+
 /// Parses the size of a client's cache.
 pub fn parse_cache_size(text: &str) -> Result<u64, String> {
     let size = Some(parse_size(text)?).filter(|size| *size <= MAX_CACHE_BYTES as u64);
@@ -81,6 +86,11 @@ pub fn parse_thread_count(text: &str) -> Result<NonZeroUsize, String> {
 /// Formats `byte_count` with a binary unit and one decimal.
 pub fn format_size(byte_count: u64) -> String {
     ByteSize(byte_count).display().iec().to_string()
+}
+
+/// Formats an inclusive range of version numbers.
+pub fn format_version_range([first, last]: [u64; 2]) -> String {
+    if first == last { first.to_string() } else { format!("{first}-{last}") }
 }
 
 #[cfg(test)]

@@ -86,4 +86,6 @@ pub use truckee_protocol::{
     CACHE_LEASE_TERM, Catalog, LEASE_LIFETIME, LeaseMode, LockedRanges, Snapshot,
 };
 pub use truckee_quorum::Unavailable;
-pub use versions::{DEFAULT_VERSION_RETENTION, MAX_WHOLE_REPLACEMENTS, RetainedVersion};
+pub use versions::{
+    DEFAULT_VERSION_RETENTION, MAX_WHOLE_REPLACEMENTS, RetainedVersion, VersionRecord,
+};

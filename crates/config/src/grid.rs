@@ -166,6 +166,7 @@ impl GridDirectory {
             metadata_cache_bytes: None,
             max_cache_bytes: None,
             metrics_address: template.metrics_address,
+            access_log: Default::default(),
             maintenance: MaintenanceConfig::default(),
         };
         config.save(&self.get_server_path(&entry.name))

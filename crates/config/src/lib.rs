@@ -2,6 +2,7 @@
 //!
 //! Writes are atomic and synced, files with a private key have mode 0600, and no error repeats a key.
 
+mod access_log;
 mod atomic_write;
 mod authority;
 mod client;
@@ -15,6 +16,7 @@ mod server;
 mod site_cache;
 mod values;
 
+pub use access_log::AccessLogConfig;
 pub use atomic_write::{create_secret_file, replace_public_file};
 pub use authority::Authority;
 pub use client::{ClientConfig, get_user_directory};

@@ -15,7 +15,7 @@ use truckee_transport::{Pool, PoolOptions, TlsNetwork};
 use crate::atomic_write::FileKind;
 use crate::file::{PrivateKey, Text, read_toml, relativize_path, resolve_path, write_toml};
 use crate::values::{Interval, Size, check_path};
-use crate::{ConfigError, load_roster, open_roster};
+use crate::{AccessLogConfig, ConfigError, load_roster, open_roster};
 
 const INTERVAL_RANGE: RangeInclusive<Duration> =
     Duration::from_millis(100)..=Duration::from_secs(365 * 24 * 60 * 60);
@@ -40,6 +40,8 @@ struct ServerFile {
     metadata_cache_size: Option<Size>,
     max_cache_size: Option<Size>,
     metrics_address: Option<SocketAddr>,
+    access_log_directory: Option<PathBuf>,
+    access_log_size: Option<Size>,
     sweep_interval: Option<Interval>,
     scrub_interval: Option<Interval>,
     scrub_rate: Option<Size>,
@@ -141,6 +143,8 @@ pub struct ServerConfig {
     pub max_cache_bytes: Option<u64>,
     /// The address at which to serve metrics.
     pub metrics_address: Option<SocketAddr>,
+    /// The access log's directory and size.
+    pub access_log: AccessLogConfig,
     /// The pace of background work.
     pub maintenance: MaintenanceConfig,
 }
@@ -162,6 +166,11 @@ impl ServerConfig {
             metadata_cache_bytes: file.metadata_cache_size.map(|size| size.0),
             max_cache_bytes: file.max_cache_size.map(|size| size.0),
             metrics_address: file.metrics_address,
+            access_log: AccessLogConfig::from_keys(
+                path,
+                file.access_log_directory,
+                file.access_log_size,
+            )?,
             maintenance: MaintenanceConfig {
                 sweep_interval: file.sweep_interval.map(|interval| interval.0),
                 scrub_interval: file.scrub_interval.map(|interval| interval.0),
@@ -174,6 +183,7 @@ impl ServerConfig {
 
     /// Writes the file at `path`.
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        let (access_log_directory, access_log_size) = self.access_log.to_keys(path)?;
         let file = ServerFile {
             authority: Text(self.authority),
             private_key: PrivateKey(self.private_key.clone()),
@@ -186,6 +196,8 @@ impl ServerConfig {
             metadata_cache_size: self.metadata_cache_bytes.map(Size),
             max_cache_size: self.max_cache_bytes.map(Size),
             metrics_address: self.metrics_address,
+            access_log_directory,
+            access_log_size,
             sweep_interval: self.maintenance.sweep_interval.map(Interval),
             scrub_interval: self.maintenance.scrub_interval.map(Interval),
             scrub_rate: self.maintenance.scrub_bytes_per_second.map(Size),

@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use truckee_format::PublicKey;
 use truckee_protocol::{ServerEntry, ServerId, ServerState};
 
-use crate::ConfigError;
 use crate::atomic_write::FileKind;
 use crate::file::{Text, read_toml, relativize_path, resolve_path, write_toml};
 use crate::values::{Size, check_path};
+use crate::{AccessLogConfig, ConfigError};
 
 /// The most site caches that a client lists.
 pub const MAX_SITE_CACHE_COUNT: usize = 64;
@@ -80,6 +80,8 @@ struct SiteCacheFile {
     directory: PathBuf,
     size: Size,
     metrics_address: Option<SocketAddr>,
+    access_log_directory: Option<PathBuf>,
+    access_log_size: Option<Size>,
 }
 
 impl SiteCacheFile {
@@ -111,6 +113,8 @@ pub struct SiteCacheConfig {
     pub size_bytes: u64,
     /// The address at which to serve metrics.
     pub metrics_address: Option<SocketAddr>,
+    /// The access log's directory and size.
+    pub access_log: AccessLogConfig,
 }
 
 impl SiteCacheConfig {
@@ -124,17 +128,25 @@ impl SiteCacheConfig {
             directory: resolve_path(path, &file.directory)?,
             size_bytes: file.size.0,
             metrics_address: file.metrics_address,
+            access_log: AccessLogConfig::from_keys(
+                path,
+                file.access_log_directory,
+                file.access_log_size,
+            )?,
         })
     }
 
     /// Writes the file at `path`.
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        let (access_log_directory, access_log_size) = self.access_log.to_keys(path)?;
         let file = SiteCacheFile {
             client_config: relativize_path(path, &self.client_config_path)?,
             listen_address: self.listen_address,
             directory: relativize_path(path, &self.directory)?,
             size: Size(self.size_bytes),
             metrics_address: self.metrics_address,
+            access_log_directory,
+            access_log_size,
         };
         write_toml(path, "Truckee site cache.", &file, FileKind::Public)
     }

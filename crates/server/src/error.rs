@@ -58,8 +58,8 @@ pub enum ServerError {
         /// The operating system's error.
         cause: io::Error,
     },
-    /// The thread that rebuilds shares cannot be started.
-    #[error("cannot start the rebuild thread: {0}")]
+    /// A background thread cannot be started.
+    #[error("cannot start a thread: {0}")]
     Thread(io::Error),
     /// The kernel has stopped taking disk requests.
     #[error("io_uring_enter failed: {0}")]

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::OptionFuture;
 use tokio::runtime::Handle;
 use tokio_util::sync::DropGuard;
+use truckee_access_log::AccessLog;
 use truckee_config::ServerConfig;
 use truckee_format::Entropy;
 use truckee_metrics::serve_metrics;
@@ -82,6 +83,8 @@ pub async fn run_server(
         let server = server.clone();
         tokio::spawn(serve_metrics(address, move || server.build_registry()))
     });
+    let access_log =
+        AccessLog::start_thread(config.access_log.clone()).map_err(ServerError::Thread)?;
     let listener = TlsListener::bind(address, config.private_key.clone())
         .await
         .map_err(|cause| ServerError::Listen { address, cause })?;
@@ -90,7 +93,9 @@ pub async fn run_server(
     let event_loops = listener.get_event_loops();
     let max_loop_count = available_parallelism().map_or(1, NonZero::get).min(MAX_EVENT_LOOP_COUNT);
     let loop_scaling = tokio::spawn(async move { event_loops.run_scaling(max_loop_count).await });
-    let listener = tokio::spawn(listener.serve(pool.get_roster_cell(), server.get_handler()));
+    let listener = tokio::spawn(
+        listener.serve(pool.get_roster_cell(), access_log.wrap_handler(server.get_handler())),
+    );
     let store = server.store.clone();
     let cache_sizing =
         tokio::spawn(run_cache_sizing(store, config.max_cache_bytes.unwrap_or(u64::MAX)));

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use prometheus_client::registry::Registry;
+use truckee_access_log::AccessLog;
 use truckee_config::{ClientConfig, SiteCacheConfig};
 use truckee_disk_cache::DiskCache;
 use truckee_format::Entropy;
@@ -31,6 +32,8 @@ pub async fn run_site_cache(config: SiteCacheConfig) -> Result<()> {
     }
     tracing::info!(%address, key = %client_config.credential.key, "the site cache is listening");
     let listener = listener.with_budget(SiteCache::create_budget());
-    listener.serve(pool.get_roster_cell(), Arc::new(cache)).await;
+    let access_log =
+        AccessLog::start_thread(config.access_log).context("cannot start the access log")?;
+    listener.serve(pool.get_roster_cell(), access_log.wrap_handler(Arc::new(cache))).await;
     Ok(())
 }

@@ -3,6 +3,7 @@
 
 mod admin;
 mod alias;
+mod audit;
 mod bench;
 mod cache;
 mod cap;
@@ -18,6 +19,7 @@ mod http;
 mod ln;
 mod local;
 mod lock;
+mod log;
 mod ls;
 mod man_pages;
 mod manager;
@@ -73,6 +75,7 @@ register_commands! {
     Write => write,
     Truncate => truncate,
     Version => version,
+    Log => log,
     Snapshot => snapshot,
     Delete => delete,
     Resolve => resolve,
@@ -102,6 +105,7 @@ register_commands! {
     Manager => manager,
     Cache => cache,
     Admin => admin,
+    Audit => audit,
     Completions => completions,
     ManPages => man_pages,
 }

@@ -80,6 +80,7 @@ impl LocalGrid {
             listen_address: (Ipv4Addr::LOCALHOST, ports[0]).into(),
             directory: "data".into(),
             size_bytes: DEFAULT_DISK_CACHE_BYTES,
+            access_log: Default::default(),
             metrics_address: Some((Ipv4Addr::LOCALHOST, ports[1]).into()),
         };
         Ok(config.save(&path)?)

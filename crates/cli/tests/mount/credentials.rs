@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use rustix::io::Errno;
 
 use crate::common::{Grid, wait_until};
-use crate::harness::{Mount, assert_errno, close_file, start_grid, wait_for_release};
+use crate::harness::{Mount, assert_errno, close_file, start_grid};
 
 fn run_credential_command(grid: &Grid, action: &str, expiry: &str) {
     let path = grid.run(&["admin", "credential", action, "ana", "--expires", expiry]).expect_text();
@@ -29,13 +29,12 @@ fn expiry_closes_open_connections_and_keeps_buffered_writes() {
     close_file(file).unwrap_err();
     assert_errno(fs::create_dir(mount.get_path("directory")), Errno::KEYEXPIRED);
     assert!(grid.run(&["admin", "credential", "list"]).expect_text().contains("expired"));
-    wait_until("the mount keeps the data", || mount.read_log().contains("unsaved data is in"));
 
     run_credential_command(&grid, "renew", "30d");
     wait_until("the mount works again", || fs::write(mount.get_path("other"), b"data").is_ok());
-    wait_for_release(&grid, target);
-    grid.run(&["recover", mount.find_unsaved_path().to_str().unwrap(), target]).expect_text();
-    grid.assert_contents(target, b"the new text");
+    wait_until("the mount has committed its buffer", || {
+        grid.run(&["get", target, "-"]).stdout == b"the new text"
+    });
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Lists, reads, names, restores and deletes a file's retained versions.
 
 mod history_cache;
+mod log;
 mod policy;
 mod settings;
 
@@ -8,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 pub(crate) use history_cache::{HistoryCache, convert_to_ms};
+pub use log::VersionRecord;
 pub use policy::MAX_WHOLE_REPLACEMENTS;
 pub(crate) use policy::{Author, ListBuilder, ListChange, Save};
 pub use settings::DEFAULT_VERSION_RETENTION;

@@ -76,7 +76,7 @@ enum SessionAction {
     },
     /// Deletes a file whose key is lost, and frees its space. This cannot be undone
     Tombstone(files::TombstoneArguments),
-    /// Issues, lists and revokes client and manager credentials
+    /// Issues, renews, lists and revokes client and manager credentials
     #[command(subcommand)]
     Credential(credentials::Action),
     /// Shows and raises the feature level, which lets processes be upgraded one at a time

@@ -1,0 +1,93 @@
+//! One line of the log.
+
+use std::time::SystemTime;
+
+use serde::{Deserialize, Serialize};
+
+/// What a request did to a file.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    strum::Display,
+    strum::EnumString,
+    strum::VariantNames,
+)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum AccessKind {
+    /// Asked for the latest version or for hashes, as a `stat` and a read from the client's cache do.
+    Stat,
+    /// Received records.
+    Read,
+    /// Received records of a retained version.
+    ReadHistory,
+    /// Created the file.
+    Create,
+    /// Uploaded records, or proposed a version.
+    Write,
+    /// Passed a directory's change to the client that commits it.
+    Submit,
+    /// Proposed an unfinished version again, which may be another client's.
+    Takeover,
+    /// Proposed the file's deletion.
+    Delete,
+    /// Ended the file's leases.
+    BreakLock,
+    /// Lacked the file's key or the role.
+    Denied,
+    /// Counts the requests whose lines could not be written.
+    Lost,
+}
+
+/// The sum of requests of one kind.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessTotals {
+    /// The number of requests.
+    #[serde(rename = "requests")]
+    pub request_count: u64,
+    /// The record bytes that they carried.
+    #[serde(rename = "bytes")]
+    pub byte_count: u64,
+    /// The lowest and the highest version that they proposed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub versions: Option<[u64; 2]>,
+}
+
+impl AccessTotals {
+    /// Adds `other`, and saturates.
+    pub fn add_totals(&mut self, other: Self) {
+        self.request_count = self.request_count.saturating_add(other.request_count);
+        self.byte_count = self.byte_count.saturating_add(other.byte_count);
+        self.versions = match (self.versions, other.versions) {
+            (Some(own), Some(added)) => Some([own[0].min(added[0]), own[1].max(added[1])]),
+            (own, added) => own.or(added),
+        };
+    }
+}
+
+/// The accesses of one kind by one caller to one file. A busy minute can have several such lines.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessRecord {
+    /// The start of the minute.
+    #[serde(with = "humantime_serde")]
+    pub time: SystemTime,
+    /// The name in the caller's credential. A server has none.
+    pub credential: Option<String>,
+    /// The public key that the caller proved.
+    pub key: Option<String>,
+    /// The file's identifier, unless the table in memory was full.
+    pub file: Option<String>,
+    /// What the requests did.
+    pub access: AccessKind,
+    /// Their sum.
+    #[serde(flatten)]
+    pub totals: AccessTotals,
+}

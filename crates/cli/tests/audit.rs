@@ -1,0 +1,104 @@
+//! `truckee log`, the access logs and `truckee audit`.
+
+mod common;
+
+use std::fs;
+
+use common::{Grid, generate_data};
+use serde_json::{Value, json};
+use truckee_client::{Client, ClientOptions, Edit};
+use truckee_format::Entropy;
+
+fn run_audit(grid: &Grid, arguments: &[&str]) -> Vec<Value> {
+    let output = grid.run(&[&["audit", "--json"], arguments].concat()).expect_text();
+    output.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+fn select_rows<'a>(rows: &'a [Value], expected: [&str; 3]) -> Vec<&'a Value> {
+    rows.iter()
+        .filter(|row| [&row["credential"], &row["access"], &row["path"]] == expected)
+        .collect()
+}
+
+fn sum_bytes(rows: Vec<&Value>) -> u64 {
+    rows.iter().map(|row| row["bytes"].as_u64().unwrap()).sum()
+}
+
+#[test]
+fn audit_attributes_reads_and_writes_with_two_racks_down() {
+    let grid = Grid::start_with_options(&["--site-caches", "1"]);
+    let root = &grid.run(&["mkdir"]).expect_text();
+    let [ana, bo] =
+        ["ana", "bo"].map(|name| grid.run(&["admin", "credential", "issue", name]).expect_text());
+    let [shot, plate, draft] = ["shot", "shot/plate", "draft"].map(|path| format!("{root}/{path}"));
+    grid.run(&["mkdir", &shot]).expect_text();
+    grid.kill_servers(&grid.list_servers()[..2]);
+    let data = generate_data(3 << 20);
+    grid.run_with_input(&["--config", &ana, "put", "-", &plate], &data).expect_text();
+    grid.run_with_input(&["--config", &ana, "put", "-", &draft], b"draft").expect_text();
+    grid.run_with_input(&["--config", &bo, "put", "-"], b"outside the tree").expect_text();
+    assert!(grid.run(&["--config", &bo, "get", &plate, "-"]).expect_bytes() == data);
+    grid.assert_contents(&plate, &data);
+    grid.run(&["rm", &draft]).expect_text();
+    grid.stop_servers();
+    grid.restart_servers();
+
+    let rows = run_audit(&grid, &[root, ".", "servers"]);
+    assert!(sum_bytes(select_rows(&rows, ["ana", "write", "shot/plate"])) >= 7 << 20);
+    assert!(
+        (3 << 20..11 << 20).contains(&sum_bytes(select_rows(&rows, ["bo", "read", "shot/plate"])))
+    );
+    assert_eq!(select_rows(&rows, ["ana", "write", "draft"])[0]["in_trash"], true);
+    assert!(!rows.iter().any(|row| row["credential"] == "bo" && row["access"] == "write"));
+    let is_cached_read =
+        |row: &&Value| row["path"] == "shot/plate" && row["logs"].to_string().contains("caches");
+    assert!(sum_bytes(rows.iter().filter(is_cached_read).collect()) >= 1 << 20);
+
+    let rows =
+        run_audit(&grid, &[root, ".", "--credential", "bo", "--access", "write", "--all-files"]);
+    assert!(!rows.is_empty() && rows.iter().all(|row| row["path"].is_null()), "{rows:?}");
+    assert!(run_audit(&grid, &[root, ".", "--until", "1h"]).is_empty());
+
+    // One server's repeated and forged lines count as one log.
+    let mut forged = run_audit(&grid, &[&plate, "."]).remove(0);
+    (forged["credential"], forged["bytes"], forged["logs"]) =
+        (json!("cy\u{1b}"), json!(u64::MAX), json!(null));
+    let directory = grid.list_servers()[5].data_directory.with_file_name("access-log");
+    for name in ["first.jsonl", "second.jsonl"] {
+        fs::write(directory.join(name), format!("{forged}\ninvalid\n")).unwrap();
+    }
+    let rows = run_audit(&grid, &[root, ".", "--credential", "cy\u{1b}"]);
+    assert_eq!((rows.len(), rows[0]["logs"].as_array().unwrap().len()), (1, 1));
+    let outcome = grid.run(&["audit", root, "."]);
+    assert!(outcome.stderr.contains("skipped 1 malformed lines"));
+    assert!(!outcome.expect_text().contains('\u{1b}'));
+    grid.run(&["audit", root, "missing"]).expect_failure(1, "cannot read missing");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn log_names_the_writer_of_each_save_across_pages_with_two_racks_down() {
+    let grid = Grid::start();
+    let target = &grid.put_data(b"first");
+    for (name, edit_count) in [("ana", 1100), ("bo", 1)] {
+        let pool = grid.connect_client().get_pool().clone();
+        let client =
+            Client::with_host_name(pool, Entropy::from_system(), ClientOptions::default(), name);
+        let file = client.open_file(&target.parse().unwrap()).await.unwrap();
+        for _ in 0..edit_count {
+            file.commit(Edit::new().write(0, generate_data(8))).await.unwrap();
+        }
+        client.flush_requests().await;
+    }
+    grid.run(&["version", "keep", target, "--name", "approved"]).expect_text();
+    grid.kill_servers(&grid.list_share_servers(target)[..2]);
+    let list_writers = |options: &[&str]| {
+        let log: Value = grid.run(&[&["log", target, "--json"], options].concat()).expect_json();
+        assert_eq!(log["oldest_version"], 1);
+        Vec::from_iter(log["saves"].as_array().unwrap().iter().map(|save| save["writer"].clone()))
+    };
+    let writers = list_writers(&[]);
+    assert!(writers.len() == 3 && writers[..2] == ["bo", "ana"], "{writers:?}");
+    assert_eq!(list_writers(&["--all"]).len(), 1102);
+    let verify_capability = grid.run(&["cap", target, "--verify"]).expect_text();
+    grid.run(&["log", &verify_capability]).expect_failure(1, "needs a read capability");
+}
