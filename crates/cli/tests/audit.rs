@@ -102,3 +102,15 @@ async fn log_names_the_writer_of_each_save_across_pages_with_two_racks_down() {
     let verify_capability = grid.run(&["cap", target, "--verify"]).expect_text();
     grid.run(&["log", &verify_capability]).expect_failure(1, "needs a read capability");
 }
+
+#[test]
+fn write_capability_of_a_path_grants_that_subtree() {
+    let grid = Grid::start();
+    let show = &format!("{}/show", grid.run(&["mkdir"]).expect_text());
+    grid.run(&["mkdir", show]).expect_text();
+    let [writer, reader] =
+        ["--write", "--read"].map(|it| grid.run(&["cap", show, it]).expect_text());
+    grid.run_with_input(&["put", "-", &format!("{writer}/notes")], b"notes").expect_text();
+    grid.assert_contents(&format!("{show}/notes"), b"notes");
+    grid.run(&["cap", &reader, "--write"]).expect_failure(1, "needs a write capability");
+}

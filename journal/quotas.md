@@ -1,0 +1,13 @@
+# Quotas: a design that is not built
+
+Only the credential's `account` field exists, and nothing reads it. None of the following has been run or measured.
+
+- **Owner.** The roster lists accounts and quotas. A placement names its creator's account by index, servers check that at creation, and moves keep it.
+  That changes the roster, the placement and two replies, so after a release it needs a feature level.
+- **Usage.** A server's digest table already has an entry for each share, and knows which changed. Running sums there cost nothing for an
+  unchanged file. A manager's scan would follow the number of files.
+- **Liars.** A manager sums the reports without the two highest, which never exceeds the honest sum, and sends the sums to the servers.
+  Lowering those two to the third instead lets two liars add a fifth to an account that is on ten servers.
+- **Enforcement.** Servers refuse only creations, and flag their other replies. A writer stops before it proposes if over f say so. Refusing proposals or stagings
+  could strand an unfinished write, since a share cannot tell a takeover's staging from a new one. A modified client can therefore keep growing existing files.
+- **Overshoot.** The two omitted servers' part, that of unreachable servers, one reporting interval of writes, and uploads in progress.
