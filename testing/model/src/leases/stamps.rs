@@ -88,11 +88,7 @@ impl World {
             ranges: terms.ranges.clone(),
             ticket: LeaseClaim::FIRST_TICKET,
             fence_version: terms.fence_version,
-            credential: sign_record(Credential {
-                key: PublicKey([0; 32]),
-                role: Role::Client,
-                name: String::new(),
-            }),
+            credential: sign_record(Credential::new(PublicKey([0; 32]), Role::Client, "")),
             host: String::new(),
         }));
         let round_index = self.rounds.len();
