@@ -26,3 +26,9 @@ I had guessed 100 ns. It is not profiled; SipHash, the lock and the allocation a
 
 Three kinds avoid wrong attributions. A takeover repeats another writer's body, a committer writes other clients' directory changes
 (`submit`), and a cached read transfers nothing (`stat`).
+
+## Sharing a disk with the store
+
+The default directory is usually on the data disk. The first version wrote until `ENOSPC`, so it could take the headroom that a full
+store needs for deletions, and then left an empty file each minute. It now stops at 256 MiB of free space, and counts what it drops.
+Deleting old lines to continue would let anyone who fills the disk erase the history.

@@ -1,6 +1,6 @@
 # Credential expiry
 
-Version 2 of the credential has an expiry and an account. One without either keeps its released bytes, which stored placements contain.
+Version 2 of the credential has an expiry. One without it keeps its released bytes, which stored placements contain.
 
 - **Checked on connections, not on records.** Otherwise a placement or lease claim would be valid on one server and not on the next.
   Managers get no expiry, because repair would stop unattended.

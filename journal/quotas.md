@@ -1,9 +1,9 @@
 # Quotas: a design that is not built
 
-Only the credential's `account` field exists, and nothing reads it. None of the following has been run or measured.
+None of the following has been run or measured. A draft gave credentials an `account` field; it was removed, since nothing read it.
 
-- **Owner.** The roster lists accounts and quotas. A placement names its creator's account by index, servers check that at creation, and moves keep it.
-  That changes the roster, the placement and two replies, so after a release it needs a feature level.
+- **Owner.** The roster lists accounts and quotas, and a credential names its account. A placement names its creator's account by index, servers check that at creation, and moves keep it.
+  That changes the credential, the roster, the placement and two replies, so after a release it needs a feature level.
 - **Usage.** A server's digest table already has an entry for each share, and knows which changed. Running sums there cost nothing for an
   unchanged file. A manager's scan would follow the number of files.
 - **Liars.** A manager sums the reports without the two highest, which never exceeds the honest sum, and sends the sums to the servers.

@@ -17,6 +17,9 @@ const NAME_PREFIX: &str = "access-";
 const FILE_SIZE_DIVISOR: u64 = 16;
 /// Longer than any line of an honest server.
 const MAX_LINE_BYTES: u64 = 4096;
+/// The log leaves this much of its file system free, or half of a smaller one. It exceeds a store's headroom
+/// by far more than one flush, so the log never takes the space that a full store needs for deletions.
+const MIN_FREE_BYTES: u64 = 256 << 20;
 
 pub(crate) struct LogFiles {
     config: AccessLogConfig,
@@ -31,6 +34,19 @@ impl LogFiles {
 
     pub(crate) fn create_directory(&self) -> io::Result<()> {
         DirBuilder::new().recursive(true).mode(0o750).create(&self.config.directory)
+    }
+
+    fn check_free_space(&self) -> io::Result<()> {
+        let status = rustix::fs::statvfs(&self.config.directory)?;
+        let [total_bytes, free_bytes] =
+            [status.f_blocks, status.f_bavail].map(|count| count.saturating_mul(status.f_frsize));
+        let min_bytes = MIN_FREE_BYTES.min(total_bytes / 2);
+        if free_bytes < min_bytes {
+            let message =
+                format!("its disk has {free_bytes} free bytes; the log needs {min_bytes}");
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        }
+        Ok(())
     }
 
     /// Returns the number, path and size of each file, oldest first.
@@ -49,12 +65,12 @@ impl LogFiles {
 
     /// Deletes old files until a full one fits, and creates it. `time` keeps names distinct after a reinstallation.
     fn create_file(&self, time: SystemTime) -> io::Result<BufWriter<File>> {
-        self.create_directory()?;
         let (files, size_bytes) = (self.list_files()?, self.config.size_bytes);
         let mut kept_bytes = size_bytes / FILE_SIZE_DIVISOR;
         for (_, path, file_bytes) in files.iter().rev() {
             kept_bytes += file_bytes;
-            if kept_bytes > size_bytes {
+            // Each failed write can leave an empty file.
+            if kept_bytes > size_bytes || *file_bytes == 0 {
                 fs::remove_file(path)?;
             }
         }
@@ -68,6 +84,11 @@ impl LogFiles {
 
     /// Appends and syncs `records`.
     pub(crate) fn append_records(&mut self, records: &[AccessRecord]) -> io::Result<()> {
+        if records.is_empty() {
+            return Ok(());
+        }
+        self.create_directory()?;
+        self.check_free_space()?;
         let sync_file = |(file, _): &mut (BufWriter<File>, u64)| {
             file.flush().and_then(|()| file.get_ref().sync_data())
         };
@@ -86,7 +107,7 @@ impl LogFiles {
             file.write_all(line.as_bytes())?;
             *size += line.len() as u64;
         }
-        current.iter_mut().filter(|_| !records.is_empty()).try_for_each(sync_file)?;
+        current.iter_mut().try_for_each(sync_file)?;
         self.current = current;
         Ok(())
     }

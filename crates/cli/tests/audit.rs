@@ -4,9 +4,9 @@ mod common;
 
 use std::fs;
 
-use common::{Grid, generate_data};
+use common::{Grid, generate_data, wait_until};
 use serde_json::{Value, json};
-use truckee_client::{Client, ClientOptions, Edit};
+use truckee_client::{Client, ClientOptions, Edit, LeaseMode};
 use truckee_format::Entropy;
 
 fn run_audit(grid: &Grid, arguments: &[&str]) -> Vec<Value> {
@@ -18,6 +18,14 @@ fn select_rows<'a>(rows: &'a [Value], expected: [&str; 3]) -> Vec<&'a Value> {
     rows.iter()
         .filter(|row| [&row["credential"], &row["access"], &row["path"]] == expected)
         .collect()
+}
+
+/// Returns the text of all servers' access logs.
+fn read_logs(grid: &Grid) -> String {
+    let servers = grid.list_servers().into_iter();
+    let directories = servers.map(|server| server.data_directory.with_file_name("access-log"));
+    let entries = directories.flat_map(fs::read_dir).flatten().flatten();
+    entries.map(|entry| fs::read_to_string(entry.path()).unwrap()).collect()
 }
 
 fn sum_bytes(rows: Vec<&Value>) -> u64 {
@@ -113,4 +121,62 @@ fn write_capability_of_a_path_grants_that_subtree() {
     grid.run_with_input(&["put", "-", &format!("{writer}/notes")], b"notes").expect_text();
     grid.assert_contents(&format!("{show}/notes"), b"notes");
     grid.run(&["cap", &reader, "--write"]).expect_failure(1, "needs a write capability");
+}
+
+#[test]
+fn audit_reports_history_reads_denials_lock_breaks_and_deletions() {
+    let grid = Grid::start();
+    let (root, target) = (&grid.run(&["mkdir"]).expect_text(), &grid.put_data(b"first"));
+    let ana = &grid.run(&["admin", "credential", "issue", "ana"]).expect_text();
+    let run_as_ana = |arguments: &[&str]| grid.run(&[&["--config", ana], arguments].concat());
+    let reader = &grid.run(&["cap", target, "--read"]).expect_text();
+    grid.run(&["version", "keep", target, "--name", "approved"]).expect_text();
+    grid.run_with_input(&["put", "-", target], b"second").expect_text();
+    grid.wait_until_current(target);
+    assert_eq!(run_as_ana(&["get", target, "-", "--at-version=approved"]).expect_text(), "first");
+    run_as_ana(&["get", reader, "-", "--at-version=approved"]).expect_failure(1, "");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _lease = runtime.block_on(async {
+        let file = grid.connect_client().open_file(&target.parse().unwrap()).await.unwrap();
+        file.acquire_lease(LeaseMode::Exclusive).await.unwrap()
+    });
+    run_as_ana(&["lock", "break", target]).expect_text();
+    run_as_ana(&["delete", target]).expect_text();
+    grid.stop_servers();
+    grid.restart_servers();
+
+    let rows = run_audit(&grid, &[root, ".", "--credential", "ana", "--all-files"]);
+    for access in ["read-history", "denied", "break-lock", "delete"] {
+        assert!(rows.iter().any(|row| row["access"] == access), "no {access} in {rows:?}");
+    }
+    let log_text = read_logs(&grid);
+    let config_text = fs::read_to_string(grid.get_path(ana)).unwrap();
+    let private_key = config_text.lines().find(|line| line.starts_with("private_key")).unwrap();
+    for secret in [private_key.split('"').nth(1).unwrap(), target, reader] {
+        assert!(!log_text.contains(&secret[5..25]), "the log has a part of a secret key");
+    }
+}
+
+#[test]
+fn log_is_written_each_minute_and_counts_lines_that_it_could_not_write() {
+    let grid = Grid::start();
+    let target = &grid.put_data(b"first");
+    let directory = grid.list_share_servers(target)[0].data_directory.with_file_name("access-log");
+    // A regular file in the directory's place fails every flush.
+    wait_until("the directory is replaced", || {
+        fs::remove_dir_all(&directory).is_ok() && fs::write(&directory, b"").is_ok()
+    });
+    wait_until("a flush has failed", || {
+        grid.run_with_input(&["put", "-", target], b"second").expect_text();
+        let server_log = fs::read_to_string(directory.with_file_name("server.log")).unwrap();
+        server_log.contains("cannot write the access log")
+    });
+    wait_until("the other servers have flushed", || read_logs(&grid).contains(r#""write""#));
+    grid.wait_until_current(target);
+    fs::remove_file(&directory).unwrap();
+    grid.stop_servers();
+    grid.restart_servers();
+    let rows = run_audit(&grid, &[target, ".", "--credential", "nobody"]);
+    assert!(rows.len() == 1 && rows[0]["access"] == "lost", "{rows:?}");
+    assert!(rows[0]["requests"].as_u64() > Some(0));
 }

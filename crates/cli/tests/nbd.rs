@@ -29,6 +29,10 @@ impl Export {
         let mut process = grid.build_command(arguments).spawn().unwrap();
         let (mut log, mut line) = (BufReader::new(process.stderr.take().unwrap()), String::new());
         log.read_line(&mut line).unwrap();
+        if line.contains("expires at") {
+            line.clear();
+            log.read_line(&mut line).unwrap();
+        }
         let mut export = Self { process, log, uri: String::new() };
         export.uri =
             line.strip_prefix("listening on ").expect(&line).split(' ').next().unwrap().into();
@@ -273,4 +277,23 @@ fn export_of_a_snapshot_is_read_only_and_ignores_later_writes() {
     grid.run(&["truncate", &capability, "--size", "1", "--trash-retention", "0s"]).expect_text();
     run_tool(&grid, &format!("nbdinfo --is read-only {}", export.uri)).expect_text();
     assert!(run_tool(&grid, &format!("nbdcopy {} -", export.uri)).expect_bytes() == image);
+}
+
+#[test]
+fn export_fails_requests_after_its_credential_expires_and_resumes_after_a_renewal() {
+    let grid = Grid::start();
+    let (capability, data) = (create_file(&grid, "1MiB"), generate_data(1 << 20));
+    fs::write(grid.get_path("image"), &data).unwrap();
+    grid.install_credential("issue", "20s");
+    let export = Export::start(&grid, &capability, "127.0.0.1:0");
+    run_tool(&grid, &format!("nbdcopy --flush image {}", export.uri)).expect_text();
+    drop(grid.run_until(&["stat", &capability], 4, "the credential expired at"));
+    let download_command = format!("nbdcopy {} copy", export.uri);
+    assert_ne!(run_tool(&grid, &download_command).exit_code, Some(0));
+    grid.install_credential("renew", "30d");
+    wait_until("the export has loaded the renewal", || {
+        run_tool(&grid, &download_command).exit_code == Some(0)
+    });
+    assert!(fs::read(grid.get_path("copy")).unwrap() == data);
+    assert!(export.stop_process().contains("the credential expired at"));
 }

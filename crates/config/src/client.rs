@@ -41,7 +41,6 @@ struct CredentialTable {
     key: Text<PublicKey>,
     #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     expires: Option<SystemTime>,
-    account: Option<String>,
     signature: Text<Signature>,
 }
 
@@ -101,8 +100,8 @@ impl ClientConfig {
         check_path("roster", &file.roster)
             .and_then(|()| SiteCacheEntry::check_entries(&file.site_caches))
             .map_err(|cause| ConfigError::from_invalid(path, cause))?;
-        let CredentialTable { name, role, key, expires, account, signature } = file.credential;
-        let credential = Credential { account, ..Credential::new(key.0, role, &name) };
+        let CredentialTable { name, role, key, expires, signature } = file.credential;
+        let credential = Credential::new(key.0, role, &name);
         let config = Self {
             authority: file.authority.0,
             private_key: file.private_key.0,
@@ -119,7 +118,7 @@ impl ClientConfig {
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
         self.check_credential(path)?;
         let expires = self.credential.get_expiry_time();
-        let Credential { key, role, name, account, .. } = self.credential.content.clone();
+        let Credential { key, role, name, .. } = self.credential.content.clone();
         let signature = Text(self.credential.signature);
         let file = ClientFile {
             authority: Text(self.authority),
@@ -127,7 +126,7 @@ impl ClientConfig {
             roster: relativize_path(path, &self.roster_path)?,
             read_leases: self.read_leases,
             site_caches: self.site_caches.clone(),
-            credential: CredentialTable { name, role, key: Text(key), expires, account, signature },
+            credential: CredentialTable { name, role, key: Text(key), expires, signature },
         };
         write_toml(path, "Truckee client. Keep this file secret.", &file, FileKind::Secret)
     }

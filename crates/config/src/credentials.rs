@@ -28,14 +28,13 @@ struct CredentialTable {
     key: Text<PublicKey>,
     #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     expires: Option<SystemTime>,
-    account: Option<String>,
 }
 
 /// Reads the list at `path`.
 pub fn load_credentials(path: &Path) -> Result<Vec<Credential>, ConfigError> {
     let file: CredentialsFile = read_toml(path)?;
-    let create_credential = |CredentialTable { name, role, key, expires, account }| {
-        Credential { account, ..Credential::new(key.0, role, &name) }.with_expiry_time(expires)
+    let create_credential = |CredentialTable { name, role, key, expires }| {
+        Credential::new(key.0, role, &name).with_expiry_time(expires)
     };
     Ok(file.credentials.into_iter().map(create_credential).collect())
 }
@@ -44,8 +43,8 @@ pub fn load_credentials(path: &Path) -> Result<Vec<Credential>, ConfigError> {
 pub fn save_credentials(path: &Path, credentials: &[Credential]) -> Result<(), ConfigError> {
     let create_table = |credential: Credential| {
         let expires = credential.get_expiry_time();
-        let Credential { key, role, name, account, .. } = credential;
-        CredentialTable { name, role, key: Text(key), expires, account }
+        let Credential { key, role, name, .. } = credential;
+        CredentialTable { name, role, key: Text(key), expires }
     };
     let file =
         CredentialsFile { credentials: credentials.iter().cloned().map(create_table).collect() };

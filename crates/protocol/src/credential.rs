@@ -38,8 +38,6 @@ pub struct Credential {
     /// The seconds since 1970 from which servers reject the holder's connections. The records that it has
     /// signed stay valid.
     pub expiry_unix_seconds: Option<u64>,
-    /// The account to which the holder's new files are charged.
-    pub account: Option<String>,
 }
 
 /// The end of the year 9999, the last time that RFC 3339 can express.
@@ -51,9 +49,9 @@ pub fn convert_expiry(unix_seconds: u64) -> SystemTime {
 }
 
 impl Credential {
-    /// Describes a credential without an expiry or an account.
+    /// Describes a credential without an expiry.
     pub fn new(key: PublicKey, role: Role, name: &str) -> Self {
-        Self { key, role, name: name.into(), expiry_unix_seconds: None, account: None }
+        Self { key, role, name: name.into(), expiry_unix_seconds: None }
     }
 
     /// Returns when the credential expires.
@@ -68,21 +66,14 @@ impl Credential {
     }
 
     fn get_record_version(&self) -> RecordVersion {
-        match (self.expiry_unix_seconds, &self.account) {
-            (None, None) => RecordVersion::V1,
-            _ => RecordVersion::V2,
-        }
+        self.expiry_unix_seconds.map_or(RecordVersion::V1, |_| RecordVersion::V2)
     }
 }
 
 impl BorshSerialize for Credential {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let version = self.get_record_version();
-        (version, self.key, self.role, &self.name).serialize(writer)?;
-        if version == RecordVersion::V2 {
-            (self.expiry_unix_seconds, &self.account).serialize(writer)?;
-        }
-        Ok(())
+        (self.get_record_version(), self.key, self.role, &self.name).serialize(writer)?;
+        self.expiry_unix_seconds.map_or(Ok(()), |expiry| expiry.serialize(writer))
     }
 }
 
@@ -90,13 +81,11 @@ impl BorshDeserialize for Credential {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let version = RecordVersion::deserialize_reader(reader)?;
         let (key, role, name) = BorshDeserialize::deserialize_reader(reader)?;
-        let (expiry_unix_seconds, account) = match version {
-            RecordVersion::V1 => (None, None),
-            RecordVersion::V2 => BorshDeserialize::deserialize_reader(reader)?,
+        let expiry_unix_seconds = match version {
+            RecordVersion::V1 => None,
+            RecordVersion::V2 => Some(u64::deserialize_reader(reader)?),
         };
-        let credential = Self { key, role, name, expiry_unix_seconds, account };
-        version.check_canonical(credential.get_record_version())?;
-        Ok(credential)
+        Ok(Self { key, role, name, expiry_unix_seconds })
     }
 }
 

@@ -220,6 +220,13 @@ impl Grid {
         }
     }
 
+    /// Runs `admin credential ACTION ana --expires EXPIRY`, and makes that the credential of later commands.
+    #[track_caller]
+    pub fn install_credential(&self, action: &str, expiry: &str) {
+        let outcome = self.run(&["admin", "credential", action, "ana", "--expires", expiry]);
+        fs::copy(self.get_path(&outcome.expect_text()), self.get_path("client.toml")).unwrap();
+    }
+
     /// Returns all servers.
     pub fn list_servers(&self) -> Vec<Server> {
         let mut status: serde_json::Value =

@@ -323,3 +323,23 @@ fn an_upload_to_full_disks_is_507() {
     assert_eq!(reply.expect_status(507).parse_json()["error"], "no_space");
     gateway.assert_contents(&path, b"original");
 }
+
+#[test]
+fn gateway_refuses_after_its_credential_expires_and_resumes_after_a_renewal() {
+    let grid = Grid::start();
+    grid.install_credential("issue", "20s");
+    let gateway = Gateway::start_on_grid(grid, &[]);
+    let created = gateway.send_request("POST /cap", &[], b"first").expect_status(201);
+    let path = created.get_header("location");
+    drop(gateway.grid.run_until(&["ls", "main:"], 4, "the credential expired at"));
+    for (method, body) in [("GET", ""), ("PUT", "second")] {
+        let reply = gateway.send_request(&format!("{method} {path}"), &[], body.as_bytes());
+        let message = String::from_utf8(reply.expect_status(503).body).unwrap();
+        assert!(message.contains("the credential expired at"), "{message}");
+    }
+    gateway.grid.install_credential("renew", "30d");
+    wait_until("the gateway has loaded the renewal", || {
+        gateway.send_request(&format!("GET {path}"), &[], &[]).status == 200
+    });
+    gateway.assert_contents(&path, b"first");
+}

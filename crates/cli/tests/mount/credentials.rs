@@ -5,20 +5,15 @@ use std::os::unix::fs::FileExt;
 
 use rustix::io::Errno;
 
-use crate::common::{Grid, wait_until};
+use crate::common::wait_until;
 use crate::harness::{Mount, assert_errno, close_file, start_grid};
-
-fn run_credential_command(grid: &Grid, action: &str, expiry: &str) {
-    let path = grid.run(&["admin", "credential", action, "ana", "--expires", expiry]).expect_text();
-    fs::copy(grid.get_path(&path), grid.get_path("client.toml")).unwrap();
-}
 
 #[test]
 fn expiry_closes_open_connections_and_keeps_buffered_writes() {
     let (grid, root) = start_grid();
     let target = &format!("{root}/scene");
     grid.run_with_input(&["put", "-", target], b"the old text").expect_text();
-    run_credential_command(&grid, "issue", "12s");
+    grid.install_credential("issue", "12s");
     let mount = Mount::start(&grid, &root, &[]);
     // A rewrite stays buffered until its close.
     let file = fs::File::create(mount.get_path("scene")).unwrap();
@@ -30,7 +25,7 @@ fn expiry_closes_open_connections_and_keeps_buffered_writes() {
     assert_errno(fs::create_dir(mount.get_path("directory")), Errno::KEYEXPIRED);
     assert!(grid.run(&["admin", "credential", "list"]).expect_text().contains("expired"));
 
-    run_credential_command(&grid, "renew", "30d");
+    grid.install_credential("renew", "30d");
     wait_until("the mount works again", || fs::write(mount.get_path("other"), b"data").is_ok());
     wait_until("the mount has committed its buffer", || {
         grid.run(&["get", target, "-"]).stdout == b"the new text"
@@ -40,12 +35,12 @@ fn expiry_closes_open_connections_and_keeps_buffered_writes() {
 #[test]
 fn timely_renewal_fails_no_write_under_a_lock() {
     let (grid, root) = start_grid();
-    run_credential_command(&grid, "issue", "12s");
+    grid.install_credential("issue", "12s");
     fs::copy(grid.get_path("client.toml"), grid.get_path("old.toml")).unwrap();
     let mount = Mount::start(&grid, &root, &[]);
     let file = mount.open_or_create("scene");
     file.lock().unwrap();
-    run_credential_command(&grid, "renew", "30d");
+    grid.install_credential("renew", "30d");
     let mut expected = Vec::new();
     let mut append_byte = || {
         file.write_all_at(b"x", expected.len() as u64).unwrap();
@@ -68,7 +63,7 @@ fn invalid_expiries_and_renewals_are_refused() {
     run_admin(&["issue", "ana", "--expires", "2001-01-01"]).expect_failure(2, "in the future");
     run_admin(&["issue", "ana", "--expires", "soon"]).expect_failure(2, "such as 90d");
     run_admin(&["renew", "ana", "--expires", "1d"]).expect_failure(1, "no credential is called");
-    run_credential_command(&grid, "issue", "2099-06-30");
+    grid.install_credential("issue", "2099-06-30");
     run_admin(&["renew", "ana", "--expires", "1d"]).expect_failure(1, "cannot make it earlier");
     let text = fs::read_to_string(grid.get_path("client.toml")).unwrap();
     fs::write(grid.get_path("client.toml"), text.replace("2099-06", "2099-07")).unwrap();

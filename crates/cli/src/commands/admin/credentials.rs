@@ -74,7 +74,7 @@ pub struct IssueArguments {
     expires: Option<SystemTime>,
 }
 
-pub(super) fn parse_name(text: &str) -> Result<String> {
+fn parse_name(text: &str) -> Result<String> {
     let is_valid_character =
         |character: char| character.is_alphanumeric() || " .-_@'".contains(character);
     ensure!(
@@ -209,17 +209,17 @@ fn print_credentials(session: &AdminSession, issued: &[Credential], is_json: boo
         (credential.clone(), state, credential.get_expiry_time().map(format_time))
     });
     if is_json {
-        let objects = rows.map(|(Credential { key, role, name, account, .. }, state, expiry)| {
+        let objects = rows.map(|(Credential { key, role, name, .. }, state, expiry)| {
             let (role, key) = (get_role_name(role), key.to_string());
-            json!({ "name": name, "role": role, "state": state, "key": key, "expiry_time": expiry, "account": account })
+            json!({ "name": name, "role": role, "state": state, "key": key, "expiry_time": expiry })
         });
         return print_json(&json!({ "credentials": Vec::from_iter(objects) }));
     }
-    let rows = rows.map(|(Credential { key, role, name, account, .. }, state, expiry)| {
-        let (expiry, account) = (expiry.unwrap_or("never".into()), account.unwrap_or("-".into()));
-        [name, get_role_name(role).into(), state.into(), key.to_string(), expiry, account]
+    let rows = rows.map(|(Credential { key, role, name, .. }, state, expiry)| {
+        let expiry = expiry.unwrap_or("never".into());
+        [name, get_role_name(role).into(), state.into(), key.to_string(), expiry]
     });
-    print_table(["NAME", "ROLE", "STATE", "KEY", "EXPIRES", "ACCOUNT"], rows)
+    print_table(["NAME", "ROLE", "STATE", "KEY", "EXPIRES"], rows)
 }
 
 async fn revoke_credential(
