@@ -40,10 +40,12 @@ pub(crate) fn classify_request(request: &FileRequest) -> Option<Access> {
         }
         FileRequest::Relay(RelayRequest::Submit(_)) => AccessKind::Submit,
         FileRequest::Lease { request: LeaseRequest::Break(_), .. } => AccessKind::BreakLock,
+        // These precede a write or a read of history, and are logged only if they are refused.
+        FileRequest::Promise { .. }
+        | FileRequest::PromiseWithLease { .. }
+        | FileRequest::GetNodes { view: View::Retained(_), .. } => AccessKind::Denied,
         FileRequest::Locate
         | FileRequest::Inspect
-        | FileRequest::Promise { .. }
-        | FileRequest::PromiseWithLease { .. }
         | FileRequest::Commit { .. }
         | FileRequest::Confirm(_)
         | FileRequest::PublishRoot { .. }
@@ -96,6 +98,35 @@ pub(crate) fn classify_response(
         AccessKind::Read if totals.byte_count == 0 => {
             matches!(role, Role::Client | Role::HistoryClient).then_some((AccessKind::Stat, totals))
         }
+        AccessKind::Denied => None,
         kind => Some((kind, totals)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use truckee_format::Version;
+
+    use super::*;
+
+    fn classify_exchange(request: FileRequest, response: Response) -> Option<AccessKind> {
+        classify_response(classify_request(&request)?, Role::Client, &response).map(|it| it.0)
+    }
+
+    #[test]
+    fn request_for_retained_hashes_is_logged_only_if_forbidden() {
+        let view = View::Retained(Version(1));
+        let request = FileRequest::GetNodes { view, root: None, nodes: Vec::new() };
+        assert_eq!(classify_exchange(request.clone(), Ok(Reply::Nodes(Vec::new()))), None);
+        assert_eq!(classify_exchange(request, Err(Refusal::Forbidden)), Some(AccessKind::Denied));
+    }
+
+    #[test]
+    fn relayed_change_is_logged_for_its_submitter_only() {
+        let submission = FileRequest::Relay(RelayRequest::Submit(vec![1]));
+        let reply = Reply::Submitted { is_committer: false };
+        assert_eq!(classify_exchange(submission, Ok(reply)), Some(AccessKind::Submit));
+        let announcement = FileRequest::Relay(RelayRequest::Announce);
+        assert_eq!(classify_exchange(announcement, Ok(Reply::Done)), None);
     }
 }

@@ -130,11 +130,11 @@ fn audit_reports_history_reads_denials_lock_breaks_and_deletions() {
     let ana = &grid.run(&["admin", "credential", "issue", "ana"]).expect_text();
     let run_as_ana = |arguments: &[&str]| grid.run(&[&["--config", ana], arguments].concat());
     let reader = &grid.run(&["cap", target, "--read"]).expect_text();
-    grid.run(&["version", "keep", target, "--name", "approved"]).expect_text();
+    let version = &grid.run(&["version", "keep", target, "--name", "approved"]).expect_text();
     grid.run_with_input(&["put", "-", target], b"second").expect_text();
     grid.wait_until_current(target);
-    assert_eq!(run_as_ana(&["get", target, "-", "--at-version=approved"]).expect_text(), "first");
-    run_as_ana(&["get", reader, "-", "--at-version=approved"]).expect_failure(1, "");
+    assert_eq!(run_as_ana(&["get", target, "-", "--at-version", version]).expect_text(), "first");
+    run_as_ana(&["get", reader, "-", "--at-version", version]).expect_failure(1, "history");
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _lease = runtime.block_on(async {
         let file = grid.connect_client().open_file(&target.parse().unwrap()).await.unwrap();

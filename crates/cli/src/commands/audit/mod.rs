@@ -13,6 +13,7 @@ use serde_json::json;
 use strum::VariantNames;
 use truckee_access_log::{AccessKind, AccessRecord, AccessTotals, LOG_EXTENSION, read_records};
 use truckee_directory::escape_name;
+use truckee_protocol::VerifiedRoster;
 
 use self::paths::{Location, find_locations};
 use crate::options::GlobalOptions;
@@ -88,7 +89,7 @@ fn collect_log_files(path: &Path, files: &mut BTreeSet<PathBuf>) -> Result<()> {
     Ok(())
 }
 
-fn print_rows(rows: Rows, is_json: bool) -> Result<()> {
+fn print_rows(rows: Rows, roster: &VerifiedRoster, is_json: bool) -> Result<()> {
     if is_json {
         return rows.into_iter().try_for_each(|(row_key, (totals, directories))| {
             let RowKey { time, credential, key, location, file, access } = row_key;
@@ -99,12 +100,16 @@ fn print_rows(rows: Rows, is_json: bool) -> Result<()> {
             print_json(&row)
         });
     }
+    let server_names: HashMap<_, _> = (roster.servers.iter())
+        .map(|server| (server.id.0.to_string(), format!("(server {})", server.name)))
+        .collect();
     let rows = rows.into_iter().map(|(row, (totals, directories))| {
+        let server_name = row.key.as_ref().and_then(|key| server_names.get(key).cloned());
         let escape_text =
             |text: Option<String>| text.map_or("-".into(), |it| escape_name(it.as_bytes()));
         [
             format_time(row.time),
-            escape_text(row.credential.or(row.key)),
+            escape_text(row.credential.or(server_name).or(row.key)),
             row.access.to_string(),
             format_size(totals.byte_count),
             totals.versions.map_or("-".into(), format_version_range),
@@ -173,9 +178,9 @@ impl Arguments {
             !log_paths.is_empty(),
             "LOGS has no *.{LOG_EXTENSION} file; a server writes its access log at the end of each minute"
         );
-        let locations = run_client(options, Workload::Query, async |client| {
-            find_locations(client, &self.target).await
+        let (locations, roster) = run_client(options, Workload::Query, async |client| {
+            Ok((find_locations(client, &self.target).await?, client.get_pool().get_roster()))
         })?;
-        print_rows(self.join_logs(&log_paths, &locations)?, self.json)
+        print_rows(self.join_logs(&log_paths, &locations)?, &roster, self.json)
     }
 }
