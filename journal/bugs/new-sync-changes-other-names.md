@@ -22,12 +22,16 @@ An edit that restored the size and the modification time was overwritten, becaus
 
 The digest also decides for a record that a killed sync left pending, which had the same gap.
 
+At first the digest decided only for a file that had links, so `cp -al out x; rm -r x` still made every file a conflict. It now decides for every change of the change time, together with a digest of
+the mode, the owner and the extended attributes. That also detects a `chmod` of a linked copy.
+
 ## An overlap through a mount
 
 `sync --delete /mnt/x/d main:x` moved its own source to the trash, and `sync /mnt/x main:x/backup` copied its own output. `cp -r` had the second bug too.
 
 Parsing `mountinfo` would find the mount, but not which of its directories a mount of a subtree or a directory link shows. A mount's inode numbers already derived from the file's identifier,
 except for its root and below a directory link. Now 44 bits of each do, so `Node::is_same_file` compares a local path with a grid's file, and all overlap checks use it. A snapshot's nodes have other numbers.
+`cp main:f /mnt/f` and `get` replaced their own source by a new file, since only uploads had the check. Every download now has it, unless it reads a snapshot or a retained version.
 An SMB or NFS export that renumbers inodes still hides an overlap.
 
 ## Open

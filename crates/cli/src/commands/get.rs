@@ -35,6 +35,9 @@ impl Arguments {
             let (status, version) = match self.version.open_version(&file).await? {
                 Some(reader) => (file.get_status().await?, OpenVersion::Pinned(reader)),
                 None => {
+                    if client.get_snapshot().is_none() {
+                        local_target.check_not_source(file.get_capability().get_file_id())?;
+                    }
                     let version = OpenVersion::open_latest(&file).await?;
                     (version.get_status().clone(), version)
                 }

@@ -137,6 +137,7 @@ impl Copier {
     }
 
     async fn download_file(&self, source: Node, path: PathBuf, replaces_link: bool) -> Result<()> {
+        let live_id = source.get_file_id().filter(|_| !source.is_in_snapshot());
         let source = source.open_file(0).await?;
         let OpenFile { description, data } = &source;
         self.record_download(&path, description);
@@ -159,6 +160,7 @@ impl Copier {
             true => LocalTarget::from_replaced_link(&path)?,
             false => LocalTarget::open(&path).await?,
         };
+        live_id.map_or(Ok(()), |file_id| target.check_not_source(file_id))?;
         let destination = target.into_destination(AttributePolicy::Preserve {
             attributes: description.attributes,
             replaces_read_only: self.replaces_read_only,

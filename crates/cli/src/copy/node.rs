@@ -14,7 +14,7 @@ use futures::TryStreamExt;
 use tokio::task::spawn_blocking;
 use truckee_client::{Capability, ExtendedAttributes, File, FileId, VersionView};
 use truckee_directory::{Attributes, Directories, Directory, Entry, FileKind};
-use truckee_mount::has_inode_number;
+use truckee_mount::{PARTIAL_LISTING_ATTRIBUTE, has_inode_number};
 
 use super::extended_attributes::read_local_attributes;
 use crate::exit::ignore_deleted;
@@ -197,9 +197,15 @@ impl Node {
             && child.is_scratch().await?)
     }
 
-    /// Returns whether this directory is in a snapshot and has the entry `name`, which
-    /// [`Self::list_children`] omits if it is a scratch file.
-    pub async fn has_snapshot_entry(&self, name: &[u8]) -> Result<bool> {
+    /// Returns whether this directory is in a snapshot and may have the entry `name`, which
+    /// [`Self::list_children`] omits if it is a scratch file. A mount does not show which names it omits.
+    pub async fn may_have_snapshot_entry(&self, name: &[u8]) -> Result<bool> {
+        if let Self::Local(path, _) = self {
+            return match xattr::get_deref(path, PARTIAL_LISTING_ATTRIBUTE) {
+                Err(error) if error.kind() == ErrorKind::Unsupported => Ok(false),
+                result => Ok(result?.is_some()),
+            };
+        }
         let (Self::Grid(directories, origin), true) = (self, self.is_in_snapshot()) else {
             return Ok(false);
         };

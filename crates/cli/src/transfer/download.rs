@@ -3,16 +3,18 @@
 use std::fs::{self, File, Metadata};
 use std::io::{self, IsTerminal, Read, Seek, Write};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use rustix::fs::{PROC_SUPER_MAGIC, statfs};
 use rustix::io::Errno;
 use tokio::task::spawn_blocking;
-use truckee_client::PinnedReader;
+use truckee_client::{FileId, PinnedReader};
+use truckee_mount::has_inode_number;
 
 use super::replacement::Replacement;
 use super::{AttributePolicy, OpenVersion, STANDARD_STREAM_PATH};
@@ -104,6 +106,14 @@ impl LocalTarget {
     /// Replaces the symbolic link at `path` when the download is complete.
     pub fn from_replaced_link(path: &Path) -> Result<Self> {
         Ok(Self { name: escape_path(path), kind: TargetKind::Regular(path::absolute(path)?, None) })
+    }
+
+    /// Fails if the download would replace the live file `source_id` itself, through a mount.
+    pub fn check_not_source(&self, source_id: FileId) -> Result<()> {
+        let is_source = matches!(&self.kind, TargetKind::Regular(_, Some(metadata))
+            if has_inode_number(source_id, metadata.ino()));
+        ensure!(!is_source, "the source and the destination are the same file");
+        Ok(())
     }
 
     /// Begins the download. `policy` applies only to a regular file.

@@ -45,3 +45,24 @@ fn copy_whose_arguments_overlap_through_a_mount_is_refused() {
     }
     assert_eq!(run_script(&mount.get_path(""), "find x -type f"), "x/d/e/f");
 }
+
+#[test]
+fn download_onto_its_own_source_is_refused() {
+    let (grid, root) = start_grid();
+    let run_line = |line: &str| grid.run(&Vec::from_iter(line.split(' ')));
+    grid.run(&["alias", "add", "main", &root]).expect_text();
+    let mount = Mount::start(&grid, &root, &[]);
+    symlink(mount.get_path(""), grid.get_path("all")).unwrap();
+    run_script(&mount.get_path(""), "echo data > f; ln -s f symlink");
+    for line in ["snapshot create first", "version keep main:f --name first"] {
+        run_line(line).expect_text();
+    }
+    let capability = run_line("cap main:f --read").expect_text();
+    for line in ["cp main:f all/f", "cp main:f all", "cp main:f all/symlink", "get main:f all/f"] {
+        run_line(line).expect_failure(1, "the same file");
+        assert_eq!(run_line("cap main:f --read").expect_text(), capability, "{line}");
+    }
+    run_script(&mount.get_path(""), "echo more >> f");
+    run_line("get --snapshot first main:f all/f").expect_text();
+    grid.assert_contents("main:f", b"data\n");
+}

@@ -195,3 +195,26 @@ fn neither_sync_nor_restore_of_a_snapshot_removes_scratch_data() {
         assert_eq!(fixture.run_script("cd show; echo * d/*"), "d new old d/new", "{line}");
     }
 }
+
+#[test]
+fn sync_from_a_mounted_snapshot_removes_no_scratch_data_and_no_copy_of_it() {
+    let fixture = Fixture::start(|fixture| {
+        fixture.run_script("mkdir show");
+        fixture.run_line("mkdir --scratch main:show/tmp").expect_text();
+        fixture.run_script("mkdir show/tmp/d; echo old | tee show/tmp/old show/tmp/d/old");
+    });
+    fixture.run_line("sync main:show main:backup").expect_text();
+    let snapshot_mount = Mount::start(&fixture.grid, "main:", &["--snapshot", "first"]);
+    let sources =
+        [fixture.mount.get_path(".snapshots/first/show"), snapshot_mount.get_path("show")];
+    for (source, name) in sources.iter().flat_map(|it| [(it, "show"), (it, "backup")]) {
+        fixture.run_script(&format!("touch {name}/extra"));
+        fixture.run_line(&format!("sync --delete {} main:{name}", source.display())).expect_text();
+        let paths = fixture.run_script(&format!("cd {name}; echo * tmp/* tmp/d/*"));
+        assert_eq!(paths, "tmp tmp/d tmp/old tmp/d/old");
+    }
+    fixture.run_script("rm show/tmp/old");
+    let line = format!("sync --delete {} main:backup", fixture.mount.get_path("show").display());
+    fixture.run_line(&line).expect_text();
+    assert_eq!(fixture.run_script("ls backup/tmp"), "d");
+}

@@ -1,6 +1,7 @@
 //! A sync destroys nobody's changes.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 
 use crate::harness::*;
 
@@ -124,4 +125,22 @@ fn edit_of_a_hard_linked_copy_is_refused_despite_an_equal_size_and_time() {
     run_line(&grid, "sync main: output").expect_failure(1, "failed entries: 3");
     let read_prefix = |name| fs::read(grid.get_path("output").join(name)).unwrap()[..5].to_vec();
     assert_eq!(names.map(read_prefix), [b"local", b"local", b"input"]);
+}
+
+#[test]
+fn temporary_hard_link_is_no_conflict_but_a_change_of_contents_or_attributes_is() {
+    let (grid, names) = (start_grid(), ["attribute", "contents", "mode", "unchanged"]);
+    names.iter().for_each(|name| write_file(&grid, &format!("tree/{name}"), "first"));
+    run_lines(&grid, &["sync tree main:", "sync main: output"]);
+    for name in names {
+        fs::hard_link(grid.get_path("output").join(name), grid.get_path("link")).unwrap();
+        fs::remove_file(grid.get_path("link")).unwrap();
+        run_line(&grid, &format!("write main:{name} --offset 0")).expect_text();
+    }
+    xattr::set(grid.get_path("output/attribute"), "user.note", b"local").unwrap();
+    overwrite_range(&grid, "output/contents", 0, b"local");
+    fs::set_permissions(grid.get_path("output/mode"), PermissionsExt::from_mode(0o700)).unwrap();
+    run_line(&grid, "sync main: output").expect_failure(1, "failed entries: 3");
+    let read_file = |name| fs::read(grid.get_path("output").join(name)).unwrap();
+    assert_eq!(names.map(read_file), [b"first", b"local", b"first", b"input"]);
 }

@@ -13,6 +13,10 @@ use crate::versions::node::VersionNode;
 use crate::volume::Volume;
 use crate::write::attribute_change::AttributeChange;
 
+/// An empty extended attribute of each scratch directory in a snapshot, whose listing omits its scratch
+/// files. `listxattr` does not return it, so no copy gets it.
+pub const PARTIAL_LISTING_ATTRIBUTE: &str = "user.truckee.partial_listing";
+
 const EXISTS_REASON: &str = "the extended attribute exists";
 const MISSING_REASON: &str = "the extended attribute does not exist";
 
@@ -78,6 +82,12 @@ impl Volume {
     /// Returns the value of the extended attribute `name` of inode `number`.
     pub async fn get_extended_attribute(&self, number: INodeNo, name: &[u8]) -> Result<Vec<u8>> {
         check_name(name)?;
+        if name == PARTIAL_LISTING_ATTRIBUTE.as_bytes()
+            && let Some(VersionNode::Snapshot(node)) = self.find_version_node(number).as_deref()
+            && node.has_partial_listing().await?
+        {
+            return Ok(Vec::new());
+        }
         Ok(Box::pin(self.read_extended_attributes(number))
             .await?
             .remove(name)

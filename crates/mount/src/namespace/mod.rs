@@ -3,7 +3,7 @@
 pub(crate) mod attributes;
 mod create_open;
 pub(crate) mod entries;
-mod extended_attributes;
+pub(crate) mod extended_attributes;
 mod lease_renewal;
 mod listing;
 mod lock_file;

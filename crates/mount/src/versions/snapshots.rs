@@ -117,6 +117,12 @@ impl SnapshotNode {
         Ok(directory)
     }
 
+    /// Returns whether this is a scratch directory, whose listing omits its scratch files.
+    pub(crate) async fn has_partial_listing(&self) -> Result<bool> {
+        let Target::Directory(directory) = &self.target else { return Ok(false) };
+        Ok(directory.is_scratch().await?)
+    }
+
     fn find_ancestor_distance(&self, entry: &Entry) -> Option<usize> {
         self.path_ids.iter().rev().position(|file_id| *file_id == entry.file_id)
     }

@@ -23,7 +23,7 @@ use truckee_format::encode_to_vec;
 use super::content_digest::ContentDigest;
 use super::destination::History;
 use super::file::compute_digest;
-use crate::copy::node::ignore_not_found;
+use crate::copy::node::{Description, ignore_not_found};
 
 type Digest = SourceFingerprint;
 
@@ -36,8 +36,9 @@ struct FileRecord {
     status: Digest,
     /// It is `None` if this sync is about to change it.
     change_time: Option<(i64, i64)>,
-    /// Whether the file has other names, whose changes also change its change time.
-    has_links: bool,
+    /// The digest of the mode, the owner and the extended attributes. It is `None` if they were
+    /// unreadable, or if the record is pending.
+    attributes: Option<Digest>,
     /// It is `None` if the file was unreadable.
     contents: Option<ContentDigest>,
     /// Whether the name may still have the file of the previous record.
@@ -67,6 +68,7 @@ fn get_change_time(metadata: &Metadata) -> Option<(i64, i64)> {
 /// The records of one directory.
 #[derive(Default)]
 pub struct LocalRecords {
+    directory_path: PathBuf,
     log_path: PathBuf,
     /// The locked log. A dry run has none.
     log: Option<File>,
@@ -85,7 +87,12 @@ impl LocalRecords {
         let metadata = fs::metadata(path)?;
         let birth_time = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
         let directory = compute_digest(&(metadata.ino(), birth_time.map(|time| time.as_nanos())));
-        let mut records = Self { log_path: log_path.clone(), directory, ..Self::default() };
+        let mut records = Self {
+            directory_path: path.into(),
+            log_path: log_path.clone(),
+            directory,
+            ..Self::default()
+        };
         let result = records.load_log(&log_directory, is_dry_run);
         result.with_context(|| format!("cannot use the records in {}", log_path.display()))?;
         Ok(records)
@@ -149,15 +156,27 @@ impl LocalRecords {
         self.is_finished
     }
 
-    /// Returns the last record of `name` that the file with `metadata` may match.
+    fn compute_attribute_digest(&self, name: &OsStr, metadata: &Metadata) -> Option<Digest> {
+        let description =
+            Description::from_local(&self.directory_path.join(name), metadata.clone());
+        let extended_attributes = description.ok()?.extended_attributes;
+        Some(compute_digest(&(
+            metadata.mode(),
+            metadata.uid(),
+            metadata.gid(),
+            extended_attributes,
+        )))
+    }
+
+    /// Returns the last record of `name` that the file with `metadata` may match. Another change time
+    /// proves no change, because adding or removing a hard link sets it too.
     fn find_record(&self, name: &OsStr, metadata: &Metadata) -> Option<&FileRecord> {
         let status = compute_status_digest(metadata, None);
         self.files.get(&compute_digest(&name.as_bytes()))?.iter().rfind(|record| {
-            let has_links = record.has_links || metadata.nlink() > 1;
             record.status == status
-                && (has_links
-                    || record.is_pending
-                    || record.change_time == get_change_time(metadata))
+                && (record.is_pending
+                    || record.change_time == get_change_time(metadata)
+                    || record.attributes == self.compute_attribute_digest(name, metadata))
         })
     }
 
@@ -196,12 +215,13 @@ impl LocalRecords {
         (source, contents): (SourceFingerprint, Option<ContentDigest>),
         is_pending: bool,
     ) -> io::Result<()> {
+        let attributes =
+            if is_pending { None } else { self.compute_attribute_digest(name, metadata) };
         let (name, status) =
             (compute_digest(&name.as_bytes()), compute_status_digest(metadata, None));
         let change_time = get_change_time(metadata).filter(|_| !is_pending);
-        let has_links = metadata.nlink() > 1;
         let record =
-            FileRecord { name, source, status, change_time, has_links, contents, is_pending };
+            FileRecord { name, source, status, change_time, attributes, contents, is_pending };
         match self.files.get(&name).is_some_and(|records| records.last() == Some(&record)) {
             true => Ok(()),
             false => self.append_entry(LogEntry::File(record)),
@@ -225,7 +245,7 @@ impl LocalRecords {
                 source,
                 status,
                 change_time: None,
-                has_links: metadata.nlink() > 1,
+                attributes: None,
                 contents,
                 is_pending: true,
             };

@@ -109,7 +109,7 @@ impl Synchronizer {
             let mut path = parent.path.join(&name);
             path.extend(child.is_directory().then_some(""));
             let delete = async {
-                if source.has_snapshot_entry(name.as_bytes()).await?
+                if source.may_have_snapshot_entry(name.as_bytes()).await?
                     || source.omits_child(&child).await?
                 {
                     return Ok(None);
