@@ -19,7 +19,8 @@ pub(crate) type ClientFactory = Arc<dyn Fn() -> Client + Send + Sync>;
 /// The threads and the source of clients for a benchmark. Dropping it ends the threads.
 pub struct Workers {
     runtimes: Vec<Handle>,
-    pub(crate) create_client: ClientFactory,
+    /// Builds a client that has its own connections.
+    pub create_client: ClientFactory,
     _stop_guard: DropGuard,
 }
 

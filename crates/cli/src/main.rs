@@ -11,6 +11,7 @@ mod logging;
 mod metrics;
 mod options;
 mod output;
+mod profile;
 mod progress;
 mod read_leases;
 mod runtime;

@@ -4,12 +4,15 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use bytesize::ByteSize;
 use clap::Args;
 use truckee_client::{Client, ClientOptions, Edit, Encoding, File, PinnedReader, Retention};
-use truckee_directory::mark_modified;
+use truckee_directory::{Profile, mark_modified};
 
 use crate::exit::UsageError;
 use crate::logging::LogFormat;
+use crate::output::print_message;
+use crate::profile::{build_profile_parser, resolve_profile};
 use crate::session::open_target;
 use crate::target::Target;
 use crate::units::{parse_size, parse_timeout};
@@ -62,18 +65,38 @@ pub struct EncodingOptions {
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     #[arg(default_value_t = Encoding::default().segment_bytes() as u64)]
     segment_size: u64,
+    /// Chooses the encoding by name. A directory passes it to its new files [default: that of the parent directory]
+    #[arg(long, value_name = "NAME", value_parser = build_profile_parser())]
+    #[arg(conflicts_with_all = ["needed_shares", "total_shares", "tolerated_liars", "segment_size"])]
+    pub profile: Option<Profile>,
 }
 
 impl EncodingOptions {
-    /// Validates the parameters. Without `-k` and `-n`, the result is adaptive.
+    /// Validates the parameters. Without `-k` and `-n`, the result is adaptive. It warns of one that
+    /// stores more than the default.
     pub fn to_encoding(&self) -> Result<Encoding, UsageError> {
-        let Self { needed_shares, total_shares, tolerated_liars, segment_size } = *self;
+        let Self { needed_shares, total_shares, tolerated_liars, segment_size, .. } = *self;
         let needed = needed_shares.unwrap_or(Encoding::THREE_OF_TEN.needed_shares() as u8);
         let total = total_shares.unwrap_or(Encoding::THREE_OF_TEN.total_shares() as u8);
         let encoding = Encoding::new(needed, total, tolerated_liars, segment_size)
             .map_err(|error| UsageError(error.to_string()))?;
         let is_explicit = needed_shares.is_some() || total_shares.is_some();
+        let [expansion, default_expansion] = [encoding, Encoding::THREE_OF_TEN]
+            .map(|it| it.disk_segment_bytes() as f64 / it.segment_bytes() as f64);
+        if expansion > default_expansion {
+            print_message(format_args!(
+                "warning: {} with {} segments stores {expansion:.2} bytes for each byte, and 3-of-10 stores \
+                 {default_expansion:.2}; a larger -k or --segment-size, or --profile archive, stores less",
+                encoding.format_counts(),
+                ByteSize(segment_size)
+            ));
+        }
         Ok(if is_explicit { encoding } else { encoding.with_adaptive_counts() })
+    }
+
+    /// Returns the encoding that `--profile` gives a file of `size` bytes, if that option is set.
+    pub fn resolve_profile(&self, client: &Client, size: Option<u64>) -> Result<Option<Encoding>> {
+        self.profile.map(|profile| resolve_profile(profile, client, size)).transpose()
     }
 }
 

@@ -10,11 +10,12 @@ use anyhow::Result;
 use futures::stream::{self, StreamExt};
 use tokio::time::timeout;
 use truckee_client::{Capability, Client, Edit, Encoding, Error, File};
-use truckee_directory::{Attributes, Directories, DirectoryOptions, FileKind};
+use truckee_directory::{Attributes, Directories, DirectoryOptions, FileKind, Profile};
 
 use crate::aliases::AliasStore;
 use crate::options::GlobalOptions;
 use crate::output::{print_message, print_new_capability};
+use crate::profile::resolve_profile;
 use crate::session::{Workload, run_client};
 
 /// Keeps the report of an outage, which takes the default 7 s, within 10 s.
@@ -72,11 +73,11 @@ pub fn report_unconfirmed_files(store: &AliasStore) {
 pub fn create_unnamed_file(
     options: &GlobalOptions,
     workload: Workload,
-    encoding: Encoding,
+    choose_encoding: impl FnOnce(&Client) -> Result<Encoding>,
     stage_edit: impl AsyncFnOnce(&File) -> Result<Edit, Error>,
 ) -> Result<()> {
     let stage_file = async |client: &Client| {
-        let file = client.allocate_file(encoding).await?;
+        let file = client.allocate_file(choose_encoding(client)?).await?;
         let edit = stage_edit(&file).await?;
         Ok((file, edit))
     };
@@ -87,11 +88,15 @@ pub fn create_unnamed_file(
 pub fn create_root_directory(
     options: &GlobalOptions,
     settings: DirectoryOptions,
+    profile: Profile,
     deliver: impl FnOnce(&Capability) -> Result<()>,
 ) -> Result<()> {
     let stage_file = async |client: &Client| {
+        resolve_profile(profile, client, None)?;
         let directories = Directories::new(client.clone(), settings);
-        Ok(directories.stage_root(Attributes::new(FileKind::Directory)).await?)
+        Ok(directories
+            .stage_root(Attributes { profile, ..Attributes::new(FileKind::Directory) })
+            .await?)
     };
     run_creation(options, Workload::Edit, stage_file, deliver)
 }

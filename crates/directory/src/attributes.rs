@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_client::{Edit, Error};
 use truckee_format::encode_to_vec;
 
+use crate::Profile;
 use crate::file_intent::FileState;
 
 /// Opens the metadata: a tag and the format version.
@@ -14,6 +15,8 @@ const MAGIC: [u8; 4] = *b"tka\x01";
 const BLIND_WRITE_BIT: u16 = 1 << 15;
 /// The same for [`Attributes::is_scratch_directory`].
 const SCRATCH_BIT: u16 = 1 << 14;
+/// It is set for [`Profile::Archive`].
+const ARCHIVE_BIT: u16 = 1 << 13;
 
 /// What a file's bytes mean. It never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
@@ -48,6 +51,8 @@ pub struct Attributes {
     pub is_blind_write: bool,
     /// Whether no snapshot keeps the files that are created below it. Only its creation sets this.
     pub is_scratch_directory: bool,
+    /// The profile of a directory's new files. Only its creation and [`crate::Directory::set_profile`] set this.
+    pub profile: Profile,
     /// When all of the contents were last replaced, if ever. Readers only compare it for equality.
     pub rewrite_time: Option<SystemTime>,
 }
@@ -98,6 +103,7 @@ impl Attributes {
             change_time: time,
             is_blind_write: false,
             is_scratch_directory: false,
+            profile: Profile::Default,
             rewrite_time: None,
         }
     }
@@ -114,6 +120,7 @@ impl Attributes {
             StoredAttributes::deserialize(&mut metadata).ok()?;
         let [access_time, modification_time, change_time] = times.map(decode_time);
         let is_scratch_directory = mode & SCRATCH_BIT != 0;
+        let profile = if mode & ARCHIVE_BIT != 0 { Profile::Archive } else { Profile::Default };
         let (mode, is_blind_write) = (mode & 0o7777, mode & BLIND_WRITE_BIT != 0);
         let attributes = Self {
             kind,
@@ -125,6 +132,7 @@ impl Attributes {
             change_time,
             is_blind_write,
             is_scratch_directory,
+            profile,
             rewrite_time: i128::deserialize(&mut metadata).ok().map(decode_time),
         };
         let unknown_bytes = if attributes.rewrite_time.is_some() { metadata } else { &[] };
@@ -137,6 +145,8 @@ impl Attributes {
         let mode =
             (self.mode & !BLIND_WRITE_BIT) | (BLIND_WRITE_BIT * u16::from(self.is_blind_write));
         let mode = (mode & !SCRATCH_BIT) | (SCRATCH_BIT * u16::from(self.is_scratch_directory));
+        let mode =
+            (mode & !ARCHIVE_BIT) | (ARCHIVE_BIT * u16::from(self.profile == Profile::Archive));
         let stored: StoredAttributes = (MAGIC, self.kind, mode, self.user_id, self.group_id, times);
         let mut metadata = encode_to_vec(&stored);
         metadata
@@ -144,10 +154,19 @@ impl Attributes {
         metadata
     }
 
+    /// Returns these attributes with the scratch flag and the profile in `metadata`.
+    pub(crate) fn keep_settings(self, metadata: &[u8]) -> Self {
+        let Self { is_scratch_directory, profile, .. } = Self::from_metadata(metadata);
+        Self { is_scratch_directory, profile, ..self }
+    }
+
+    fn replace_in_metadata(self, metadata: &[u8]) -> Vec<u8> {
+        self.keep_settings(metadata).store_in_metadata(metadata)
+    }
+
     /// Returns `metadata` with these attributes. It keeps the transaction state and unknown fields.
-    fn replace_in_metadata(mut self, metadata: &[u8]) -> Vec<u8> {
+    pub(crate) fn store_in_metadata(mut self, metadata: &[u8]) -> Vec<u8> {
         let (previous, unknown_bytes) = Self::parse_metadata(metadata).unwrap_or_default();
-        self.is_scratch_directory = previous.is_scratch_directory;
         if !unknown_bytes.is_empty() {
             self.rewrite_time = self.rewrite_time.or(previous.rewrite_time);
         }

@@ -18,7 +18,8 @@ use crate::entry::{KeySpace, Sealer};
 use crate::purge::delete_file;
 use crate::tree::{Tree, TreeResult};
 use crate::{
-    Attributes, Directory, Entry, Error, FileKind, NewEntry, Precondition, Result, validate_name,
+    Attributes, Directory, Entry, Error, FileKind, NewEntry, Precondition, Profile, Result,
+    validate_name,
 };
 
 pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
@@ -245,11 +246,25 @@ impl Directory {
         kind: FileKind,
         precondition: Precondition,
     ) -> Result<Creation> {
-        let encoding = self.directories.get_options().encoding;
+        self.begin_creation_with_size(name, kind, precondition, None).await
+    }
+
+    /// Like [`Directory::begin_creation`]. The expected `size` is for [`Directory::choose_encoding`].
+    pub async fn begin_creation_with_size(
+        &self,
+        name: &[u8],
+        kind: FileKind,
+        precondition: Precondition,
+        size: Option<u64>,
+    ) -> Result<Creation> {
+        let encoding = match kind {
+            FileKind::File => self.choose_encoding(size).await?,
+            _ => self.directories.get_options().encoding,
+        };
         self.begin_creation_with_encoding(name, kind, precondition, encoding).await
     }
 
-    /// Like [`Directory::begin_creation`], with `encoding` in place of the configured one.
+    /// Like [`Directory::begin_creation`], with `encoding` in place of that of [`Directory::choose_encoding`].
     pub async fn begin_creation_with_encoding(
         &self,
         name: &[u8],
@@ -292,8 +307,11 @@ impl Directory {
         attributes: Attributes,
         data: impl Into<Bytes>,
     ) -> Result<(Entry, File, FileStatus)> {
-        let creation = self.begin_creation(name, attributes.kind, Precondition::Absent).await?;
-        creation.write_and_link(attributes, data.into()).await
+        let (data, kind): (Bytes, _) = (data.into(), attributes.kind);
+        let size = Some(data.len() as u64);
+        let creation =
+            self.begin_creation_with_size(name, kind, Precondition::Absent, size).await?;
+        creation.write_and_link(attributes, data).await
     }
 
     /// Allocates a file, lets `write` commit its first version, and makes `name` its owning entry.
@@ -352,7 +370,11 @@ impl Directory {
             Box::pin(self.allocate_creation(name, kind, Precondition::Absent, encoding)).await?;
         let file = creation.get_file().clone();
         if inherits_settings {
-            attributes.is_scratch_directory |= self.is_scratch().await?;
+            let inherited = self.fetch_known_attributes().await?;
+            attributes.is_scratch_directory |= inherited.is_scratch_directory;
+            if attributes.profile == Profile::Default {
+                attributes.profile = inherited.profile;
+            }
         }
         let result = self.directories.format_directory(file, attributes, Some(&self.root)).await;
         creation.link_after_write(result).await

@@ -6,16 +6,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use truckee_client::Error as ClientError;
 
 use crate::purge::MAX_CONCURRENT_FILES;
-use crate::{Attributes, Directory, Entry, Error, FileKind, Result};
+use crate::{Directory, Entry, Error, FileKind, Result};
 
 impl Directory {
-    /// Returns [`Attributes::is_scratch_directory`]. It takes no round trip once any version was read.
+    /// Returns [`crate::Attributes::is_scratch_directory`]. It takes no round trip once any version was read.
     pub async fn is_scratch(&self) -> Result<bool> {
-        let is_set = |metadata: &[u8]| Attributes::from_metadata(metadata).is_scratch_directory;
-        Ok(match self.get_file().get_newest_view() {
-            Some(view) => is_set(&view.get_status().metadata),
-            None => is_set(&Box::pin(self.get_file().get_status()).await?.metadata),
-        })
+        Ok(self.fetch_known_attributes().await?.is_scratch_directory)
     }
 
     /// Returns `entries` without the scratch files, if this is a scratch directory in a snapshot.

@@ -54,7 +54,7 @@ impl SyncTag {
     /// Returns `metadata` with this tag and `attributes`. It keeps the transaction state and other fields.
     pub fn replace_in_metadata(&self, mut attributes: Attributes, metadata: &[u8]) -> Vec<u8> {
         let (previous, fields) = Attributes::parse_metadata(metadata).unwrap_or_default();
-        attributes.is_scratch_directory = previous.is_scratch_directory;
+        attributes = attributes.keep_settings(metadata);
         // Fields can follow only a rewrite time.
         attributes.rewrite_time =
             attributes.rewrite_time.or(previous.rewrite_time).or(Some(attributes.change_time));

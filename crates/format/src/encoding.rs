@@ -75,6 +75,9 @@ impl Default for Encoding {
 }
 
 impl Encoding {
+    /// The unit in which servers allocate disk space.
+    pub const SECTOR_BYTES: usize = 512;
+
     /// Exactly 3-of-10 on any grid, with two liars and 4 KiB segments.
     pub const THREE_OF_TEN: Self = Self {
         needed_shares: 3,
@@ -171,6 +174,16 @@ impl Encoding {
     /// The size of all N records of one segment.
     pub fn stored_segment_bytes(&self) -> usize {
         self.record_bytes() * self.total_shares()
+    }
+
+    /// The space that all N records of one segment take on servers' disks.
+    pub fn disk_segment_bytes(&self) -> usize {
+        Self::compute_slot_bytes(self.record_bytes()) * self.total_shares()
+    }
+
+    /// Returns the space for a record of `record_bytes` on a disk: whole sectors, with its leaf hash.
+    pub fn compute_slot_bytes(record_bytes: usize) -> usize {
+        (size_of::<crate::Hash>() + record_bytes).next_multiple_of(Self::SECTOR_BYTES)
     }
 
     /// Returns k and N as text, such as `3-of-10`.

@@ -191,7 +191,9 @@ impl Gateway {
             return Err(Error::PermissionDenied { required: "write" }.into());
         }
         conditions.check_absent()?;
-        let creation = parent.begin_creation(name, FileKind::File, Precondition::Absent).await;
+        let size = body.size_hint().exact();
+        let creation =
+            parent.begin_creation_with_size(name, FileKind::File, Precondition::Absent, size).await;
         let creation = creation.map_err(|error| conditions.convert_creation_error(error))?;
         let file = creation.get_file().clone();
         let (edit, _permit) = self.stage_first_version(&file, body).await?;

@@ -122,7 +122,9 @@ impl DraftState {
             }
             error => error,
         };
-        let creation = parent.begin_creation(name, FileKind::File, Precondition::Absent).await;
+        let size = Some(self.overlay.get_size());
+        let creation =
+            parent.begin_creation_with_size(name, FileKind::File, Precondition::Absent, size).await;
         let creation =
             creation.map_err(convert_lost_race)?.require_parent_path(self.path.get_parent_names());
         let mut open = OpenFile::new(self.path.connection.clone(), creation.get_file().clone());

@@ -1,6 +1,7 @@
 """Names, directories and their errors."""
 
 import errno
+import json
 import os
 import pathlib
 
@@ -99,3 +100,16 @@ def test_read_capability_cannot_write(
     for name in [path.name, "new"]:
         with pytest.raises(PermissionError):
             (directory / name).open("wb")
+
+
+def test_large_files_get_the_profile_of_their_directory(
+    grid: LocalGrid, directory: truckee.Path
+) -> None:
+    grid.run_command("mkdir", "-p", str(directory), "--profile", "archive")
+    directory = truckee.Client().get_path(str(directory))
+    for name, size, segment_size in [("large", 1 << 20, 65536), ("small", 100, 4096)]:
+        path, data = directory / name, os.urandom(size)
+        path.write_bytes(data)
+        assert grid.run_command("get", str(path), "-") == data
+        status = json.loads(grid.run_command("stat", "--json", str(path)))
+        assert status["segment_size"] == segment_size

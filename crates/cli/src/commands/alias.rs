@@ -43,7 +43,7 @@ impl Arguments {
         match self.action.unwrap_or(Action::List) {
             Action::Create { name } => {
                 store.check_vacancy(&name)?;
-                create_root_directory(options, Default::default(), |root| {
+                create_root_directory(options, Default::default(), Default::default(), |root| {
                     store.add_alias(&name, root)
                 })
             }

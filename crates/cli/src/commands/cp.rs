@@ -1,12 +1,13 @@
 //! `truckee cp`.
 
 use anyhow::{Context, Result, ensure};
-use truckee_directory::FileKind;
+use truckee_directory::{FileKind, Profile};
 
 use crate::copy::{Copier, Node, Slot};
 use crate::directories::{TrashOptions, locate_destination, purge_expired_trash};
 use crate::exit::UsageError;
 use crate::options::GlobalOptions;
+use crate::profile::build_profile_parser;
 use crate::session::{Workload, run_client};
 use crate::snapshot_options::SnapshotOptions;
 use crate::target::Target;
@@ -28,6 +29,9 @@ pub struct Arguments {
     /// Also replaces files whose mode is read-only
     #[arg(long, short)]
     force: bool,
+    /// Gives the copies this encoding instead of their sources' one
+    #[arg(long, value_name = "NAME", value_parser = build_profile_parser())]
+    profile: Option<Profile>,
     #[command(flatten)]
     snapshot: SnapshotOptions,
     #[command(flatten)]
@@ -43,6 +47,10 @@ impl Arguments {
                 "both arguments are local paths; expected ALIAS:path or a capability".into()
             )
         );
+        ensure!(
+            self.profile.is_none() || self.destination.to_local_path().is_none(),
+            UsageError("--profile needs a destination on a grid".into())
+        );
         run_client(options, Workload::Transfer, async |client| {
             let directories = self.trash.build_directories(client);
             let source_layer =
@@ -50,7 +58,7 @@ impl Arguments {
             let (source, name) = Node::open_argument(&self.source, &source_layer).await?;
             let is_directory = source.get_kind() == FileKind::Directory;
             ensure!(self.recursive || !is_directory, "the source is a directory; use -r");
-            let copier = Copier::new(self.force);
+            let copier = Copier::new(self.force, self.profile);
             if let Some(path) = self.destination.to_local_path() {
                 let slot = match name.as_deref() {
                     Some(name) if path.is_dir() => Slot::Local(Slot::join_local(path, name)),

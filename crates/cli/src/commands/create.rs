@@ -25,9 +25,13 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         let encoding = self.encoding.to_encoding()?;
+        // An empty file is created to be filled, so its final size is unknown.
+        let size = Some(self.size).filter(|size| *size > 0);
         let Some(target) = &self.target else {
             let build_edit = async |_: &File| Ok(Edit::new().set_size(self.size));
-            return create_unnamed_file(options, Workload::Edit, encoding, build_edit);
+            let choose_encoding =
+                |client: &_| Ok(self.encoding.resolve_profile(client, size)?.unwrap_or(encoding));
+            return create_unnamed_file(options, Workload::Edit, choose_encoding, build_edit);
         };
         run_client(options, Workload::Edit, async |client| {
             let settings = DirectoryOptions { encoding, ..Default::default() };
@@ -40,7 +44,17 @@ impl Arguments {
             let set_size = async |file: &File| {
                 file.commit(mark_modified(Edit::new().set_size(self.size))).await
             };
-            parent.store_file(&name, FileKind::File, Precondition::Absent, set_size).await?;
+            let encoding = match self.encoding.resolve_profile(client, size)? {
+                Some(encoding) => encoding,
+                None => parent.choose_encoding(size).await?,
+            };
+            let creation = parent.begin_creation_with_encoding(
+                &name,
+                FileKind::File,
+                Precondition::Absent,
+                encoding,
+            );
+            creation.await?.store_and_link(set_size).await?;
             Ok(())
         })
     }

@@ -17,7 +17,7 @@ use crate::unnamed::create_root_directory;
 pub struct Arguments {
     /// The new directory, as ALIAS:path/name
     target: Option<Target>,
-    /// Makes missing parents too, and accepts an existing directory
+    /// Makes missing parents too, and accepts an existing directory, whose profile --profile changes
     #[arg(long, short, requires = "target")]
     parents: bool,
     /// Excludes the files that are created below it from all snapshots
@@ -32,10 +32,13 @@ impl Arguments {
         let settings =
             DirectoryOptions { encoding: self.encoding.to_encoding()?, ..Default::default() };
         let Some(target) = &self.target else {
-            return create_root_directory(options, settings, print_new_capability);
+            let profile = self.encoding.profile.unwrap_or_default();
+            return create_root_directory(options, settings, profile, print_new_capability);
         };
         run_client(options, Workload::Edit, async |client| {
             let directories = Directories::new(client.clone(), settings);
+            let profile = self.encoding.profile;
+            self.encoding.resolve_profile(client, None)?;
             let directory = if self.parents {
                 let mut directory = target.open_names(&directories, &[]).await?;
                 let steps = AppliedSteps::default();
@@ -48,14 +51,20 @@ impl Arguments {
                 if !steps.has_step() {
                     check_directory(&directory).await?;
                 }
+                if let Some(profile) = profile {
+                    let result = directory.set_profile(profile).await;
+                    result.map_err(|error| steps.convert_error(error.into(), false))?;
+                }
                 directory
             } else {
                 let (parent, name) = target.require_parent(&directories).await?;
+                let inherited_profile = parent.fetch_profile().await?;
                 let attributes = Attributes {
-                    is_scratch_directory: self.scratch,
+                    is_scratch_directory: self.scratch || parent.is_scratch().await?,
+                    profile: profile.unwrap_or(inherited_profile),
                     ..Attributes::new(FileKind::Directory)
                 };
-                parent.create_directory(&name, attributes).await?.1
+                parent.recreate_directory(&name, attributes).await?.1
             };
             purge_expired_trash(&directory).await;
             Ok(())

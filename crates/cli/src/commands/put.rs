@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use tokio::task::spawn_blocking;
 use truckee_client::{Encoding, File, StreamPosition};
 use truckee_directory::{Directories, DirectoryOptions, Error, FileKind, Precondition};
 
@@ -35,16 +36,22 @@ impl Arguments {
         let encoding = self.encoding.to_encoding()?;
         let check_encoding = || {
             let message = "the encoding options cannot be used with an existing target";
-            ensure!(encoding == Encoding::default(), UsageError(message.into()));
+            ensure!(
+                encoding == Encoding::default() && self.encoding.profile.is_none(),
+                UsageError(message.into())
+            );
             Ok(())
         };
         if self.target.as_ref().is_some_and(Target::is_self_contained) {
             check_encoding()?;
         }
-        let (source, settings) = (Source::open(&self.file)?, self.conflict.to_edit());
+        let (mut source, settings) = (Source::open(&self.file)?, self.conflict.to_edit());
         let Some(target) = &self.target else {
+            let size = source.measure_size(self.encoding.profile.unwrap_or_default())?;
+            let choose_encoding =
+                |client: &_| Ok(self.encoding.resolve_profile(client, size)?.unwrap_or(encoding));
             let stage_edit = async |file: &File| source.stage_first_version(file, settings).await;
-            return create_unnamed_file(options, Workload::Transfer, encoding, stage_edit);
+            return create_unnamed_file(options, Workload::Transfer, choose_encoding, stage_edit);
         };
         self.conflict.check_target(target)?;
         run_client(options, Workload::Transfer, async |client| {
@@ -75,12 +82,25 @@ impl Arguments {
                 }
                 None => {
                     ensure!(!target.has_trailing_slash(), Error::NotFound(name));
+                    let profile = self.encoding.profile.unwrap_or(parent.fetch_profile().await?);
+                    let measure_size =
+                        move || source.measure_size(profile).map(|size| (source, size));
+                    let (source, size) = spawn_blocking(measure_size).await??;
+                    let encoding = match self.encoding.resolve_profile(client, size)? {
+                        Some(encoding) => encoding,
+                        None => parent.choose_encoding(size).await?,
+                    };
                     let write_source = async |file: &File| {
                         file.commit(source.stage_first_version(file, settings).await?).await
                     };
                     let result = async {
                         let creation = parent
-                            .begin_creation(&name, FileKind::File, Precondition::Absent)
+                            .begin_creation_with_encoding(
+                                &name,
+                                FileKind::File,
+                                Precondition::Absent,
+                                encoding,
+                            )
                             .await?;
                         creation
                             .require_parent_path(&parent_names)

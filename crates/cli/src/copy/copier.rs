@@ -10,7 +10,9 @@ use std::{fs, io};
 use anyhow::{Context, Result, bail, ensure};
 use tokio::task::spawn_blocking;
 use truckee_client::Edit;
-use truckee_directory::{Attributes, Directory, Entry, FileKind, Precondition, is_read_only_mode};
+use truckee_directory::{
+    Attributes, Directory, Entry, FileKind, Precondition, Profile, is_read_only_mode,
+};
 
 use super::directory::{prepare_local_directory, restrict_grid_directory};
 use super::extended_attributes::{add_extended_attributes, write_local_attributes};
@@ -77,8 +79,8 @@ pub struct Copier {
 }
 
 impl Copier {
-    pub fn new(replaces_read_only: bool) -> Arc<Self> {
-        let engine = Engine::new(Progress::start("Copying", None), Omissions::default(), None);
+    pub fn new(replaces_read_only: bool, profile: Option<Profile>) -> Arc<Self> {
+        let engine = Engine::new(Progress::start("Copying", None), Omissions::default(), profile);
         Arc::new(Self { engine, replaces_read_only, steps: AppliedSteps::default() })
     }
 
@@ -193,12 +195,12 @@ impl Copier {
             }
         }
         let source = node.open_file(0).await?;
-        let (description, client) = (&source.description, parent.get_directories().get_client());
+        let description = &source.description;
         let _permit = self.engine.acquire_transfer_permit(description.size).await?;
         let custom_encoding = find_custom_encoding(&node, description).or(old_encoding);
         let path = Path::new(OsStr::from_bytes(&name));
         let encoding =
-            self.engine.choose_encoding(client, path, description.size, custom_encoding)?;
+            self.engine.choose_encoding(&parent, path, description.size, custom_encoding).await?;
         let settings = Edit::new().set_metadata(get_grid_attributes(description).to_metadata());
         let settings = add_extended_attributes(settings, description.extended_attributes.clone());
         let slot = (&parent, &name[..], Precondition::Any);

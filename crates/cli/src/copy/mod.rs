@@ -9,7 +9,6 @@ mod extended_attributes;
 mod node;
 mod omissions;
 mod open_file;
-mod profile;
 pub mod restore;
 pub mod sync;
 mod upload;
@@ -17,11 +16,11 @@ mod walk;
 
 use anyhow::Result;
 use tokio::sync::{Semaphore, SemaphorePermit};
+use truckee_directory::Profile;
 
 pub use self::copier::{Copier, Slot};
 pub use self::node::Node;
 use self::omissions::Omissions;
-pub use self::profile::Profile;
 pub use self::walk::{Ancestors, Walk, spawn_visit};
 use crate::progress::Progress;
 

@@ -8,7 +8,7 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt};
 use tokio_util::io::InspectReader;
 use truckee_client::{
-    Client, Edit, Encoding, Error, File, MAX_UNSTAGED_BYTES, StreamPosition, VersionView,
+    Edit, Encoding, Error, File, MAX_UNSTAGED_BYTES, StreamPosition, VersionView,
 };
 use truckee_directory::{Directory, Precondition};
 use truckee_protocol::RackLayout;
@@ -17,6 +17,7 @@ use super::node::{Description, NodeVersion};
 use super::omissions::Property;
 use super::open_file::{Data, Extents, OpenFile, skip_holes};
 use super::{Engine, Node};
+use crate::profile::resolve_profile;
 use crate::transfer::sparse::has_holes;
 
 fn convert_source_error(error: std::io::Error) -> Error {
@@ -34,25 +35,29 @@ pub fn find_custom_encoding(node: &Node, description: &Description) -> Option<En
 }
 
 impl Engine {
-    /// Returns the encoding of a new file of `size` bytes at `path`, on the grid of `client`. It keeps
-    /// the `custom` one of its source or predecessor if that grid can place it.
-    pub(super) fn choose_encoding(
+    /// Returns the encoding of a new file of `size` bytes at `path`, in `parent`. It keeps
+    /// the `custom` one of its source or predecessor if the grid can place it.
+    pub(super) async fn choose_encoding(
         &self,
-        client: &Client,
+        parent: &Directory,
         path: &std::path::Path,
         size: u64,
         custom: Option<Encoding>,
     ) -> Result<Encoding> {
+        let client = parent.get_directories().get_client();
         if let Some(profile) = self.profile {
-            return profile.choose_encoding(client, size);
+            return resolve_profile(profile, client, Some(size));
         }
-        let Some(custom) = custom else { return Ok(Encoding::default()) };
-        if RackLayout::from_roster(&client.get_pool().get_roster()).compute_quorums(&custom).is_ok()
-        {
-            return Ok(custom);
+        if let Some(custom) = custom {
+            if RackLayout::from_roster(&client.get_pool().get_roster())
+                .compute_quorums(&custom)
+                .is_ok()
+            {
+                return Ok(custom);
+            }
+            self.omissions.record_omission(Property::Encoding, path);
         }
-        self.omissions.record_omission(Property::Encoding, path);
-        Ok(Encoding::default())
+        Ok(parent.choose_encoding(Some(size)).await?)
     }
 
     /// Adds the data of `extents` to the progress bar.

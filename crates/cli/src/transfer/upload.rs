@@ -1,7 +1,7 @@
 //! The local side of a streamed write.
 
 use std::fs;
-use std::io::{IsTerminal, Seek};
+use std::io::{IsTerminal, Read, Seek};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -9,7 +9,9 @@ use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use tokio_util::io::InspectReader;
 use truckee_client::{Edit, Error, File, StreamPosition};
-use truckee_directory::{Attributes, FileKind, check_modifiable, mark_rewritten};
+use truckee_directory::{
+    Attributes, FileKind, MIN_ARCHIVE_FILE_BYTES, Profile, check_modifiable, mark_rewritten,
+};
 
 use super::STANDARD_STREAM_PATH;
 use super::mode::{OWNER_READ_WRITE, PERMISSION_BITS};
@@ -27,6 +29,8 @@ pub struct Source {
     file: fs::File,
     /// The status of a regular file.
     metadata: Option<fs::Metadata>,
+    /// The bytes that [`Source::measure_size`] has read.
+    prefix: Vec<u8>,
 }
 
 impl Source {
@@ -47,7 +51,16 @@ impl Source {
     fn from_file(file: fs::File) -> Result<Self> {
         let metadata = file.metadata()?;
         ensure!(!metadata.is_dir(), "the source is a directory");
-        Ok(Self { file, metadata: metadata.is_file().then_some(metadata) })
+        Ok(Self { file, metadata: metadata.is_file().then_some(metadata), prefix: Vec::new() })
+    }
+
+    /// Returns the size, if it is known. It blocks to read as much of a pipe as `profile` depends on.
+    pub fn measure_size(&mut self, profile: Profile) -> Result<Option<u64>> {
+        if self.metadata.is_some() || profile == Profile::Default {
+            return Ok(self.metadata.as_ref().map(fs::Metadata::len));
+        }
+        let size = (&self.file).take(MIN_ARCHIVE_FILE_BYTES).read_to_end(&mut self.prefix)? as u64;
+        Ok((size < MIN_ARCHIVE_FILE_BYTES).then_some(size))
     }
 
     /// Uploads all of the source to the existing `file`, and returns the edit that commits it with
@@ -101,7 +114,9 @@ impl Source {
             return file.stage_replacement(size, extents, settings).await;
         }
         let count_bytes = |bytes: &[u8]| progress.iter().for_each(|bar| bar.add_bytes(bytes.len()));
-        let reader = InspectReader::new(tokio::fs::File::from(self.file), count_bytes);
+        let reader =
+            tokio::io::AsyncReadExt::chain(&self.prefix[..], tokio::fs::File::from(self.file));
+        let reader = InspectReader::new(reader, count_bytes);
         let edit = file.stage_stream(position, reader, settings).await?;
         // A signal to a pipeline also ends its producer, so the input may be only a prefix.
         check_signals().await;

@@ -5,6 +5,7 @@ mod common;
 mod conditions;
 mod framing;
 mod harness;
+mod profiles;
 mod versions;
 
 use std::fs;

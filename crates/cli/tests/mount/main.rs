@@ -29,6 +29,7 @@ mod mappings;
 mod overlapping_copies;
 mod page_copies;
 mod paths;
+mod profiles;
 mod programs;
 mod recovery;
 mod releases;

@@ -21,7 +21,7 @@ use futures::future::BoxFuture;
 pub use memory::{DiskCounters, DiskSnapshot, MemoryDisk, PowerLoss};
 
 /// The unit that a power loss keeps or drops whole.
-pub(crate) const SECTOR_BYTES: usize = 512;
+pub(crate) const SECTOR_BYTES: usize = truckee_format::Encoding::SECTOR_BYTES;
 /// The unit of allocation.
 pub(crate) const PAGE_BYTES: usize = 4096;
 

@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use truckee_format::{Encoding, Hash, NodeId, TREE_HEIGHT};
+use truckee_format::{Encoding, NodeId, TREE_HEIGHT};
 
 use crate::block::{BlockKind, BlockPointer};
 use crate::disk::SECTOR_BYTES;
@@ -37,7 +37,7 @@ impl Geometry {
 
     /// A slot is a leaf hash and a record in whole sectors, so writing it needs no read.
     pub fn get_slot_bytes(self) -> usize {
-        (size_of::<Hash>() + self.get_record_bytes()).next_multiple_of(SECTOR_BYTES)
+        Encoding::compute_slot_bytes(self.get_record_bytes())
     }
 
     pub fn get_group_level(self) -> u8 {

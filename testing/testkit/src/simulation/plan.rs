@@ -72,6 +72,8 @@ pub const FIRST_RETENTION_SEED: u64 = 2_000_000_000;
 pub const FIRST_COMPARISON_SEED: u64 = 2_500_000_000;
 /// The workloads of lower seeds create no snapshot.
 pub const FIRST_SNAPSHOT_SEED: u64 = 3_000_000_000;
+/// The files of this and higher seeds have the encoding of the archive profile.
+pub const FIRST_ARCHIVE_SEED: u64 = 4_000_000_000;
 
 /// Draws the lifetimes over a wide range, which is all that a server's clock rate can affect.
 fn generate_server_options(random: &mut Random, has_staged_writes: bool) -> ServerOptions {
@@ -104,8 +106,13 @@ fn generate_server_options(random: &mut Random, has_staged_writes: bool) -> Serv
 impl Plan {
     pub(super) fn generate(seed: u64) -> Self {
         let mut random = Random::from_seed(seed);
-        let rack_count = random.choose_item(&[4, 4, 5, 5, 10, 10, 10, 10, 40]);
+        let is_archive = seed >= FIRST_ARCHIVE_SEED;
+        let rack_counts: &[_] =
+            if is_archive { &[12, 40] } else { &[4, 4, 5, 5, 10, 10, 10, 10, 40] };
+        let rack_count = random.choose_item(rack_counts);
         let encoding = match random.generate_index(10) {
+            _ if is_archive && rack_count == 12 => Encoding::new(6, 12, 2, 64 << 10),
+            _ if is_archive => Encoding::new(23, 29, 2, 64 << 10),
             0 if rack_count >= 10 => Encoding::new(2, 7, 1, 8192),
             1 if rack_count >= 10 => Encoding::new(1, 6, 1, 4096),
             _ => Ok(Encoding::THREE_OF_TEN),

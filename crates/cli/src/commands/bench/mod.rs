@@ -25,6 +25,7 @@ use truckee_transport::{Pool, PoolOptions, TlsNetwork};
 use crate::exit::UsageError;
 use crate::options::{EncodingOptions, GlobalOptions};
 use crate::output::{print_line, print_message};
+use crate::profile::resolve_profile;
 use crate::runtime::{Threading, run_future};
 use crate::signals::cancel_on_signal;
 use crate::standard_streams::get_standard_output;
@@ -213,7 +214,11 @@ fn parse_time(text: &str) -> Result<SystemTime, String> {
 
 impl FileOptions {
     async fn prepare_files(&self, workers: &Workers, manifest: &mut Manifest) -> Result<()> {
-        let (file_count, encoding) = (self.files.get(), self.encoding.to_encoding()?);
+        let encoding = match self.encoding.profile {
+            Some(profile) => resolve_profile(profile, &(workers.create_client)(), None)?,
+            None => self.encoding.to_encoding()?,
+        };
+        let file_count = self.files.get();
         print_message(format_args!(
             "writing {file_count} files of {}",
             format_size(self.file_size)

@@ -81,9 +81,9 @@ impl Restorer {
         let _permit = self.engine.acquire_transfer_permit(size).await?;
         let node = self.to_snapshot_node(&pair.source);
         let source = node.open_file(size).await?;
-        let (description, client) = (&source.description, parent.get_directories().get_client());
+        let description = &source.description;
         let custom_encoding = find_custom_encoding(&node, description);
-        let encoding = self.engine.choose_encoding(client, path, size, custom_encoding)?;
+        let encoding = self.engine.choose_encoding(parent, path, size, custom_encoding).await?;
         let settings = Edit::new().set_metadata(description.attributes.to_metadata());
         let settings = add_extended_attributes(settings, description.extended_attributes.clone());
         let slot = (*parent, &pair.source.name[..], Precondition::Absent);

@@ -27,6 +27,7 @@ use crate::copy::node::{Description, NodeVersion};
 use crate::copy::open_file::{Data, OpenFile, skip_holes, stream_pieces};
 use crate::copy::upload::find_custom_encoding;
 use crate::exit::{ChangedDestination, find_cause, ignore_deleted};
+use crate::profile::resolve_profile;
 use crate::transfer::Destination;
 
 /// How often a file is compared and copied while its source or its destination changes.
@@ -248,7 +249,7 @@ impl Attempt<'_> {
         ) else {
             return Ok(false);
         };
-        Ok(profile.choose_encoding(parent.get_directories().get_client(), source.size)?
+        Ok(resolve_profile(profile, parent.get_directories().get_client(), Some(source.size))?
             != file.get_encoding())
     }
 
@@ -465,15 +466,12 @@ impl Attempt<'_> {
                 return Ok(());
             }
         };
-        let (client, path) =
-            (directory.get_directories().get_client(), parent.path.join(&pair.name));
+        let path = parent.path.join(&pair.name);
         let custom_encoding = self.find_custom_encoding(description, existing);
-        let encoding = synchronizer.engine.choose_encoding(
-            client,
-            &path,
-            description.size,
-            custom_encoding,
-        )?;
+        let encoding = synchronizer
+            .engine
+            .choose_encoding(directory, &path, description.size, custom_encoding)
+            .await?;
         let tag = self.build_tag(Version(1), compute_fingerprint(description));
         let settings = self.build_properties(description).build_edit(None, tag, false);
         let slot =

@@ -19,7 +19,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use truckee_directory::Directories;
+use truckee_directory::{Directories, Profile};
 
 use self::destination::DestinationDirectory;
 use self::level_cache::LevelCache;
@@ -27,9 +27,10 @@ use self::links::Links;
 use self::report::{Action, Report};
 use super::node::{Children, Description};
 use super::omissions::{Omissions, Property};
-use super::{Ancestors, Engine, Node, Profile, spawn_visit};
+use super::{Ancestors, Engine, Node, spawn_visit};
 use crate::directories::purge_expired_trash;
 use crate::exit::UsageError;
+use crate::profile::build_profile_parser;
 use crate::progress::Progress;
 use crate::target::Target;
 
@@ -49,7 +50,7 @@ pub struct SyncOptions {
     #[arg(long, short)]
     pub verbose: bool,
     /// Gives the copies this encoding instead of their sources' one
-    #[arg(long, value_name = "NAME")]
+    #[arg(long, value_name = "NAME", value_parser = build_profile_parser())]
     pub profile: Option<Profile>,
 }
 

@@ -47,7 +47,9 @@ struct Operator {
 
 fn generate_plan(seed: u64) -> Plan {
     let (mut plan, mut random) = (Plan::generate(seed), Random::from_seed(!seed));
-    plan.grid.rack_count = plan.grid.rack_count.min(12);
+    if plan.encoding.total_shares() <= 12 {
+        plan.grid.rack_count = plan.grid.rack_count.min(12);
+    }
     plan.grid.server_count = 10_usize.next_multiple_of(plan.grid.rack_count) + SPARE_SERVER_COUNT;
     plan.unreliable_count = plan.encoding.tolerated_liars();
     plan.max_think_ms = random.choose_item(&[100, 1000, 3000]);
