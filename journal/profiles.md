@@ -1,4 +1,4 @@
-# Profiles
+# Profiles and `recode`
 
 A finished show cost 3.75 bytes for each byte unless every upload named a wide encoding, and a copy through a mount silently reverted to 3-of-10.
 
@@ -32,6 +32,20 @@ A creation has already read its directory, so the profile costs no request.
 | Replace the file at its close | Its inode number changes, and large files are written twice |
 | Delay the creation until 1 MiB is written | Other machines would not see a created file, and `O_EXCL` needs the entry |
 | **Count it as large** | A small file takes about 100 KiB |
+
+## `recode`
+
+A file's encoding is fixed, so converting it means a copy. One transaction replaces the entry on `Precondition::Version` and redirects the links. Of that and a concurrent save only one succeeds, so no save is lost.
+A file's encoding shows whether it is finished, so resuming needs no record.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Links | Redirecting them afterwards: a kill between the steps leaves a link with stale bytes, and nothing to find it by | In the same transaction. No file records its links, so the command first walks the user's aliases |
+| Retained versions | Leaving them with the old file: the named ones would end with the trash | Each is written in order, as its differences from the previous one |
+| Retaining a copied version | The next version's edit: an append retains nothing, and whole replacements have a lower limit | A separate edit of one byte |
+| The old file | Deleting it, which frees the space at once. An undiscovered link or capability would break without a way back | The trash |
+| A `sync` tag | Copying it: its version number belongs to the old file | It is dropped, so the next `sync` compares the contents |
+| An alias of the file | Rewriting it: a kill between the steps leaves it stale | The file is refused |
 
 ## Fault tests
 

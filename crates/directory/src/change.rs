@@ -16,15 +16,16 @@ impl Directory {
         entry: &NewEntry,
         precondition: Precondition,
     ) -> Result<Entry> {
-        self.store_entry(name, entry, precondition, |_| Ok(())).await
+        self.store_entry(name, entry, precondition, &[], |_| Ok(())).await
     }
 
-    /// Like [`Self::insert_entry`], and applies `other_step` in the same change.
+    /// Like [`Self::insert_entry`], and in the same change points `links` at the file and applies `other_step`.
     pub(crate) async fn store_entry(
         &self,
         name: &[u8],
         entry: &NewEntry,
         precondition: Precondition,
+        links: &[(Self, Entry)],
         other_step: impl Fn(&mut Tree) -> TreeResult<()> + Clone + Send + Sync + 'static,
     ) -> Result<Entry> {
         let mut displacement =
@@ -34,16 +35,29 @@ impl Directory {
         loop {
             let target = displacement.find_target().await?;
             let mut transaction = displacement.plan_transaction(target).await?;
-            let (plan, entry, other_step) =
+            let (plan, new_entry, other_step) =
                 (displacement.clone(), stored.clone(), other_step.clone());
             transaction.add_step(self, move |tree| {
                 // Replacing the owner with a link to the same file would put a linked file in the trash.
-                if tree.get_entry(&plan.name)?.is_some_and(|old| old.file_id == entry.file_id) {
+                if tree.get_entry(&plan.name)?.is_some_and(|old| old.file_id == new_entry.file_id) {
                     return Err(Error::AlreadyExists(plan.name.clone()).into());
                 }
-                plan.replace_entry(tree, &entry)?;
+                plan.replace_entry(tree, &new_entry)?;
                 other_step(tree)
             });
+            for (directory, link) in links {
+                let read_capability =
+                    entry.capability.to_read().filter(|_| !link.has_write_secret());
+                let capability = read_capability.unwrap_or_else(|| entry.capability.clone());
+                let new_link = NewEntry { kind: entry.kind, capability, is_owner: false };
+                let (link, new_link) = (link.clone(), new_link.to_stored(directory.get_sealer()?)?);
+                transaction.add_step(directory, move |tree| {
+                    if tree.get_entry(&link.name)?.as_ref() != Some(&link.stored) {
+                        return Err(Error::EntryChanged(link.name.clone()).into());
+                    }
+                    tree.put_entry(&link.name, &new_link)
+                });
+            }
             if displacement.commit_transaction(transaction).await? {
                 return self.build_found_entry(name, stored);
             }

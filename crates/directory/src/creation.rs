@@ -139,12 +139,19 @@ pub struct Creation {
     kind: FileKind,
     precondition: Precondition,
     parent_names: Option<Vec<Vec<u8>>>,
+    links: Vec<(Directory, Entry)>,
 }
 
 impl Creation {
     /// Makes [`Creation::link_file`] fail unless `names` still lead from the root to the directory.
     pub fn require_parent_path(self, names: &[Vec<u8>]) -> Self {
         Self { parent_names: Some(names.to_vec()), ..self }
+    }
+
+    /// Makes [`Creation::link_file`] also point `links`, each in its directory, at this file. It fails
+    /// with [`Error::EntryChanged`] if one has changed.
+    pub fn redirect_links(self, links: Vec<(Directory, Entry)>) -> Self {
+        Self { links, ..self }
     }
 
     /// Returns the file, whose first version the caller commits.
@@ -187,8 +194,9 @@ impl Creation {
             tree.remove_unclaimed_creation(&name, file_id, &sealer)
         };
         let entry = NewEntry { kind: self.kind, capability, is_owner: true };
-        let entry =
-            directory.store_entry(&self.name, &entry, self.precondition, replace_record).await?;
+        let entry = directory
+            .store_entry(&self.name, &entry, self.precondition, &self.links, replace_record)
+            .await?;
         spare.into_iter().for_each(|spare| directory.keep_spare(spare));
         Ok(entry)
     }
@@ -296,7 +304,14 @@ impl Directory {
         if kind == FileKind::File && self.is_scratch().await? {
             pending.file.exclude_from_snapshots();
         }
-        Ok(Creation { pending, name: name.to_vec(), kind, precondition, parent_names: None })
+        Ok(Creation {
+            pending,
+            name: name.to_vec(),
+            kind,
+            precondition,
+            parent_names: None,
+            links: Vec::new(),
+        })
     }
 
     /// Creates a file, or a symbolic link whose target is `data`, unless `name` exists. It takes

@@ -62,8 +62,8 @@ mod tree_purge;
 mod version_summary;
 
 pub use attributes::{
-    Attributes, FileKind, READ_ONLY_REASON, check_modifiable, is_read_only_mode, mark_modified,
-    mark_rewritten, touch_metadata,
+    Attributes, FileKind, READ_ONLY_REASON, check_modifiable, copy_metadata, is_read_only_mode,
+    mark_modified, mark_rewritten, touch_metadata,
 };
 pub use creation::Creation;
 pub use directories::{Directories, DirectoryOptions, FileHold};

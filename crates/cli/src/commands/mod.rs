@@ -30,6 +30,7 @@ mod nbd;
 mod prefetch;
 mod put;
 mod read;
+mod recode;
 mod recover;
 mod resolve;
 mod rm;
@@ -92,6 +93,7 @@ register_commands! {
     Ln => ln,
     Cp => cp,
     Sync => sync,
+    Recode => recode,
     Du => du,
     Trash => trash,
     Mount => mount,

@@ -1,6 +1,6 @@
 //! The engine of `cp` and `sync`: walks, reads and writes trees on local disks and grids.
 //!
-//! [`Copier`], [`restore`] and [`sync`] decide what to write. The other modules serve both.
+//! [`Copier`], [`recode`], [`restore`] and [`sync`] decide what to write. The other modules serve all of them.
 
 mod copier;
 mod differences;
@@ -9,6 +9,7 @@ mod extended_attributes;
 mod node;
 mod omissions;
 mod open_file;
+pub mod recode;
 pub mod restore;
 pub mod sync;
 mod upload;

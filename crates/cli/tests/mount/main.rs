@@ -31,6 +31,7 @@ mod page_copies;
 mod paths;
 mod profiles;
 mod programs;
+mod recodes;
 mod recovery;
 mod releases;
 mod renames;

@@ -55,11 +55,11 @@ struct Restorer {
     steps: AppliedSteps,
 }
 
-fn is_owned_directory(entry: &Entry) -> bool {
+pub(super) fn is_owned_directory(entry: &Entry) -> bool {
     entry.kind == FileKind::Directory && !entry.is_link()
 }
 
-async fn list_entries(directory: &Directory) -> Result<BTreeMap<Vec<u8>, Entry>> {
+pub(super) async fn list_entries(directory: &Directory) -> Result<BTreeMap<Vec<u8>, Entry>> {
     let entries = directory.stream_entries().map_ok(|entry| (entry.name.clone(), entry));
     Ok(entries.try_collect().await?)
 }

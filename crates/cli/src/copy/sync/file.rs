@@ -99,7 +99,7 @@ fn check_source(node: &Node, source: &OpenFile) -> Result<(), Error> {
 
 /// Returns whether `error` means that either file changed during the attempt. A write that a killed
 /// sync left half finished has the same effect.
-fn is_race(error: &anyhow::Error) -> bool {
+pub fn is_race(error: &anyhow::Error) -> bool {
     use truckee_directory::Error::{AlreadyExists, Client, EntryChanged};
     let is_client_race = |error: &Error| match error {
         Error::Source(cause) => cause.kind() == io::ErrorKind::ResourceBusy,

@@ -22,6 +22,7 @@ use anyhow::{Result, ensure};
 use truckee_directory::{Directories, Profile};
 
 use self::destination::DestinationDirectory;
+pub(super) use self::file::is_race;
 use self::level_cache::LevelCache;
 use self::links::Links;
 use self::report::{Action, Report};

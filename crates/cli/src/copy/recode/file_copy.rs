@@ -1,0 +1,156 @@
+//! Replaces one file by a copy with its attributes, holes and retained versions.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use truckee_client::{
+    Edit, Encoding, Error, File, RetainedVersion, Retention, TreeLevel, VersionView,
+};
+use truckee_directory::{Directory, Entry, Precondition, copy_metadata};
+
+use super::Recoder;
+use crate::copy::differences::list_differences;
+use crate::copy::node::{Description, NodeVersion};
+use crate::copy::open_file::{Data, OpenFile};
+use crate::copy::sync::is_race;
+use crate::copy::{Node, spawn_visit};
+use crate::exit::find_cause;
+use crate::profile::resolve_profile;
+
+/// How often a file is copied while other clients change it.
+const MAX_ATTEMPT_COUNT: usize = 3;
+
+fn get_grid_version(description: &Description) -> (&File, &VersionView) {
+    let NodeVersion::Grid(file, view) = &description.version else {
+        unreachable!("the file is on a grid");
+    };
+    (file, view)
+}
+
+/// Returns whether `error` means that another client saved the file or freed one of its versions.
+fn is_retryable(error: &anyhow::Error) -> bool {
+    is_race(error) || matches!(find_cause(error), Some(Error::VersionNotRetained { .. }))
+}
+
+impl Recoder {
+    /// Recodes the file that `entry` of `parent` owns. Returns `false` if it already has the encoding.
+    pub(super) async fn replace_file(
+        self: &Arc<Self>,
+        parent: &Directory,
+        entry: &Entry,
+    ) -> Result<bool> {
+        let (recoder, parent, entry) = (self.clone(), parent.clone(), entry.clone());
+        let replace_with_retries = async move {
+            for _ in 1..MAX_ATTEMPT_COUNT {
+                match recoder.attempt_replacement(&parent, &entry).await {
+                    Err(error) if is_retryable(&error) => {}
+                    result => return result,
+                }
+            }
+            recoder.attempt_replacement(&parent, &entry).await
+        };
+        spawn_visit(Box::pin(replace_with_retries)).await
+    }
+
+    async fn attempt_replacement(&self, parent: &Directory, entry: &Entry) -> Result<bool> {
+        let file = parent.open_file(entry).await?;
+        let size = file.get_status().await?.size;
+        let encoding =
+            resolve_profile(self.profile, parent.get_directories().get_client(), Some(size))?;
+        if file.get_encoding() == encoding {
+            return Ok(false);
+        }
+        let _permit = self.engine.acquire_transfer_permit(size).await?;
+        // The replacement checks this too, but only after the whole file is copied.
+        parent.check_exclusive_lease(entry).await?;
+        let latest = Node::from_entry(parent, entry.clone()).open_file(size).await?;
+        Box::pin(self.replace_version((parent, entry), &latest, encoding)).await?;
+        Ok(true)
+    }
+
+    /// Copies `latest` and the earlier versions, and replaces `entry` unless its file has a later one.
+    async fn replace_version(
+        &self,
+        (parent, entry): (&Directory, &Entry),
+        latest: &OpenFile,
+        encoding: Encoding,
+    ) -> Result<()> {
+        let links = self.references.list_links(entry.file_id)?;
+        let (file, view) = get_grid_version(&latest.description);
+        let (mut versions, version) = (file.list_versions().await?, view.get_status().version);
+        versions.retain(|retained| retained.version < version);
+        let precondition = Precondition::Version(entry.file_id, version);
+        let creation = parent
+            .begin_creation_with_encoding(&entry.name, entry.kind, precondition, encoding)
+            .await?;
+        creation.get_file().set_scratch(file.is_scratch());
+        if let Err(error) = self.write_history(creation.get_file(), latest, &versions).await {
+            creation.discard_file().await;
+            return Err(error);
+        }
+        self.steps.record_step();
+        creation.redirect_links(links).link_file().await?;
+        Ok(())
+    }
+
+    /// Commits the retained `versions` to `copy`, oldest first, and then `latest`.
+    async fn write_history(
+        &self,
+        copy: &File,
+        latest: &OpenFile,
+        versions: &[RetainedVersion],
+    ) -> Result<()> {
+        let (file, mut previous) = (get_grid_version(&latest.description).0, None);
+        for RetainedVersion { version, name, .. } in versions.iter().rev() {
+            let reader = file.open_version(*version).await?;
+            let description = Description::from_view(file.clone(), reader.to_view()).await?;
+            let first_byte = reader.read(0, 1).await?;
+            let source = OpenFile { description, data: Data::Pinned(reader.into()) };
+            let level = match self.write_version(copy, &source, previous).await? {
+                Some(level) => level,
+                None => get_grid_version(&source.description).1.fetch_tree_level(None).await?,
+            };
+            // A separate edit retains the version even if the next one only appends, and does not count
+            // toward the limit on whole replacements.
+            let retaining_edit = Edit::new().write(0, first_byte).retain_parent(Retention::Always);
+            match name {
+                Some(name) => _ = copy.keep_version(name).await?,
+                None => _ = copy.commit(retaining_edit).await?,
+            }
+            previous = Some((source, level));
+        }
+        self.write_version(copy, latest, previous).await.map(drop)
+    }
+
+    /// Commits `source` to `copy`. If that equals `previous`, it writes only the differences, and returns
+    /// the hashes of `source`.
+    async fn write_version(
+        &self,
+        copy: &File,
+        source: &OpenFile,
+        previous: Option<(OpenFile, TreeLevel)>,
+    ) -> Result<Option<TreeLevel>> {
+        let (view, size) = (get_grid_version(&source.description).1, source.description.size);
+        let mut settings = Edit::new().set_metadata(copy_metadata(&view.get_status().metadata));
+        let attributes = source.description.extended_attributes.clone();
+        let previous_attributes = previous.as_ref().map(|it| &it.0.description.extended_attributes);
+        if previous_attributes.map_or(!attributes.is_empty(), |previous| *previous != attributes) {
+            settings = settings.update_extended_attributes(move |stored| {
+                stored.clone_from(&attributes);
+                Ok(())
+            });
+        }
+        let (mut ranges, mut base, mut level) = (Vec::from_iter(Some(0..size)), None, None);
+        if let Some((previous, previous_level)) = &previous {
+            let level = level.insert(view.fetch_tree_level(Some(previous_level)).await?);
+            let candidates = level.list_changed_ranges(previous_level, size);
+            ranges = list_differences(source, previous, &candidates, true, |_| {}).await?;
+            base = Some(copy.fetch_latest_view().await?);
+        }
+        copy.commit(
+            self.engine.stage_ranges((copy, base.as_ref()), source, &ranges, settings).await?,
+        )
+        .await?;
+        Ok(level)
+    }
+}

@@ -1,0 +1,205 @@
+//! `truckee recode`, beside programs that use the tree.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+
+use serde_json::Value;
+
+use crate::common::Outcome;
+use crate::profiles::{ARCHIVE_ENCODING, DEFAULT_ENCODING, Fixture};
+
+const RECODE_TREE: &str = "recode -r main:show --profile archive";
+const DESCRIBE_TREE: &str = "find show -printf '%p %y %m %l\\n' | sort
+    find show -type f -printf '%p %s %T@\\n' -exec cksum {} + | sort";
+
+fn list_recoded_paths(outcome: Outcome) -> String {
+    let mut paths = Vec::from_iter(outcome.expect_text().lines().map(String::from));
+    paths.sort();
+    paths.join(" ")
+}
+
+/// Returns the name and the hash of each retained version of `target`, newest first.
+fn read_versions(fixture: &Fixture, target: &str) -> Vec<(Value, blake3::Hash)> {
+    let listing: Value = fixture.run_line(&format!("version list {target} --json")).expect_json();
+    let read_version = |version: &Value| {
+        let line = format!("get {target} - --at-version {}", version["version"]);
+        (version["name"].clone(), blake3::hash(&fixture.run_line(&line).expect_bytes()))
+    };
+    listing["versions"].as_array().unwrap().iter().map(read_version).collect()
+}
+
+#[test]
+fn tree_keeps_its_contents_attributes_and_versions_also_without_two_racks() {
+    let fixture = Fixture::start();
+    fixture.run_lines(&[
+        "mkdir -p main:show/a",
+        "mkdir --scratch main:show/tmp",
+        "put large main:show/tmp/cache",
+        "create main:show/sparse --size 64MiB",
+        "create main:show/a/scene",
+        "version keep main:show/a/scene --name empty",
+        "put small main:show/a/scene",
+        "put large main:show/a/scene",
+        "version keep main:show/a/scene --name approved",
+    ]);
+    fixture.run_script(
+        "cd show; seq 400000 > a/scene; seq 300000 > a/scene; echo end >> a/scene; echo note > note
+        ln -s note symlink; chmod 440 a/scene; echo end >> sparse",
+    );
+    xattr::set(fixture.mount.get_path("show/sparse"), "user.note", b"value").unwrap();
+    fixture.run_line("snapshot create before").expect_text();
+    let (tree, versions) =
+        (fixture.run_script(DESCRIBE_TREE), read_versions(&fixture, "main:show/a/scene"));
+    assert!(versions.len() >= 4, "{versions:?}");
+    fixture.grid.kill_servers(&fixture.grid.list_share_servers("main:show/a/scene")[..2]);
+    let large_paths = "main:show/a/scene main:show/sparse main:show/tmp/cache";
+    for (profile, encoding) in [("archive", ARCHIVE_ENCODING), ("default", DEFAULT_ENCODING)] {
+        let line = format!("recode -r main:show --profile {profile}");
+        assert_eq!(list_recoded_paths(fixture.run_line(&line)), large_paths);
+        fixture.run_line(&line).expect_failure(0, "recoded files: 0, copied: 0 B");
+        assert_eq!(fixture.run_script(DESCRIBE_TREE), tree);
+        assert_eq!(read_versions(&fixture, "main:show/a/scene"), versions);
+        let value = xattr::get(fixture.mount.get_path("show/sparse"), "user.note").unwrap();
+        assert_eq!(value.unwrap(), b"value");
+        assert!(fixture.run_line("ls -l main:show/tmp").expect_text().contains("(scratch)"));
+        let usage = fixture.run_line("du main:show").expect_text();
+        let stored_mib: f64 =
+            usage.lines().nth(1).unwrap().split_whitespace().nth(2).unwrap().parse().unwrap();
+        assert!(stored_mib < 20.0, "the holes are stored: {usage}");
+        fixture.run_line("put large main:show/a/new").expect_text();
+        fixture.assert_encodings("show/a/scene show/sparse show/tmp/cache show/a/new", encoding);
+        fixture.assert_encodings("show/note show/symlink", DEFAULT_ENCODING);
+        fixture.run_line("rm main:show/a/new").expect_text();
+    }
+    fixture.run_script("cmp show/a/scene .snapshots/before/show/a/scene");
+}
+
+#[test]
+fn links_follow_the_copy_and_old_capabilities_write_nothing() {
+    let fixture = Fixture::start();
+    fixture.run_lines(&[
+        "mkdir main:show",
+        "put large main:show/f",
+        "alias create other",
+        "ln main:show/f main:show/link",
+        "ln main:show/f main:link",
+        "ln --read-only main:show/f other:link",
+    ]);
+    fixture.run_line("alias add old main:show/f").expect_text();
+    let old = fixture.run_line("alias remove old").expect_text();
+    fixture.run_lines(&["recode main:show/f --profile archive", "put small main:link"]);
+    for target in ["main:show/f", "main:show/link", "other:link"] {
+        fixture.grid.assert_contents(target, b"small");
+    }
+    fixture.run_line("put small other:link").expect_failure(1, "write capability");
+    fixture.run_line(&format!("put small {old}")).expect_failure(3, "replaced");
+    fixture.grid.assert_contents(&old, &fixture.data);
+}
+
+#[test]
+fn file_that_cannot_be_replaced_is_named_and_the_others_are_recoded() {
+    let fixture = Fixture::start();
+    fixture.run_line("mkdir main:show").expect_text();
+    for name in ["aliased", "linked", "open", "plain"] {
+        fixture.run_line(&format!("put large main:show/{name}")).expect_text();
+    }
+    let root = fixture.run_line("mkdir").expect_text();
+    let read_root = fixture.run_line(&format!("cap {root} --read")).expect_text();
+    fixture.run_lines(&[
+        "alias add file main:show/aliased",
+        &format!("ln main:show/linked {root}/link"),
+        &format!("alias add foreign {read_root}"),
+    ]);
+    let mut file = fs::File::create(fixture.mount.get_path("show/open")).unwrap();
+    file.write_all(&fixture.data[1..]).unwrap();
+    let errors = fixture.run_line(RECODE_TREE).expect_failure(1, "failed entries: 3");
+    for message in ["alias 'file'", "link 'foreign:link'", "recode 'main:show/open'"] {
+        assert!(errors.contains(message), "{errors}");
+    }
+    fixture.assert_encodings("show/plain", ARCHIVE_ENCODING);
+    file.sync_all().unwrap();
+    drop(file);
+    fixture.run_lines(&["alias remove file", &format!("alias add writable {root}")]);
+    fixture.grid.run_until(&Vec::from_iter(RECODE_TREE.split(' ')), 0, "").expect_text();
+    fixture.assert_encodings("show/aliased show/linked show/open", ARCHIVE_ENCODING);
+    fixture.grid.assert_contents("main:show/open", &fixture.data[1..]);
+    for (arguments, exit_code, message) in [
+        ("main:show", 2, "use -r"),
+        ("large", 2, "local"),
+        ("writable:link", 1, "is a link"),
+        ("main:missing", 1, "missing"),
+        ("-r foreign:", 1, "write capability"),
+        ("-r main:show --search main:missing", 1, "missing"),
+    ] {
+        fixture
+            .run_line(&format!("recode {arguments} --profile archive"))
+            .expect_failure(exit_code, message);
+    }
+}
+
+#[test]
+fn killed_recode_resumes() {
+    let fixture = Fixture::start();
+    fixture
+        .run_script("mkdir show; for index in $(seq 8); do seq $index 300000 > show/$index; done");
+    let tree = fixture.run_script(DESCRIBE_TREE);
+    let arguments = Vec::from_iter(RECODE_TREE.split(' '));
+    for _ in 0..3 {
+        let mut process = fixture.grid.build_command(&arguments).spawn().unwrap();
+        BufReader::new(process.stdout.take().unwrap()).lines().next();
+        process.kill().and_then(|()| process.wait()).unwrap();
+        assert_eq!(fixture.run_script(DESCRIBE_TREE), tree);
+    }
+    assert!(fixture.run_line(RECODE_TREE).expect_text().lines().count() <= 5);
+    (1..=8).for_each(|index| fixture.assert_encodings(&format!("show/{index}"), ARCHIVE_ENCODING));
+    assert_eq!(fixture.run_script(DESCRIBE_TREE), tree);
+}
+
+#[test]
+fn concurrent_write_is_carried_over_or_refused() {
+    let fixture = Fixture::start();
+    fixture.run_lines(&[
+        "mkdir main:show",
+        "create main:show/f --size 2MiB",
+        "ln main:show/f main:link",
+    ]);
+    let (mut write_count, mut acknowledged_offsets) = (0, Vec::new());
+    std::thread::scope(|scope| {
+        let recoder = scope.spawn(|| {
+            let (mut recode_count, profiles) = (0, ["archive", "default"]);
+            while recode_count < 8 {
+                let line = format!("recode -r main:show --profile {}", profiles[recode_count % 2]);
+                let outcome = fixture.run_line(&line);
+                assert!(matches!(outcome.exit_code, Some(0 | 1)), "{outcome:?}");
+                recode_count += usize::from(outcome.exit_code == Some(0));
+            }
+        });
+        while !recoder.is_finished() {
+            let (offset, path) = (write_count, ["show/f", "link"][write_count / 2 % 2]);
+            let is_acknowledged = if write_count % 2 == 0 {
+                let arguments = ["write", &format!("main:{path}"), "--offset", &offset.to_string()];
+                fixture.grid.run_with_input(&arguments, b"x").exit_code == Some(0)
+            } else {
+                let file = fs::File::options().write(true).open(fixture.mount.get_path(path));
+                let write_byte = |file: fs::File| {
+                    std::os::unix::fs::FileExt::write_all_at(&file, b"x", offset as u64)?;
+                    file.sync_all()
+                };
+                file.and_then(write_byte).is_ok()
+            };
+            acknowledged_offsets.extend(is_acknowledged.then_some(offset));
+            write_count += 1;
+            // The intervals grow, so that a copy finally completes between two writes.
+            std::thread::sleep(std::time::Duration::from_millis(
+                write_count as u64 % 8 * write_count as u64,
+            ));
+        }
+    });
+    assert!(!acknowledged_offsets.is_empty());
+    for target in ["main:show/f", "main:link"] {
+        let contents = fixture.run_line(&format!("get {target} -")).expect_bytes();
+        for offset in &acknowledged_offsets {
+            assert_eq!(contents[*offset], b'x', "{target}, offset {offset}");
+        }
+    }
+}
