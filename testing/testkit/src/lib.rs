@@ -34,7 +34,7 @@ pub use random::Random;
 pub use runtime::run_simulation;
 pub use simulation::{
     Coverage, Event, FIRST_ARCHIVE_SEED, FIRST_COMPARISON_SEED, FIRST_REMOVAL_RESERVE_SEED,
-    FIRST_RETENTION_SEED, FIRST_SNAPSHOT_SEED, Report, SeedFailure, Summary,
+    FIRST_RETENTION_SEED, FIRST_SCRATCH_SEED, FIRST_SNAPSHOT_SEED, Report, SeedFailure, Summary,
     run_managed_old_disk_seed, run_managed_seed, run_old_disk_seed, run_seed, run_seeds,
     run_seeds_with, run_unbounded_old_disk_seed,
 };

@@ -42,6 +42,8 @@ pub enum Event {
     SnapshotCreated,
     /// A read returned a file as a snapshot shows it.
     SnapshotRead,
+    /// A read of a scratch file in a snapshot found no version.
+    ScratchFileOmitted,
     /// The deletion of a snapshot was acknowledged.
     SnapshotDeleted,
     /// A client was killed during its operations.
@@ -111,6 +113,11 @@ impl Event {
     /// Returns whether only the seeds from [`super::FIRST_SNAPSHOT_SEED`] on reach the event.
     pub fn needs_snapshots(self) -> bool {
         matches!(self, Self::SnapshotCreated | Self::SnapshotRead | Self::SnapshotDeleted)
+    }
+
+    /// Returns whether only the seeds from [`super::FIRST_SCRATCH_SEED`] on reach the event.
+    pub fn needs_scratch_file(self) -> bool {
+        self == Self::ScratchFileOmitted
     }
 
     /// Returns whether only the simulation with unbounded old disks reaches the event.

@@ -28,7 +28,7 @@ use futures::future::try_join_all;
 pub use managed::{run_managed_old_disk_seed, run_managed_seed};
 pub use plan::{
     FIRST_ARCHIVE_SEED, FIRST_COMPARISON_SEED, FIRST_REMOVAL_RESERVE_SEED, FIRST_RETENTION_SEED,
-    FIRST_SNAPSHOT_SEED,
+    FIRST_SCRATCH_SEED, FIRST_SNAPSHOT_SEED,
 };
 use plan::{Plan, Profile};
 pub use runner::{SeedFailure, Summary, run_seeds, run_seeds_with};

@@ -54,6 +54,8 @@ pub(super) struct Plan {
     pub(super) retains_versions: bool,
     /// Whether it creates, reads and deletes snapshots of the grid.
     pub(super) uses_snapshots: bool,
+    /// The file that is excluded from snapshots.
+    pub(super) scratch_file_index: Option<usize>,
     pub(super) faults: Vec<Fault>,
     /// The percentage of operations whose start triggers a fault.
     pub(super) fault_percent: u64,
@@ -72,6 +74,8 @@ pub const FIRST_RETENTION_SEED: u64 = 2_000_000_000;
 pub const FIRST_COMPARISON_SEED: u64 = 2_500_000_000;
 /// The workloads of lower seeds create no snapshot.
 pub const FIRST_SNAPSHOT_SEED: u64 = 3_000_000_000;
+/// From this seed to [`FIRST_ARCHIVE_SEED`], one of two files is a scratch file.
+pub const FIRST_SCRATCH_SEED: u64 = 3_500_000_000;
 /// The files of this and higher seeds have the encoding of the archive profile.
 pub const FIRST_ARCHIVE_SEED: u64 = 4_000_000_000;
 
@@ -171,11 +175,16 @@ impl Plan {
         if random.generate_bool(40) {
             faults.push(Fault::KillAtAcknowledgement);
         }
+        let has_scratch_file = (FIRST_SCRATCH_SEED..FIRST_ARCHIVE_SEED).contains(&seed);
         Self {
             profile,
             grid,
             encoding,
-            file_count: random.choose_item(&[1, 1, 1, 1, 1, 2]),
+            file_count: random.choose_item(if has_scratch_file {
+                &[2]
+            } else {
+                &[1, 1, 1, 1, 1, 2]
+            }),
             hot_bytes: random.choose_item(&[8 << 10, 40 << 10, 40 << 10, 600 << 10]),
             client_count: random.generate_in(1..=4) as usize,
             operation_count: 6 + random.generate_skewed(64),
@@ -186,6 +195,7 @@ impl Plan {
             uses_leases: random.generate_bool(15),
             retains_versions: seed >= FIRST_RETENTION_SEED,
             uses_snapshots: seed >= FIRST_SNAPSHOT_SEED,
+            scratch_file_index: has_scratch_file.then_some(seed as usize % 2),
             faults,
             fault_percent,
             max_fault_ms: random.choose_item(&[50, 2000, 20_000, 20_000]),

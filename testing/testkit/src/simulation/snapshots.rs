@@ -128,14 +128,22 @@ impl RecordedFile<'_> {
             let client = self.get_client().open_snapshot(&index.to_string()).await?;
             client.open_file(self.file.get_capability()).await?.read(0, length).await
         };
+        let is_scratch = world.plan.scratch_file_index == Some(self.index);
         let version = match read.await {
+            Ok(read) if is_scratch => {
+                bail!("snapshot {index} shows version {} of the scratch file", read.version)
+            }
+            Err(Error::NotInSnapshot { .. }) if is_scratch => {
+                world.count_event(Event::ScratchFileOmitted);
+                return Ok(Ok(()));
+            }
             _ if world.state.lock().grid_snapshots[index].may_be_deleted => return Ok(Ok(())),
             Ok(read) => {
                 let version = read.version;
                 self.record_read(0, length, Some(version), async { Ok(read) }).await??;
                 version.0
             }
-            Err(Error::Deleted) => DELETED_VERSION,
+            Err(Error::Deleted) if !is_scratch => DELETED_VERSION,
             Err(error) if world.get_level() == Level::Integrity => return Ok(Err(error)),
             result @ Err(Error::Unavailable(_)) => {
                 world.check_availability(&result)?;
@@ -158,8 +166,15 @@ impl RecordedFile<'_> {
         }
     }
 
-    /// Reads the file in every snapshot that must exist.
+    /// Checks that no write has changed whether the file is a scratch file, and reads it in every
+    /// snapshot that must exist.
     pub(super) async fn check_snapshots(&self) -> Result<()> {
+        let is_scratch = self.get_world().plan.scratch_file_index == Some(self.index);
+        ensure!(
+            self.file.is_scratch() == is_scratch,
+            "file {}: expected is_scratch = {is_scratch} in its latest root",
+            self.index
+        );
         for index in self.get_world().list_grid_snapshots() {
             let result = self.read_snapshot(index).await?;
             result.with_context(|| format!("reading snapshot {index} after the faults"))?;

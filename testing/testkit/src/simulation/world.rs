@@ -12,7 +12,7 @@ use tokio::task::AbortHandle;
 use tokio::time::Instant;
 use truckee_checker::{Level, ReadOutcome, Recorder, Step, WriteHandle, WriteOutcome};
 use truckee_client::{
-    Capability, ClientOptions, Error, File, PendingWrite, VersionView, WriteReceipt,
+    Capability, ClientOptions, Edit, Error, File, PendingWrite, VersionView, WriteReceipt,
 };
 use truckee_format::{FileId, PublicKey};
 use truckee_protocol::{Quorums, Refusal};
@@ -149,7 +149,9 @@ impl World {
             let size = random.choose_item(&[0, plan.hot_bytes, 60 << 30]);
             let handle = recorder.begin_write(0, file_index, 0, vec![Step::SetSize { size }], None);
             let start_time = Instant::now();
-            let file = creator.create_file(plan.encoding, size).await?;
+            let file = creator.allocate_file(plan.encoding).await?;
+            file.set_scratch(plan.scratch_file_index == Some(file_index as usize));
+            file.commit(Edit::new().set_size(size)).await?;
             recorder.finish_write(handle, 0, WriteOutcome::Acknowledged { version: 1, size });
             files.push(SimulatedFile::new(&grid, &observer, &file, start_time));
         }
