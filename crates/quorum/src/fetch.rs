@@ -38,6 +38,8 @@ pub struct TreeSource {
     pub writer_key: Option<Arc<SigningKey>>,
     /// The lane for ranges.
     pub lane: Lane,
+    /// Whether long ranges rotate over all shares on the bulk lane too, as they do on the others.
+    pub is_striped: bool,
     /// How long one fetch may take, besides its waits for the link.
     pub timeout: Duration,
 }
@@ -52,6 +54,7 @@ impl TreeSource {
             excluded: ShareSet::default(),
             writer_key: None,
             lane,
+            is_striped: false,
             timeout,
         }
     }
@@ -181,7 +184,7 @@ impl RemoteFile {
                 &placement,
                 placement.get_all_shares().difference(source.excluded.union(usable)),
                 // A transfer keeps its shares, so that their servers read sequentially.
-                fetch.find_range().filter(|_| lane != Lane::Bulk),
+                fetch.find_range().filter(|_| lane != Lane::Bulk || source.is_striped),
             );
             let hedge_delay = ranking.get_hedge_delay()
                 + if lane == Lane::Bulk { BULK_HEDGE_DELAY } else { Duration::ZERO };

@@ -24,11 +24,19 @@ struct Entry {
 }
 
 #[derive(Default)]
-pub(crate) struct Backlog(BTreeMap<Version, Entry>);
+pub(crate) struct Backlog {
+    entries: BTreeMap<Version, Entry>,
+    is_suspended: bool,
+}
 
 impl Backlog {
+    /// Returns a backlog that keeps nothing, and so leaves the budget to other shares.
+    pub(crate) fn create_suspended() -> Self {
+        Self { is_suspended: true, ..Self::default() }
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.entries.is_empty()
     }
 
     /// Keeps `proposal`, dropping older ones if `budget` requires it.
@@ -38,30 +46,34 @@ impl Backlog {
         payload: Payload,
         budget: &Arc<Semaphore>,
     ) {
+        if self.is_suspended {
+            return;
+        }
         let record_bytes: usize =
             payload.runs.iter().map(|run| run.records.len() + size_of_val(run)).sum();
         let byte_count =
             ENTRY_OVERHEAD_BYTES + record_bytes + proposal.body.changes.len() * size_of::<Change>();
-        if self.0.len() >= MAX_ENTRY_COUNT {
-            self.0.pop_first();
+        if self.entries.len() >= MAX_ENTRY_COUNT {
+            self.entries.pop_first();
         }
         let memory = loop {
             match budget.clone().try_acquire_many_owned(byte_count as u32) {
                 Ok(memory) => break memory,
-                Err(_) if self.0.pop_first().is_some() => {}
+                Err(_) if self.entries.pop_first().is_some() => {}
                 Err(_) => return,
             }
         };
-        let root = self.0.remove(&proposal.body.version).and_then(|entry| entry.root);
-        self.0.insert(proposal.body.version, Entry { proposal, payload, root, _memory: memory });
+        let root = self.entries.remove(&proposal.body.version).and_then(|entry| entry.root);
+        self.entries
+            .insert(proposal.body.version, Entry { proposal, payload, root, _memory: memory });
     }
 
     pub(crate) fn find_proposal(&self, version: Version) -> Option<&Arc<SignedProposal>> {
-        self.0.get(&version).map(|entry| &entry.proposal)
+        self.entries.get(&version).map(|entry| &entry.proposal)
     }
 
     pub(crate) fn add_root(&mut self, root: &Arc<SignedRoot>) {
-        if let Some(entry) = self.0.get_mut(&root.version) {
+        if let Some(entry) = self.entries.get_mut(&root.version) {
             entry.root = Some(root.clone());
         }
     }
@@ -71,9 +83,9 @@ impl Backlog {
         &mut self,
         applied: Version,
     ) -> Option<(Arc<SignedProposal>, Payload, Arc<SignedRoot>)> {
-        self.0 = self.0.split_off(&applied.get_next());
+        self.entries = self.entries.split_off(&applied.get_next());
         let first = self
-            .0
+            .entries
             .first_entry()
             .filter(|entry| *entry.key() == applied.get_next() && entry.get().root.is_some())?;
         let Entry { proposal, payload, root, .. } = first.remove();

@@ -64,7 +64,73 @@ fn catch_up_yields_to_clients_unless_its_file_has_no_spare_voter() {
         .map(|(is_busy, down_count)| measure_catch_up_rate(is_busy, down_count));
     println!("MiB/s: idle {idle_rate:.1}, busy {busy_rate:.1}, urgent {urgent_rate:.1}");
     assert!((30.0..40.0).contains(&busy_rate), "{busy_rate}");
-    assert!(idle_rate.min(urgent_rate) > 2.0 * busy_rate, "{idle_rate}, {urgent_rate}");
+    assert!(idle_rate.min(urgent_rate) > 3.0 * busy_rate, "{idle_rate}, {urgent_rate}");
+}
+
+#[test]
+fn move_that_delays_edits_runs_at_the_minimum_rate() {
+    run_simulation(async {
+        let mut options = build_grid_options(11, 11, 0);
+        options.server.store.log_bytes = 64 << 20;
+        let grid = SimulatedGrid::start(options);
+        set_server_states(&grid, &[0], ServerState::Draining).await;
+        let _moved = ModeledFile::create(&grid, FILE_BYTES * 4 / 3).await;
+        set_server_states(&grid, &[0], ServerState::Active).await;
+        set_server_states(&grid, &[1], ServerState::Draining).await;
+        let files = ModeledFile::create_many(&grid, 16, 4 * KIB).await;
+        let edit_files = join_all(files.iter().map(async |modeled| {
+            loop {
+                let edit = modeled.file.write(0, vec![2; 4 * KIB as usize]);
+                tokio::join!(edit, sleep(Duration::from_millis(50))).0.unwrap();
+            }
+        }));
+        let wait_for_bytes = async |byte_count: u64| {
+            while grid.get_server_pool(0).unwrap().get_traffic().bytes_received < byte_count {
+                sleep(Duration::from_millis(5)).await;
+            }
+            Instant::now()
+        };
+        let measure_rate = async {
+            sleep(Duration::from_secs(1)).await;
+            let _manager = SimulatedManager::start_with_options(&grid, build_manager_options());
+            wait_for_bytes(FILE_BYTES / 16).await;
+            grid.get_disk(0).set_max_delay(Duration::from_millis(8));
+            let start_time = wait_for_bytes(FILE_BYTES * 3 / 4).await;
+            let duration = wait_for_bytes(FILE_BYTES * 5 / 4).await - start_time;
+            (FILE_BYTES >> 20) as f64 * 0.5 / 3.0 / duration.as_secs_f64()
+        };
+        tokio::select! {
+            biased;
+            _ = edit_files => unreachable!("the edits never end"),
+            rate = measure_rate => assert!((6.0..8.0).contains(&rate), "{rate} MiB/s"),
+        }
+    });
+}
+
+#[test]
+fn queued_catch_ups_skip_the_versions_that_were_replaced_meanwhile() {
+    const FILE_BYTES: u64 = 12 << 20;
+    run_simulation(async {
+        let mut options = build_grid_options(10, 10, 0);
+        options.server.store.log_bytes = 32 << 20;
+        let grid = SimulatedGrid::start(options);
+        let files = ModeledFile::create_many(&grid, 8, 4 * KIB).await;
+        sleep(Duration::from_secs(1)).await;
+        grid.kill_server(0);
+        for modeled in &files {
+            modeled.file.write(0, vec![1; FILE_BYTES as usize]).await.unwrap();
+        }
+        grid.get_network().set_link_rate(grid.get_node(0), Some(50_000_000));
+        grid.start_server(0);
+        let count_received_bytes = || grid.get_server_pool(0).unwrap().get_traffic().bytes_received;
+        wait_until("the first copies run", async || count_received_bytes() > FILE_BYTES).await;
+        for modeled in &files {
+            modeled.file.set_size(0).await.unwrap();
+        }
+        wait_until_healthy(&grid).await;
+        let copy_count = count_received_bytes() / FILE_BYTES;
+        assert!(copy_count <= 4, "{copy_count} files were copied, and only three had begun");
+    });
 }
 
 #[test]

@@ -14,9 +14,10 @@ use truckee_store::StoreError;
 use truckee_transport::Lane;
 
 use super::difference::Difference;
-use super::schedule::TINY_FILE_BYTES;
+use super::schedule::{CopySchedule, TINY_FILE_BYTES};
 use super::sink::{CopyPurpose, Sink};
 use super::{FETCH_TIMEOUT, Repair, RepairError, RepairResult, SpaceShortage};
+use crate::backlog::Backlog;
 
 const MAX_PIN_ATTEMPT_COUNT: usize = 8;
 /// The pause after a copy that did not fit because the peers did not confirm an expiry.
@@ -28,7 +29,15 @@ impl Repair<'_> {
     pub(super) async fn catch_up(&self) -> RepairResult {
         let start_version = self.get_applied_version();
         self.hosted.lock(self.server).state.space_refusals.is_retry_requested = false;
-        let result = self.copy_latest_version().await;
+        let result = loop {
+            match self.copy_latest_version().await {
+                // Returning would release the permit, unless the share's next step is a catch-up too.
+                Err(RepairError::NoLargeCopyPermit) => {
+                    Box::pin(self.wait_for_large_copy_permit()).await
+                }
+                result => break result,
+            }
+        };
         let is_full = matches!(result, Err(RepairError::Store(StoreError::DiskFull)));
         let free_bytes = is_full.then(|| self.server.get_status().free_bytes);
         self.hosted.lock(self.server).state.space_refusals.record_catch_up(free_bytes);
@@ -51,6 +60,14 @@ impl Repair<'_> {
             _ => failures.clear_failure(&file_id),
         }
         result
+    }
+
+    /// The wait can take hours. So the share holds no pin and no backlog meanwhile, and its next copy
+    /// is of the version that is then the latest.
+    async fn wait_for_large_copy_permit(&self) {
+        self.hosted.lock(self.server).state.backlog = Backlog::create_suspended();
+        CopySchedule::new(self, CopyPurpose::LatestVersion).acquire_large_permit().await;
+        self.hosted.lock(self.server).state.backlog = Backlog::default();
     }
 
     async fn copy_latest_version(&self) -> RepairResult {

@@ -16,16 +16,6 @@ impl LockedShare<'_> {
 }
 
 impl Repair<'_> {
-    pub(super) async fn wait_for_deletion(&self) {
-        loop {
-            let head_changed = self.hosted.head_change.notified();
-            if self.hosted.lock(self.server).get_pending_deletion().is_some() {
-                return;
-            }
-            head_changed.await;
-        }
-    }
-
     pub(super) async fn apply_deletion(&self, root: Arc<SignedRoot>) -> RepairResult {
         // Only an alarm keeps the data. Silent peers must not keep a full disk full.
         drop(self.check_branch().await);

@@ -73,6 +73,8 @@ enum RepairError {
     Forked,
     #[error("a client has pinned a version of the share")]
     Pinned,
+    #[error("the copy is large, and other large copies hold all permits")]
+    NoLargeCopyPermit,
 }
 
 type RepairResult<T = ()> = Result<T, RepairError>;
@@ -361,8 +363,26 @@ impl<'a> Repair<'a> {
         self.check_branch().await?;
         tokio::select! {
             biased;
-            () = self.wait_for_deletion() => Ok(()),
+            () = self.wait_until_copy_is_obsolete() => Ok(()),
             result = self.catch_up() => result,
+        }
+    }
+
+    /// Waits until the file is deleted, or the share has moved to another server.
+    async fn wait_until_copy_is_obsolete(&self) {
+        loop {
+            let head_changed = self.hosted.head_change.notified();
+            {
+                let mut share = self.hosted.lock(self.server);
+                if share.get_pending_deletion().is_some()
+                    || share.get_membership_state() == MembershipState::Retired
+                {
+                    share.state.is_healing = false;
+                    share.state.backlog = Backlog::default();
+                    return;
+                }
+            }
+            head_changed.await;
         }
     }
 

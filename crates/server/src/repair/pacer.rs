@@ -5,13 +5,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::scheduler::MIN_REPAIR_BYTES_PER_SECOND;
+
 /// A busy server copies at this rate while that delays none of its clients.
-const MAX_BUSY_BYTES_PER_SECOND: u64 = 36 << 20;
-/// It does not slow down below this rate, which rebuilds 2 of 40 racks with 9.4 TB on each server in
-/// under a day. See journal/repair-scheduling.md.
-const MIN_BUSY_BYTES_PER_SECOND: u64 = 7 << 20;
+const MAX_BUSY_BYTES_PER_SECOND: u64 = 32 << 20;
 /// A short fetch is charged at least this fraction of a full one, for its requests and disk reads.
 const MIN_CHARGE_DIVISOR: usize = 6;
+/// On a link that makes a fetch take longer, further sources would starve each other and cause hedges.
+const MAX_STRIPED_FETCH_DURATION: Duration = Duration::from_millis(100);
 const SMOOTHING_DIVISOR: u32 = 8;
 
 pub(crate) struct FetchPacer {
@@ -22,6 +23,7 @@ pub(crate) struct FetchPacer {
 
 struct State {
     smoothed_fetch_duration: Duration,
+    allows_striping: bool,
     next_start_time: Instant,
     /// The time until which moves have used up their limit.
     next_move_time: Instant,
@@ -43,6 +45,7 @@ impl FetchPacer {
         let now = Instant::now();
         let state = Mutex::new(State {
             smoothed_fetch_duration: Duration::from_millis(10),
+            allows_striping: false,
             next_start_time: now,
             next_move_time: now,
         });
@@ -53,8 +56,15 @@ impl FetchPacer {
         self.max_move_bytes_per_second < u64::MAX
     }
 
+    /// Returns whether the next fetch may go to other sources than the last.
+    pub(super) fn allows_striping(&self) -> bool {
+        self.state.lock().allows_striping
+    }
+
     pub(super) fn record_fetch(&self, duration: Duration) {
-        let smoothed = &mut self.state.lock().smoothed_fetch_duration;
+        let state = &mut *self.state.lock();
+        state.allows_striping = duration <= MAX_STRIPED_FETCH_DURATION;
+        let smoothed = &mut state.smoothed_fetch_duration;
         *smoothed = (*smoothed * (SMOOTHING_DIVISOR - 1) + duration) / SMOOTHING_DIVISOR;
     }
 
@@ -77,7 +87,7 @@ impl FetchPacer {
             let full_interval = compute_transfer_time(full_bytes, MAX_BUSY_BYTES_PER_SECOND)
                 .max(state.smoothed_fetch_duration)
                 .mul_f64(slowdown)
-                .min(compute_transfer_time(full_bytes, MIN_BUSY_BYTES_PER_SECOND));
+                .min(compute_transfer_time(full_bytes, MIN_REPAIR_BYTES_PER_SECOND));
             let fraction =
                 byte_count.max(full_bytes / MIN_CHARGE_DIVISOR) as f64 / full_bytes as f64;
             start_time = reserve_interval(
@@ -100,13 +110,13 @@ mod tests {
 
     #[test]
     fn interval_follows_the_load_the_fetch_duration_and_the_limit_for_moves() {
-        const FULL_BYTES: usize = MIN_BUSY_BYTES_PER_SECOND as usize / 8;
+        const FULL_BYTES: usize = MIN_REPAIR_BYTES_PER_SECOND as usize / 8;
         for (busy_slowdown, rate_factor, fetch_ms, is_move, expected_ms) in [
             (None, 1, 5, false, 0),
-            (Some(1.0), 1, 5, false, 24),
+            (Some(1.0), 1, 5, false, 27),
             (Some(1.0), 1, 40, false, 40),
-            (Some(2.0), 1, 5, false, 49),
-            (Some(1.0), 2, 5, false, 12),
+            (Some(2.0), 1, 5, false, 55),
+            (Some(1.0), 2, 5, false, 14),
             (Some(7.0), 1, 5, false, 125),
             (Some(1.0), 1, 500, false, 125),
             (None, 1, 5, true, 1000),

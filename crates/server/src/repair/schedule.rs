@@ -86,7 +86,7 @@ impl RepairLimits {
 #[derive(Default)]
 pub(super) struct LargePasses {
     permit: Option<OwnedSemaphorePermit>,
-    repetition_count: u32,
+    large_pass_count: u32,
     /// The large and small passes that have begun with a permit.
     held_pass_count: u32,
 }
@@ -131,7 +131,7 @@ impl<'a> CopySchedule<'a> {
         self.state.lock().kind
     }
 
-    fn is_urgent(&self) -> bool {
+    pub(super) fn is_urgent(&self) -> bool {
         matches!(self.get_kind(), CopyKind::Proposal | CopyKind::Urgent)
     }
 
@@ -144,16 +144,25 @@ impl<'a> CopySchedule<'a> {
         self.acquire_permit(&self.repair.server.repair_limits.small_copies, permit_count).await
     }
 
-    pub(super) async fn admit_large_copy(&self) {
-        self.state.lock().is_large = true;
+    /// Returns whether [`Self::admit_large_copy`] would not wait.
+    pub(super) fn is_large_permit_available(&self) -> bool {
+        let semaphore = &self.repair.server.repair_limits.large_copies[self.get_kind() as usize];
+        self.repair.large_passes.lock().permit.is_some() || semaphore.available_permits() > 0
+    }
+
+    pub(super) async fn acquire_large_permit(&self) {
         let passes = &self.repair.large_passes;
-        if passes.lock().permit.is_some() {
-            passes.lock().repetition_count += 1;
-        } else {
+        if passes.lock().permit.is_none() {
             let permit =
                 self.acquire_permit(&self.repair.server.repair_limits.large_copies, 1).await;
             passes.lock().permit = permit;
         }
+    }
+
+    pub(super) async fn admit_large_copy(&self) {
+        self.state.lock().is_large = true;
+        self.acquire_large_permit().await;
+        self.repair.large_passes.lock().large_pass_count += 1;
     }
 
     async fn acquire_permit(
@@ -207,8 +216,8 @@ impl<'a> CopySchedule<'a> {
             .repair
             .large_passes
             .lock()
-            .repetition_count
-            .saturating_sub(1)
+            .large_pass_count
+            .saturating_sub(2)
             .min(MAX_RATE_DOUBLINGS);
         let slowdown = is_busy.then(|| self.repair.server.scheduler.get_repair_slowdown());
         let rate_factor = if is_move { 1 } else { 1 << doubling_count };

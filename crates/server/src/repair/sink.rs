@@ -31,6 +31,8 @@ const MAX_COMPARED_GROUPS: usize = 64;
 const MIN_FLUSH_BYTES: usize = 370 << 10;
 /// A copy on a busy server waits for a sync once it has staged this much, so short runs share one.
 const MIN_SYNC_BYTES: u64 = 128 << 10;
+/// The same for an urgent copy, which no pause follows.
+const MIN_URGENT_SYNC_BYTES: u64 = 1 << 20;
 /// How long a copy waits for the checkpoint that frees the ranges it has released.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(20);
 /// The least time between two releases that are not needed yet. Each starts a checkpoint.
@@ -193,7 +195,8 @@ impl<'a> Sink<'a> {
                     runs: Vec::new(),
                 });
             }
-            let (remote, source, start_time) = (remote.clone(), source.clone(), Instant::now());
+            let (remote, start_time) = (remote.clone(), Instant::now());
+            let source = TreeSource { is_striped: pacer.allows_striping(), ..source.clone() };
             let task = AbortOnDropHandle::new(runtime.spawn(async move {
                 (remote.rebuild_records(&source, segments, index).await, start_time.elapsed())
             }));
@@ -258,6 +261,11 @@ impl<'a> Sink<'a> {
 
     async fn start_staging(&mut self) -> RepairResult<StagingId> {
         if self.staging_id.is_none() {
+            if self.purpose == CopyPurpose::LatestVersion
+                && !self.schedule.is_large_permit_available()
+            {
+                return Err(RepairError::NoLargeCopyPermit);
+            }
             self.admit_large_copy().await;
             let is_proposal = self.purpose == CopyPurpose::Proposal;
             self.create_staging(if is_proposal {
@@ -429,7 +437,9 @@ impl<'a> Sink<'a> {
                 continue;
             }
             self.staged_bytes += run.records.len() as u64;
-            if self.staged_bytes >= self.synced_bytes + MIN_SYNC_BYTES
+            let sync_bytes =
+                if self.schedule.is_urgent() { MIN_URGENT_SYNC_BYTES } else { MIN_SYNC_BYTES };
+            if self.staged_bytes >= self.synced_bytes + sync_bytes
                 && self.repair.server.scheduler.has_foreground()
             {
                 // The scheduler's pause follows the time for which the permit is held.

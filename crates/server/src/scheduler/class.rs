@@ -4,6 +4,9 @@ use std::time::Duration;
 
 /// Large writes and repairs wait at this fill of the store. Checkpoints run unpaced just below it.
 pub(super) const MAX_BULK_FILL: f64 = 0.82;
+/// No pacing slows a server's copies below this rate, which rebuilds 2 of 40 racks with 9.4 TB on each
+/// server in under a day. See journal/repair-scheduling.md.
+pub(crate) const MIN_REPAIR_BYTES_PER_SECOND: u64 = 7 << 20;
 
 /// Each class has its own queue, so none waits behind another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-pub(crate) use class::WorkClass;
+pub(crate) use class::{MIN_REPAIR_BYTES_PER_SECOND, WorkClass};
 use parking_lot::Mutex;
 pub(crate) use queues::Work;
 use tokio::sync::{Notify, oneshot};

@@ -8,7 +8,7 @@ use truckee_format::PublicKey;
 use truckee_protocol::ConnectionId;
 
 use super::bulk_pacer::BulkPacer;
-use super::class::WorkClass;
+use super::class::{MIN_REPAIR_BYTES_PER_SECOND, WorkClass};
 use super::load::Load;
 
 /// How long a small request makes other callers' work count as contended.
@@ -323,7 +323,11 @@ impl<T> FairQueues<T> {
                 WorkClass::BulkWrite if self.foreground_keys.has_other_sender(work.key, now) => {
                     self.bulk_pacer.compute_pause(now - start_time)
                 }
-                WorkClass::Repair => self.repair_pacer.compute_pause(now - start_time),
+                WorkClass::Repair => {
+                    let max_seconds = work.byte_count as f64 / MIN_REPAIR_BYTES_PER_SECOND as f64;
+                    let max_pause = start_time + Duration::from_secs_f64(max_seconds) - now;
+                    self.repair_pacer.compute_pause(now - start_time).min(max_pause)
+                }
                 _ => class.compute_pause(now - start_time),
             };
             self.classes[class as usize].resume_time =

@@ -146,5 +146,8 @@ fn repair_slows_down_only_while_it_delays_small_requests() {
             expected_factor,
             "edits of {edit_ms} ms"
         );
+        let Some(resume_time) = queues.classes[Repair as usize].resume_time else { continue };
+        let pause = resume_time - queues.classes[Repair as usize].last_finish_time.unwrap();
+        assert_eq!(pause, Duration::from_millis(edit_ms * expected_factor as u64));
     }
 }
