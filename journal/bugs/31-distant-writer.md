@@ -14,6 +14,10 @@ A later tester found that changes of a directory starved too. They take such a t
 A writer that needed over 2.3 s from its promise to its proposal still starved, such as one with a slow uplink. After two lost attempts it now
 extends its turn to cover 1.5 times their duration, up to 40 s. A rival's timeout excludes that wait while a write quorum is reachable.
 
+That wait hid an outage for up to 47 s. The waiting writer polls only a read quorum, and a silent server counts as reachable until a request to it
+times out. So the writer noticed four paused servers only if its polls happened to ask each of them. The test had one seed, on which they did.
+The writer now probes every member once a second during an extended turn, and the test has eight seeds.
+
 **What failed.** The first fix inferred the priority from the difference of two counters. That is also large after many past ballots, so only a
 continuously busy writer could yield, and a rival that paused or started a new client did not. Shares that refuse rivals by themselves would
 turn a wait into an outage for a rival with a short timeout.

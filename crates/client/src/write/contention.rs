@@ -21,6 +21,8 @@ const MAX_SKIP_EXPONENT: u32 = 16;
 /// A takeover, a read of partial segments and a proposal fit this many hedge delays.
 const TURN_HEDGE_DELAYS: u32 = 4;
 const MIN_YIELD_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// How often a writer that waits for an extended turn sends a request to every member.
+const MEMBER_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns a uniformly random duration below `limit`.
 pub(crate) fn generate_delay(entropy: &Entropy, limit: Duration) -> Duration {
@@ -148,11 +150,20 @@ impl Contention {
                 let root = remote.get_highest_root();
                 root.is_some_and(|root| root.version >= version && Some(root.write_id) != own_id)
             };
+            let mut probe_time = Instant::now();
             while !has_rival_won() && Instant::now() < end_time {
                 sleep(hedge_delay.max(MIN_YIELD_POLL_INTERVAL)).await;
                 let result = remote.refresh_highest_root(deadline + extension).await;
                 if is_extended {
                     let placement = remote.get_placement();
+                    // A poll asks only a read quorum, and a silent server counts as reachable
+                    // until a request to it times out.
+                    if probe_time.elapsed() >= MEMBER_PROBE_INTERVAL {
+                        probe_time = Instant::now();
+                        for member in &placement.members {
+                            drop(remote.get_pool().probe(member.server));
+                        }
+                    }
                     let reachable_shares = remote.get_reachable_shares(&placement);
                     if result.is_err() || !placement.quorums.is_write_quorum(reachable_shares) {
                         return extension.saturating_sub(remote.get_pool().get_stall_timeout());

@@ -163,9 +163,10 @@ fn busy_rival_does_not_starve_a_proposal_of_over_40_seconds() {
 
 #[test]
 fn unused_extended_turn_neither_fails_a_write_nor_hides_an_outage() {
-    for paused_count in [0, 4, 10] {
+    // The seed decides which servers the waiting writer polls.
+    for (paused_count, seed) in [(0, 1), (10, 1)].into_iter().chain((1..=8).map(|seed| (4, seed))) {
         run_simulation(async {
-            let grid = start_grid(10, 1);
+            let grid = start_grid(10, seed);
             let (file, _) = create_filled_file(&grid, 16 * KIB).await;
             let other = reopen_file(&grid, &file).await;
             file.reserve_turn_for(Duration::MAX).await.unwrap();
@@ -178,7 +179,7 @@ fn unused_extended_turn_neither_fails_a_write_nor_hides_an_outage() {
             let (result, ()) = tokio::join!(other.write(0, "next"), pause_servers);
             match (paused_count, result, start_time.elapsed().as_secs()) {
                 (0, Ok(_), 39..=40) | (1.., Err(Error::Unavailable(_)), 20..25) => {}
-                outcome => panic!("unexpected (paused_count, result, seconds): {outcome:?}"),
+                outcome => panic!("seed {seed}, (paused_count, result, seconds): {outcome:?}"),
             }
         });
     }
