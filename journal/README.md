@@ -13,6 +13,7 @@ have replaced it. [The manual](../README.md#documentation) describes the current
 | [hash-and-erasure-code](hash-and-erasure-code.md) | Keyed BLAKE3, one block in each SIMD lane, and Reed-Solomon as Lagrange interpolation |
 | [segment-size-and-code](segment-size-and-code.md) | The default is 3-of-10 with 4 KiB segments. Wide codes suit files that are written once |
 | [default-encoding](default-encoding.md) | Small grids get other share counts, so that a write survives two racks and two liars |
+| [profiles](profiles.md) | `archive` is the safe encoding that fills the fewest sectors, and a directory passes its profile to new files |
 | [record-version-2](record-version-2.md) | A record is encoded in the lowest version that represents it, so released roots stay valid |
 | [extended-attributes](extended-attributes.md) | They are segments of the file's own tree, in its last MiB |
 | [stateless-entropy](stateless-entropy.md) | A process keeps no generator state, and salts hash the plaintext |
@@ -188,6 +189,9 @@ have replaced it. [The manual](../README.md#documentation) describes the current
 | [inventory-forms](inventory-forms.md) | Refuse a rack label or a setting that has two readings |
 | [hosts-with-several-disks](hosts-with-several-disks.md) | One server for each disk |
 | [wire-negotiation](wire-negotiation.md) | Negotiating a version for each connection failed as a way to upgrade |
+| [access-log](access-log.md) | Servers count requests for each caller and file, and write the counts each minute |
+| [credential-expiry](credential-expiry.md) | An expiry is checked on connections, not on records, and a renewal keeps the key |
+| [quotas](quotas.md) | Servers would sum usage for each account, and refuse only creations. Not built |
 | [feature-levels](feature-levels.md) | The roster has a feature level, and no process uses anything above it |
 
 ## Testing

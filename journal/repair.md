@@ -83,3 +83,21 @@ one that it replaces, however old.
   dead. A missed probe now makes a server a later choice for ten minutes.
 - Three managers that rebalance at once see only their own moves. Each multiplies its own by the number
   of managers; they converge with 119 moves where one manager needs 80.
+
+## Measurements
+
+`cargo bench -p truckee-manager --bench scan` scans 1,000 synthetic servers and a million files, with
+two of 50 racks down. It ran once, on a 32-core AMD EPYC machine under a load average of about 190,
+which inflates the elapsed time. The servers run in the same process, without TLS.
+
+| Measure | Result |
+|---|---|
+| Elapsed time | 385 s |
+| CPU time of the scan, without decoding | 140 s |
+| Listings received | 6.7 GiB |
+| Peak memory, including the synthetic servers' ends of the connections | 519 MiB |
+
+In the simulator, rebuilding two shares of a 12 MiB 3-of-10 file puts 3.24 bytes on the network for
+each byte rebuilt, probes and audits included. After an eleventh rack joins 20 servers, 80 moves
+bring every disk to within 4% of the mean, where 73 is the minimum; three managers make 119 moves.
+`cargo nextest run -p truckee-manager --no-capture` prints the ratio and the move counts.
