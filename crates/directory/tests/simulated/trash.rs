@@ -130,10 +130,16 @@ fn a_removal_that_crashes_at_any_point_is_purged_without_a_walk() {
             let remove = async move { parent.remove_file(b"scene", Any).await };
             let has_finished =
                 crate::faults::run_until_crash(&fixture, &client, write_count, remove).await;
-            let is_removed = list_names(&directory).await.is_empty();
+            // A listing can exclude a proposal that the next writer still finishes. A change decides it.
+            directory
+                .insert_entry(b"fence", &build_link(file.get_capability(), FileKind::File), Absent)
+                .await
+                .unwrap();
+            let is_removed = directory.find_entry(b"scene").await.unwrap().is_none();
             let (_collector, later_root) = fixture.connect_later_client(LONG_RETENTION).await;
             purge_trash(&later_root).await;
             assert_eq!(is_deleted(&file).await, is_removed, "after {write_count} writes");
+            assert_eq!(directory.find_entry(b"scene").await.unwrap().is_none(), is_removed);
             outcomes.insert(is_removed);
             if has_finished {
                 break;
