@@ -231,7 +231,7 @@ impl Client {
                     RemoteFile::locate(&self.0.pool, &self.0.entropy, file_id, deadline).await;
                 let remote =
                     timer.record_result(Operation::Locate, located.map_err(Error::from))?;
-                self.register_file(self.apply_snapshot(remote).await?)
+                self.register_file(self.apply_snapshot(remote, capability).await?)
             }
         };
         Ok(File::new(shared, capability.clone()))

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use futures::future::BoxFuture;
 use tokio::time::Instant;
 use truckee_format::{SignedRoot, Stamp};
 use truckee_protocol::{Catalog, Snapshot};
 use truckee_quorum::{RemoteFile, TreeSource, fetch_catalog};
 use truckee_transport::{Lane, Pool};
 
-use crate::{Client, Error, File, Result};
+use crate::{Capability, Client, Edit, Error, File, Result};
 
 /// The servers that are asked for a snapshot before all are.
 const SAMPLED_SERVER_COUNT: usize = 4;
@@ -32,6 +33,8 @@ impl Client {
     /// client's connections and cache.
     ///
     /// A file that has changed since then needs a write capability, or a credential that may read history.
+    /// If unreachable servers may hold a write that was unfinished at the snapshot, opening that file
+    /// commits an empty version, or fails with [`Error::Unavailable`] without a write capability.
     ///
     /// # Errors
     ///
@@ -70,15 +73,36 @@ impl Client {
     }
 
     /// Makes `remote` read the version that this client's snapshot shows, if it has one.
-    pub(crate) async fn apply_snapshot(&self, remote: RemoteFile) -> Result<RemoteFile> {
+    pub(crate) async fn apply_snapshot(
+        &self,
+        remote: RemoteFile,
+        capability: &Capability,
+    ) -> Result<RemoteFile> {
         if let Some(snapshot) = self.get_snapshot() {
-            let result = Box::pin(self.fetch_snapshot_root(&remote, snapshot)).await;
+            let mut result = Box::pin(self.fetch_snapshot_root(&remote, snapshot)).await;
+            if matches!(&result, Err(Error::Unavailable(cause)) if cause.has_undecided_snapshot_write())
+                && let Some(live_client) = self.get_live_client()
+                && capability.get_write_key().is_some()
+            {
+                // The second read reports whether this version, or any other, has been committed.
+                let _ = live_client.commit_empty_version(capability).await;
+                result = Box::pin(self.fetch_snapshot_root(&remote, snapshot)).await;
+            }
             // A writer drops a version only after the servers that answered have the deleting catalog.
             check_snapshot_exists(&self.0.pool, snapshot)?;
             let build_error = || Error::NotInSnapshot { name: snapshot.name.clone() };
             remote.set_snapshot_root(result?.ok_or_else(build_error)?);
         }
         Ok(remote)
+    }
+
+    /// Commits a version that changes nothing, after which the existing snapshots can gain no other. The
+    /// result is boxed because [`Client::open_file`] calls this.
+    fn commit_empty_version<'a>(&'a self, capability: &'a Capability) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            let edit = Edit::new().retry_on_conflict().ignore_leases().use_reserve();
+            self.open_file(capability).await?.commit(edit).await.map(drop)
+        })
     }
 
     async fn fetch_snapshot_root(

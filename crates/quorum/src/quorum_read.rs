@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use truckee_format::{SegmentRange, ShareIndex, SignedProposal, SignedRoot, Version};
+use truckee_format::{SegmentRange, ShareIndex, SignedProposal, SignedRoot, Stamp, Version};
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::lease::CacheGrant;
 use truckee_protocol::machine::reader::{
@@ -41,7 +41,7 @@ pub(crate) struct QuorumRead<'a> {
     known_version: Version,
     compares_roots: bool,
     ballot_counters: BTreeMap<ShareIndex, u64>,
-    reads_snapshot: bool,
+    snapshot_serial: Option<Stamp>,
     cache_lease: Option<CacheLeaseRequest>,
     own_proposal: Option<Arc<SignedProposal>>,
     is_active_writer: bool,
@@ -117,7 +117,11 @@ impl<'a> QuorumRead<'a> {
             known_version,
             compares_roots,
             ballot_counters: BTreeMap::new(),
-            reads_snapshot: matches!(goal, ReadGoal::Snapshot(_)),
+            snapshot_serial: if let ReadGoal::Snapshot(serial) = goal {
+                Some(serial)
+            } else {
+                None
+            },
             cache_lease: file.get_cache_lease_request(),
             own_proposal,
             is_active_writer,
@@ -143,7 +147,7 @@ impl<'a> QuorumRead<'a> {
                     .handle_event(ReaderEvent::FalseHolders(proposal, shares), &mut actions);
             }
             if let Some(answers) = self.run_actions(&mut actions) {
-                return Ok(Some(answers));
+                return self.check_snapshot_answers().map(|()| Some(answers));
             }
             if has_ended {
                 return Box::pin(self.explain_failure(deadline)).await.map(|()| None);
@@ -210,7 +214,7 @@ impl<'a> QuorumRead<'a> {
                         omissions: if needs_data { omissions } else { Omissions::default() },
                         awaited_version,
                         cache_lease: self.cache_lease,
-                        needs_durable_catalog: self.reads_snapshot,
+                        needs_durable_catalog: self.snapshot_serial.is_some(),
                         ..HeadRequest::default()
                     };
                     prover_count = prover_count.saturating_sub(needs_data.into());
@@ -298,8 +302,11 @@ impl<'a> QuorumRead<'a> {
         self.file.check_fork()?;
         self.file.refresh_placement_until(deadline).await;
         let quorums = self.round.get_placement().quorums;
+        if self.file.get_placement().epoch > self.answers.epoch {
+            return Ok(());
+        }
+        self.check_snapshot_answers()?;
         let (operation, needed_count) = match self.machine.get_pending_version() {
-            _ if self.file.get_placement().epoch > self.answers.epoch => return Ok(()),
             Some(_) => ("deciding an unfinished write", quorums.write),
             None => ("reading the latest version", quorums.read),
         };
@@ -308,6 +315,19 @@ impl<'a> QuorumRead<'a> {
             needed_count.into(),
             self.machine.get_answered_shares(),
         ))
+    }
+
+    /// Fails if the members that have not answered may yet add a version to the snapshot that is read.
+    fn check_snapshot_answers(&self) -> Result<(), Unavailable> {
+        let answered = self.machine.get_answered_shares();
+        match self.snapshot_serial.map_or(0, |serial| self.machine.count_missing_answers(serial)) {
+            0 => Ok(()),
+            missing_count => Err(self.round.build_error(
+                Unavailable::SNAPSHOT_WRITE_OPERATION,
+                answered.count_shares() + missing_count,
+                answered,
+            )),
+        }
     }
 
     fn finish_round(

@@ -19,6 +19,7 @@ impl RemoteFile {
         let first_deadline = deadline - (deadline - Instant::now()) / 2;
         let read = |deadline| self.run_freshness_round(None, ReadGoal::Snapshot(serial), deadline);
         let latest = match self.run_in_window(None, first_deadline, read).await {
+            Err(cause) if cause.has_undecided_snapshot_write() => Err(cause),
             // Too few servers may remain to recover a write that was never acknowledged.
             Err(_) => self.read_latest(None, deadline).await,
             result => result,

@@ -86,6 +86,15 @@ pub struct Unavailable {
 }
 
 impl Unavailable {
+    pub(crate) const SNAPSHOT_WRITE_OPERATION: &str =
+        "deciding whether the snapshot has an unfinished write";
+
+    /// Returns whether a snapshot's read has failed because of an unfinished write. Any new version of
+    /// the file decides that write.
+    pub fn has_undecided_snapshot_write(&self) -> bool {
+        self.operation == Self::SNAPSHOT_WRITE_OPERATION
+    }
+
     /// Describes the failure of any step on a file with the verified `fork`.
     pub fn from_fork(fork: &Fork) -> Self {
         let failure = Failure::Refused(Refusal::Forked(fork.clone()));

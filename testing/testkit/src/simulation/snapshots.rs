@@ -4,7 +4,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use truckee_checker::{Action, Level, Write, WriteOutcome};
-use truckee_client::Error;
+use truckee_client::{Edit, Error};
 use truckee_manager::SnapshotError;
 
 use super::workload::RecordedFile;
@@ -124,12 +124,23 @@ impl RecordedFile<'_> {
         let world = self.get_world();
         let (start_time, length) = (world.advance_clock(), world.plan.hot_bytes.min(48 << 10));
         tracing::info!(index, start_time, "reading a snapshot");
-        let read = async {
+        let capability = self.file.get_capability();
+        let read_capability = capability.to_read().context("the file has a write capability")?;
+        // With the write capability, the client would commit an empty version that the history lacks.
+        let read = async || {
             let client = self.get_client().open_snapshot(&index.to_string()).await?;
-            client.open_file(self.file.get_capability()).await?.read(0, length).await
+            client.open_file(&read_capability).await?;
+            client.open_file(capability).await?.read(0, length).await
         };
+        let mut result = read().await;
+        if matches!(&result, Err(Error::Unavailable(cause)) if cause.has_undecided_snapshot_write())
+        {
+            let edit = Edit::new().retry_on_conflict().ignore_leases().use_reserve();
+            let _outcome = self.record_write(Vec::new(), None, self.file.commit(edit)).await?;
+            result = read().await;
+        }
         let is_scratch = world.plan.scratch_file_index == Some(self.index);
-        let version = match read.await {
+        let version = match result {
             Ok(read) if is_scratch => {
                 bail!("snapshot {index} shows version {} of the scratch file", read.version)
             }

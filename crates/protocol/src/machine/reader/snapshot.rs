@@ -1,7 +1,8 @@
 //! What a snapshot read adds to a freshness round, so that later reads of the snapshot agree with it.
 //!
 //! A member that has answered accepts no new body that the snapshot would show. One that over f members
-//! already hold could still be repeated, so the round has it recovered first.
+//! already hold could still be repeated, so the round has it recovered first. If that depends on the
+//! members that have not answered, the caller must not return the head.
 
 use std::sync::Arc;
 
@@ -39,7 +40,30 @@ impl Reader {
         stale_proposal.cloned()
     }
 
-    /// Returns whether the round must wait for more members. Up to f get only a hedge delay.
+    /// Returns how many more members must answer before the snapshot with `serial` may show the head.
+    ///
+    /// It is positive if some answers hold a proposal that the snapshot would show, and the other members
+    /// could raise its holders to f + 1 or to k, which a recovery needs.
+    pub fn count_missing_answers(&self, serial: Stamp) -> usize {
+        let (placement, answered) = (&self.plan.placement, self.get_answered_shares());
+        let Some(head) = self.head.as_ref().filter(|it| !it.is_final_in_snapshot(serial)) else {
+            return 0;
+        };
+        let unanswered_count = placement.members.len() - answered.count_shares();
+        let thresholds =
+            [placement.encoding.tolerated_liars() + 1, placement.encoding.needed_shares()];
+        let evidence = Evidence::new(placement, &self.reports, head.version.get_next());
+        let proposals = evidence.list_signed_proposals().filter(|it| it.body.stamp < serial);
+        let counts = proposals.flat_map(|proposal| {
+            let holder_count = evidence.select_holders(&proposal.body).count_shares();
+            let unreached = thresholds.into_iter().filter(move |it| holder_count < *it);
+            unreached.map(move |it| (holder_count + unanswered_count + 1).saturating_sub(it))
+        });
+        counts.max().unwrap_or(0)
+    }
+
+    /// Returns whether the round must wait for more members. Up to f get only a hedge delay, unless
+    /// [`Self::count_missing_answers`] needs them.
     pub(super) fn wait_for_members(&mut self, actions: &mut Vec<ReaderAction>) -> bool {
         let (placement, answered) = (&self.plan.placement, self.get_answered_shares());
         let unanswered = placement.get_all_shares().difference(answered);
@@ -50,7 +74,8 @@ impl Reader {
         if !silent.intersection(self.awaited).is_empty() && self.pending_version.is_none() {
             return true;
         }
-        let must_wait = unanswered.count_shares() > placement.encoding.tolerated_liars();
+        let must_wait = unanswered.count_shares() > placement.encoding.tolerated_liars()
+            || self.get_open_snapshot().is_some_and(|it| self.count_missing_answers(it) > 0);
         if must_wait && !std::mem::replace(&mut self.member_wait.has_started, true) {
             actions.push(ReaderAction::SetTimer(Timer::SnapshotStraggler));
         }

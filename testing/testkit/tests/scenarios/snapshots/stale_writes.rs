@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use truckee_client::Version;
+use truckee_client::{Error, Version};
 use truckee_format::{ProposalKind, Stamp};
 use truckee_protocol::Refusal;
 use truckee_testkit::{SimulatedGrid, run_simulation};
@@ -110,4 +110,62 @@ fn unfinished_write_does_not_change_a_snapshot_that_has_been_read() {
             });
         }
     }
+}
+
+#[test]
+fn unfinished_write_on_stopped_servers_does_not_change_a_snapshot_that_has_been_read() {
+    for kind in [ProposalKind::Fast, ProposalKind::Classic] {
+        for (holder_count, stopped_count) in [(3, 1), (3, 2), (4, 2)] {
+            run_simulation(async {
+                let writer = RawWriter::start().await;
+                let RawWriter { grid, file, holders, old_contents, .. } = &writer;
+                let mut edit = writer.build_edit(1);
+                edit.body.kind = kind;
+                for index in 0..holder_count {
+                    writer.send_proposal(index, &edit, 1).await.unwrap();
+                }
+                holders[..stopped_count].iter().for_each(|server| grid.kill_server(*server));
+                create_snapshot(grid, "cut").await;
+                let read_capability = file.get_capability().to_read().unwrap();
+                let open_without_write_key = async || {
+                    let client = grid.create_client().open_snapshot("cut").await.unwrap();
+                    client.open_file(&read_capability).await.map(drop)
+                };
+                let result = open_without_write_key().await;
+                assert!(
+                    matches!(&result, Err(Error::Unavailable(it)) if it.has_undecided_snapshot_write()),
+                    "{result:?}"
+                );
+                assert_snapshot_contents(grid, file, "cut", old_contents).await;
+                open_without_write_key().await.unwrap();
+                grid.start_stopped_servers();
+                sleep(Duration::from_secs(30)).await;
+                assert_snapshot_contents(grid, file, "cut", old_contents).await;
+                assert_contents(&reopen_file(grid, file).await, old_contents).await;
+            });
+        }
+    }
+}
+
+/// Open: journal/bugs/new-snapshot-changes-after-a-read.md.
+#[test]
+#[should_panic(expected = "the snapshot has changed")]
+fn snapshot_does_not_change_if_all_holders_of_a_write_were_stopped() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let RawWriter { grid, file, holders, .. } = &writer;
+        let edit = writer.build_edit(1);
+        for index in 0..3 {
+            writer.send_proposal(index, &edit, 1).await.unwrap();
+        }
+        holders[..3].iter().for_each(|server| grid.kill_server(*server));
+        create_snapshot(grid, "cut").await;
+        let fetch_version = async || {
+            open_in_snapshot(grid, file, "cut").await.unwrap().get_status().await.unwrap().version
+        };
+        let first_version = fetch_version().await;
+        grid.start_stopped_servers();
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(fetch_version().await, first_version, "the snapshot has changed");
+    });
 }
