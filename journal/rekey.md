@@ -1,15 +1,12 @@
-# Rekeying and recoding a tree
+# Rekeying a tree
 
-**Neither command exists.** This is their design, from reading the code. Nothing here is measured.
+**`rekey` does not exist.** This is its design, from reading the code. Nothing here is measured.
 
-A capability cannot be revoked, so taking access back means copying a tree under new keys. A new encoding needs a copy too. Both must resume after a kill, and lose no concurrent save.
+A capability cannot be revoked, so taking access back means copying a tree under new keys. That must resume after a kill, and lose no concurrent save.
 
-## Copying one file
+[`recode`](profiles.md#recode) already copies one file with its attributes and retained versions.
 
-Write each retained version in order, as its differences from the previous one (`TreeLevel`), and then the latest. Retain each by a separate edit: an append retains nothing, and
-whole replacements have a lower limit. Version numbers, writers and expiry times become those of the copy. Leaving the versions with the old file would end the named ones with the trash.
-
-## Rekey
+## Design
 
 | Option | Problem |
 |---|---|
@@ -32,13 +29,10 @@ Step 5 is needed because only clients enforce the mark: `File::commit` and a mou
 - No file records its links, so the report walks the user's aliases. It must not redirect a link, which may be the former member's.
 - An entry that a snapshot of the tree has, and whose file now lives elsewhere, still has a known key. Report it.
 
-## Recode and profiles
+## Why it is not in 0.3.0
 
-One transaction replaces a file on `Precondition::Version` and redirects its links. After a kill between two separate steps, a link would show stale bytes. A file's encoding shows whether it is finished.
+A draft of about 1,000 lines compiled, and never ran. Its step 5 deletes the old files, so one mistake in the copy would be a permanent loss. Without step 5 the old tree stays in the trash for days,
+and a program that calls `File::commit` with an old capability gets an acknowledgement for a write that nobody will read.
 
-A directory's profile fits bit 13 of its stored mode. `put`, `cp`, Python and HTTP with a length know the size before the creation. A mount does not, and replacing the file at its close would
-change its inode number. So a mount's small files would get the wide code until a `recode`.
-
-## Also missing
-
-Scratch stamps are in neither the model nor the seeded simulation. HTTP and Python cannot read a snapshot. The fault tests have not run on the archive encoding.
+A fix needs a state that servers enforce, in which a file is readable but takes no new version, and the frozen directory state of step 2. Both change formats, and need the model and the file system simulation.
+Until then, the runbook's copy and `delete` contain a leak.

@@ -17,3 +17,8 @@ any writer silently end the protection of a project's new files.
 A render that writes to scratch and renames the result into place would leave a final frame in no snapshot. So that rename fails with `EXDEV`.
 
 A snapshot of a scratch directory still has the entries. Omitting them from a listing costs one round for each file, only in such directories.
+
+## In the simulation
+
+Seeds from 3,500,000,000 on make one of two files a scratch file, and the same processes write both under all faults. They check that no snapshot shows it, that its last root still has the stamp,
+and that the other file's snapshots lack no acknowledged write. The model has one file, so it cannot show a stamp that leaks to another, and it has no scratch scenario.
