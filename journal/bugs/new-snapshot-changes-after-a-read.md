@@ -14,7 +14,8 @@ under its old stamp, and the same read returns the new bytes. The promise check 
 | **A reader that sees the proposal, and cannot bound its holders, commits an empty version. Without a write capability it fails** | A rare read writes, which is a conflict for a writer with `--if-version` |
 
 The empty version is an ordinary write, so no voting rule changes. `unfinished_write_on_stopped_servers_does_not_change_a_snapshot_that_has_been_read` tests it.
-The simulation makes the same write itself, so that its history has it.
+The simulation makes the same write itself, so that its history has it. The model checks that a returned read is final if no member lies and at most f are silent, and its mutation
+`SnapshotReadIgnoresSilentMembers` is the old rule.
 
 ## Open
 

@@ -195,6 +195,8 @@ pub enum Mutation {
     RepairSkipsCatalog,
     /// A share answers a snapshot read without storing the catalog.
     SnapshotReadSkipsCatalog,
+    /// A snapshot read returns although its silent members could complete a stale proposal.
+    SnapshotReadIgnoresSilentMembers,
     /// A catalog below the upper stamp of an entry frees it.
     OldCatalogFrees,
     /// One deleted snapshot in the range of an entry frees it.

@@ -169,7 +169,9 @@ impl Transition<'_> {
                 let violation = self.state.history.check_read(root.as_ref(), *required, *scope);
                 self.effects.violation = self.effects.violation.or(violation);
             }
-            Output::CheckSnapshotRead(root) => self.record_snapshot_read(task_index, root.as_ref()),
+            Output::CheckSnapshotRead { root, has_enough_answers } => {
+                self.record_snapshot_read(task_index, root.as_ref(), *has_enough_answers)
+            }
             Output::BeginWrite(write_id) => {
                 let snapshots = &mut self.state.snapshots;
                 snapshots.late_writes.extend(snapshots.is_created.then_some(*write_id));

@@ -139,3 +139,19 @@ fn former_members_can_certify_a_losing_body_that_w_members_claim() {
         Some(Property::SingleWinner | Property::RejectionIsFinal)
     ));
 }
+
+#[test]
+fn snapshot_read_is_final_without_liars_only_if_it_counts_its_silent_members() {
+    let scenario = build_mutated_scenario(Mutation::SnapshotReadIgnoresSilentMembers);
+    assert_eq!(find_property(|_| scenario.clone()), Some(Property::SnapshotIsFinal));
+    let default_grid = Scenario {
+        needed_shares: 3,
+        tolerated_liars: 2,
+        racks: (0..10).collect(),
+        quorums: None,
+        ..scenario.clone()
+    };
+    for scenario in [scenario, default_grid] {
+        explore_random_runs(|_| Scenario { mutation: None, ..scenario.clone() }, 0..5000).unwrap();
+    }
+}

@@ -184,6 +184,10 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
         | OldCatalogFrees => {
             add_catalogs(1, Scenario { writers: vec![(4, 4)], ..add_fast_bodies(majority) })
         }
+        SnapshotReadIgnoresSilentMembers => add_catalogs(
+            1,
+            Scenario { liars: Vec::new(), recovery_count: 2, ..add_creator(3, fast) },
+        ),
         AnyDeletionFrees => add_catalogs(3, Scenario { writers: vec![(4, 4)], ..majority }),
         ShareRefusesRepeatedStaleBody => add_catalogs(1, add_creator(2, add_fast_bodies(majority))),
         StaleRecoveryNeedsNoHolder => Scenario {

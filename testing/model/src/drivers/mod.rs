@@ -118,8 +118,11 @@ pub(crate) enum Output {
         required: Visibility,
         scope: ReadScope,
     },
-    /// A snapshot read has found this root.
-    CheckSnapshotRead(Option<Arc<SignedRoot>>),
+    /// A snapshot read has found `root`. Its caller returns that only if the read `has_enough_answers`.
+    CheckSnapshotRead {
+        root: Option<Arc<SignedRoot>>,
+        has_enough_answers: bool,
+    },
     BeginWrite(WriteId),
     MarkVisible(Visibility),
     Acknowledge(Version),

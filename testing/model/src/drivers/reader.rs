@@ -171,7 +171,11 @@ impl ReaderDriver {
             if self.reads_snapshot
                 && matches!(action, ReaderAction::Return(_) | ReaderAction::WriteBack { .. })
             {
-                context.outputs.push(Output::CheckSnapshotRead(machine.get_head().cloned()));
+                let (model, root) = (context.model, machine.get_head().cloned());
+                let has_enough_answers = machine.count_missing_answers(model.get_snapshot_serial())
+                    == 0
+                    || model.has_mutation(Mutation::SnapshotReadIgnoresSilentMembers);
+                context.outputs.push(Output::CheckSnapshotRead { root, has_enough_answers });
             }
             match action {
                 ReaderAction::AuditHolders(proposal, holders) => {
