@@ -65,6 +65,26 @@ bit rot does not cause them.
 Salvage read holes like data, so a root of 512 GiB exceeded the driver's 60 s. It now skips the holes that the sibling
 hashes of a verified range prove. A separate tree walk would have needed its own fallbacks between holders and versions.
 
+## The decoders of 0.3.0
+
+The fixture had no retained version, snapshot or extended attribute, so no target reached their code. A second fixture has them,
+and leaves the seeds of the first unchanged. Each target below ran for 80 s on three threads of an overloaded machine, without guidance.
+
+| Target | Input | Seeded | Peak / bound, MiB |
+|---|---|---|---|
+| `history_requests` | Recorded requests of that fixture's clients, servers and manager, mutated | 520 | 13 / 64 |
+| `history_replies` | Replies under `version`, `snapshot`, `log`, attributes, leases and repair | 970 | 5.5 / 64 |
+| `history_files` | Its store, and the snapshot catalog's file | 1,200 | 5.0 / 64 |
+| `change_sets` | The plaintext that a writer submits to a directory's committer | 2,200 | 2.9 / 64 |
+| `caches` | A site cache's requests and replies, and the files of both caches | 4,300 | 6.5 / 64 |
+| `reports` | Access logs, a published status, and `sync`'s tag and tree level | 863,000 | 0.1 / 3 |
+
+`messages`, `config` and `bench` gained the new messages, `cache.toml`, an expiring credential and the farm's loads. They, and the targets of
+frames, requests, replies, store files and directory pages, ran again for as long.
+
+No product defect was found, which is weak evidence at these counts. `store_files` exceeded its bound at seed 6758: a mutated pointer
+made the store read a block of 8 MiB, which is its stated limit. The bound had been borrowed from the connections, and is now 9 MiB.
+
 ## Planted defects
 
 `tests/harness.rs` plants three in a toy parser. Five were planted once in the product:
@@ -90,5 +110,6 @@ is weak evidence for any single field.
 
 ## Not covered
 
-TLS records, FUSE requests, the metrics listener, benchmark reports, and replies to a staged upload. Directory pages
+TLS records, FUSE requests, the metrics listener, benchmark reports, `sync`'s records on a local disk, and replies to a staged upload.
+A mutated catalog or status is not signed again. A panic on one of the disk cache's threads is printed, but fails no input. Directory pages
 hold timestamps, so a seed of that target gives a slightly different input in each process.

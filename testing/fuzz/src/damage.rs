@@ -3,13 +3,18 @@
 
 use std::sync::LazyLock;
 
+use borsh::BorshDeserialize;
+use truckee_format::{Hash, encode_to_vec, hash_record};
 use truckee_store::{BlockKind, Disk, MemoryDisk};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::choices::Choices;
-use crate::fixture::{FILES, Image};
+use crate::fixture::{FILES, FileFixture, Image};
+use crate::history::HISTORY;
 use crate::mutation::mutate_in_place;
 
+const CATALOG_PATH: &str = "snapshots";
+const CATALOG_SLOT_BYTES: usize = 40 << 10;
 const SECTOR_BYTES: usize = 512;
 /// A frame's checksum, length and format version.
 const FRAME_HEADER_BYTES: usize = 13;
@@ -55,14 +60,26 @@ fn find_frames(disk: &MemoryDisk, path: &str) -> Vec<Frame> {
 /// Superblocks, log batches, headers and history, checkpoint blocks, tiles and index pages.
 type FrameKinds = [Vec<Frame>; 6];
 
-/// Each image, and the frames on the holder's disk.
-static IMAGES: LazyLock<[(&Image, FrameKinds); 2]> = LazyLock::new(|| {
-    [&FILES.image, &FILES.checkpointed_image].map(|image| (image, classify_frames(image)))
-});
+/// A fixture's images, with the frames on its holder's disk.
+pub(crate) struct DamageSource {
+    images: [(&'static Image, FrameKinds); 2],
+    holder: usize,
+}
 
-fn classify_frames(image: &Image) -> FrameKinds {
+pub(crate) static FILE_DISKS: LazyLock<DamageSource> = LazyLock::new(|| DamageSource::new(&FILES));
+pub(crate) static HISTORY_DISKS: LazyLock<DamageSource> =
+    LazyLock::new(|| DamageSource::new(&HISTORY));
+
+impl DamageSource {
+    fn new(fixture: &'static FileFixture) -> Self {
+        let (images, holder) = ([&fixture.image, &fixture.checkpointed_image], fixture.holder);
+        Self { images: images.map(|image| (image, classify_frames(image, holder))), holder }
+    }
+}
+
+fn classify_frames(image: &Image, holder: usize) -> FrameKinds {
     let disk = MemoryDisk::new(0);
-    disk.restore_snapshot(image.get_snapshot(FILES.holder));
+    disk.restore_snapshot(image.get_snapshot(holder));
     let mut kinds: FrameKinds = Default::default();
     for frame in disk.list_paths().iter().flat_map(|path| find_frames(&disk, path)) {
         let has_kind = |kind: BlockKind| frame.bytes[FRAME_HEADER_BYTES] == kind as u8;
@@ -119,10 +136,26 @@ fn mutate_length(disk: &MemoryDisk, choices: &mut Choices) {
     }
 }
 
+/// Mutates the first slot of the snapshot catalog's file, and writes it to both with a valid checksum.
+pub(crate) fn mutate_catalog_file(disk: &MemoryDisk, choices: &mut Choices) {
+    let Ok(file) = disk.open_file(CATALOG_PATH) else { return };
+    let mut slot = vec![0; CATALOG_SLOT_BYTES];
+    file.read_at(0, &mut slot).unwrap();
+    let Ok((_, mut content)) = <(Hash, Vec<u8>)>::deserialize(&mut &slot[..]) else { return };
+    mutate_in_place(&mut content, choices);
+    let slot = encode_to_vec(&(hash_record(CATALOG_PATH, &content), content));
+    for offset in [0, CATALOG_SLOT_BYTES as u64] {
+        file.write_at(offset, &slot).unwrap();
+    }
+}
+
 /// Returns an image, and a mutated copy of the holder's disk in it.
-pub(crate) fn build_damaged_disk(choices: &mut Choices) -> (&'static Image, MemoryDisk) {
-    let ((image, kinds), disk) = (&IMAGES[choices.choose_index(IMAGES.len())], MemoryDisk::new(0));
-    disk.restore_snapshot(image.get_snapshot(FILES.holder));
+pub(crate) fn build_damaged_disk(
+    DamageSource { images, holder }: &DamageSource,
+    choices: &mut Choices,
+) -> (&'static Image, MemoryDisk) {
+    let ((image, kinds), disk) = (&images[choices.choose_index(images.len())], MemoryDisk::new(0));
+    disk.restore_snapshot(image.get_snapshot(*holder));
     for _ in 0..if choices.0.is_empty() { 0 } else { choices.choose_item(&[1, 1, 2, 3]) } {
         match choices.choose_one_in(16) {
             true => mutate_length(&disk, choices),

@@ -17,6 +17,7 @@ use truckee_testkit::{DiskSnapshot, GridOptions, Interceptor, SimulatedGrid, run
 use truckee_transport::{Caller, Handler, Outcome};
 
 use crate::choices::Choices;
+use crate::history::HISTORY;
 use crate::sender::Sender;
 
 /// One server more than a file has shares, so that a share can move.
@@ -36,6 +37,7 @@ pub(crate) static TREE: LazyLock<TreeFixture> = LazyLock::new(|| run_simulation(
 pub(crate) fn build_fixtures() {
     LazyLock::force(&FILES);
     LazyLock::force(&TREE);
+    LazyLock::force(&HISTORY);
 }
 
 /// Runs `future` in a simulation. The timeout turns an operation that never ends into a failure.
@@ -70,7 +72,7 @@ pub(crate) fn open_directories(grid: &SimulatedGrid) -> Directories {
 pub(crate) struct Image(Vec<DiskSnapshot>);
 
 impl Image {
-    fn from_grid(grid: &SimulatedGrid) -> Self {
+    pub(crate) fn from_grid(grid: &SimulatedGrid) -> Self {
         Self((0..SERVER_COUNT).map(|server| grid.get_disk(server).take_snapshot()).collect())
     }
 
@@ -110,29 +112,12 @@ pub(crate) fn intercept_responses(
     })
 }
 
-pub(crate) struct FileFixture {
-    pub(crate) image: Image,
-    /// An earlier state, in which the log has nothing to replay.
-    pub(crate) checkpointed_image: Image,
-    /// A file with tiles, history, grafted stagings, an accepted proposal and logged mutations.
-    pub(crate) capability: Capability,
-    /// A file that exists only in the log.
-    pub(crate) other_capability: Capability,
-    /// A server that holds a share of the first file.
-    pub(crate) holder: usize,
-    /// One exchange of each shape.
-    pub(crate) exchanges: Vec<(Request, Response)>,
-}
+/// The last exchange with each pair of request and response lengths.
+type RecordedExchanges = Arc<Mutex<BTreeMap<(usize, usize), (Request, Response)>>>;
 
-async fn create_filled_file(grid: &SimulatedGrid) -> File {
-    let file = grid.create_client().create_file(get_encoding(), 0).await.unwrap();
-    file.write(0, CONTENTS).await.unwrap();
-    file
-}
-
-async fn build_files() -> FileFixture {
-    let grid = SimulatedGrid::start(build_grid_options());
-    let exchanges = Arc::new(Mutex::new(BTreeMap::new()));
+/// Returns a map that receives the exchanges of all servers of `grid` from now on.
+pub(crate) fn record_exchanges(grid: &SimulatedGrid) -> RecordedExchanges {
+    let exchanges = RecordedExchanges::default();
     let recorded = exchanges.clone();
     let recorder = intercept_responses(move |request, response| {
         let lengths = (encode_to_vec(request).len(), encode_to_vec(&response).len());
@@ -142,7 +127,32 @@ async fn build_files() -> FileFixture {
         response
     });
     (0..SERVER_COUNT).for_each(|server| grid.set_interceptor(server, Some(recorder.clone())));
+    exchanges
+}
 
+pub(crate) struct FileFixture {
+    pub(crate) image: Image,
+    /// An earlier state, in which the log has nothing to replay.
+    pub(crate) checkpointed_image: Image,
+    /// In [`FILES`], a file with tiles, history, grafted stagings, an accepted proposal and logged mutations.
+    pub(crate) capability: Capability,
+    /// A file that exists only in the log.
+    pub(crate) other_capability: Capability,
+    /// A server that holds a share of the first file.
+    pub(crate) holder: usize,
+    /// One exchange of each shape.
+    pub(crate) exchanges: Vec<(Request, Response)>,
+}
+
+pub(crate) async fn create_filled_file(grid: &SimulatedGrid) -> File {
+    let file = grid.create_client().create_file(get_encoding(), 0).await.unwrap();
+    file.write(0, CONTENTS).await.unwrap();
+    file
+}
+
+async fn build_files() -> FileFixture {
+    let grid = SimulatedGrid::start(build_grid_options());
+    let exchanges = record_exchanges(&grid);
     let file = create_filled_file(&grid).await;
     let capability = file.get_capability().clone();
     for offset in [300 << 10, 20 << 20] {

@@ -9,6 +9,7 @@ mod choices;
 mod damage;
 mod driver;
 mod fixture;
+mod history;
 mod mutation;
 mod sender;
 mod targets;

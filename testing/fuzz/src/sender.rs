@@ -159,6 +159,16 @@ impl<'a> Sender<'a> {
         self.send_mutated(servers.iter().map(|entry| (entry.id, request.clone())).collect()).await
     }
 
+    /// Sends mutations of a recorded `request` to all servers. A request about a file goes to the sender's.
+    pub(crate) async fn replay_request(&mut self, mut request: Request) {
+        if let Request::File(_, request) = request {
+            return drop(self.send_to_all(request).await);
+        }
+        mutate_value(&mut request, &mut self.choices);
+        let servers = self.grid.get_roster().content.servers.into_iter();
+        send_requests(&self.client, &self.key, servers.map(|it| (it.id, request.clone()))).await;
+    }
+
     /// Has the shares promise a new ballot and accept a proposal under it.
     pub(crate) async fn propose_version(&mut self, is_staged: bool) {
         self.refresh_report().await;

@@ -1,5 +1,6 @@
 //! Ordinary operations of the production client and manager, for a grid in any state.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
@@ -7,7 +8,7 @@ use tokio::time::timeout;
 use truckee_client::{Capability, Edit, Error, File};
 use truckee_manager::{Manager, ManagerOptions};
 use truckee_protocol::Role;
-use truckee_testkit::SimulatedGrid;
+use truckee_testkit::{SimulatedClient, SimulatedGrid};
 
 use crate::choices::Choices;
 use crate::fixture::CONTENTS;
@@ -33,13 +34,19 @@ pub(crate) fn assert_servers_running(grid: &SimulatedGrid) {
     assert_eq!(grid.take_exit_errors(), [], "a server stopped");
 }
 
-async fn run_manager(grid: &SimulatedGrid) {
+/// Returns a manager that is not running, and the client that owns its process.
+pub(crate) fn create_manager(grid: &SimulatedGrid) -> (Arc<Manager>, SimulatedClient) {
     let client = grid.create_client_with_role(Role::Manager);
     let (pool, entropy) = (client.get_pool().clone(), client.get_entropy().clone());
     let options = ManagerOptions { repair_delay: Duration::from_secs(2), ..Default::default() };
     let manager =
         Manager::new(pool, client.key.clone(), client.credential.clone(), entropy, options)
             .unwrap();
+    (manager, client)
+}
+
+pub(crate) async fn run_manager(grid: &SimulatedGrid) {
+    let (manager, client) = create_manager(grid);
     let _elapsed = timeout(MANAGER_RUN_TIME, manager.run()).await;
     manager.visit_files(drop).await;
     client.process.kill_process();

@@ -8,9 +8,10 @@ use truckee_protocol::{Request, Response};
 
 use crate::Verdict;
 use crate::fixture::FILES;
+use crate::history::HISTORY;
 
 pub(super) fn build_corpus() -> Vec<Vec<u8>> {
-    let exchanges = FILES.exchanges.iter();
+    let exchanges = FILES.exchanges.iter().chain(&HISTORY.exchanges);
     exchanges
         .flat_map(|(request, response)| [encode_to_vec(request), encode_to_vec(response)])
         .collect()

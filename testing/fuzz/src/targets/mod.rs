@@ -1,11 +1,15 @@
 //! The list of targets.
 
+mod caches;
+mod change_sets;
 mod directory;
 mod frames;
+mod history;
 mod http;
 mod messages;
 mod nbd;
 mod replies;
+mod reports;
 mod requests;
 mod server_disk;
 mod store;
@@ -20,6 +24,8 @@ use crate::{Target, Verdict};
 const PARSER_MIB: usize = 3;
 /// A connection may also allocate the largest frame, 5 MiB.
 const CONNECTION_MIB: usize = 8;
+/// A store may read the largest block, 8 MiB, for a wrong pointer.
+const STORE_MIB: usize = 9;
 /// Seven servers with their disks, and their clients.
 const GRID_MIB: usize = 64;
 
@@ -40,10 +46,16 @@ pub const TARGETS: &[Target] = &[
     define_target("messages", Corpus(messages::build_corpus), messages::decode_message, PARSER_MIB),
     define_target("requests", Script, requests::send_requests, GRID_MIB),
     define_target("replies", Script, replies::mutate_replies, GRID_MIB),
-    define_target("store_files", Script, store::open_damaged_disk, CONNECTION_MIB),
+    define_target("store_files", Script, store::open_damaged_disk, STORE_MIB),
     define_target("server_files", Script, server_disk::start_on_damaged_disk, GRID_MIB),
     define_target("control_record", Corpus(server_disk::build_control_corpus), server_disk::load_control, GRID_MIB),
     define_target("directory_pages", Corpus(directory::build_corpus), directory::use_pages, GRID_MIB),
+    define_target("change_sets", Corpus(change_sets::build_corpus), change_sets::submit_change, GRID_MIB),
+    define_target("history_requests", Script, history::send_requests, GRID_MIB),
+    define_target("history_replies", Script, history::mutate_replies, GRID_MIB),
+    define_target("history_files", Script, history::start_on_damaged_disk, GRID_MIB),
+    define_target("caches", Script, caches::read_through_caches, GRID_MIB),
+    define_target("reports", Corpus(reports::build_corpus), reports::parse_report, PARSER_MIB),
     define_target("nbd", Corpus(nbd::build_corpus), nbd::serve_stream, GRID_MIB),
     define_target("http", Corpus(http::build_corpus), http::serve_stream, GRID_MIB),
     define_target("capabilities", Corpus(text::build_capabilities), text::parse_capability, PARSER_MIB),

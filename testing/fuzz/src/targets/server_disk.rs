@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Verdict;
 use crate::choices::Choices;
-use crate::damage::build_damaged_disk;
+use crate::damage::{FILE_DISKS, build_damaged_disk};
 use crate::fixture::{
     CHECKPOINT_DELAY, FILES, build_fixtures, build_grid_options, run_with_timeout,
 };
@@ -42,7 +42,7 @@ async fn use_grid(grid: &SimulatedGrid, choices: &mut Choices<'_>) -> Verdict {
 pub(super) fn start_on_damaged_disk(script: &[u8]) -> Verdict {
     run_with_timeout(async {
         let mut choices = Choices(script);
-        let (image, disk) = build_damaged_disk(&mut choices);
+        let (image, disk) = build_damaged_disk(&FILE_DISKS, &mut choices);
         let grid = image.restore_grid();
         grid.get_disk(FILES.holder).restore_snapshot(&disk.take_snapshot());
         use_grid(&grid, &mut choices).await

@@ -10,7 +10,7 @@ use truckee_store::{MemoryDisk, Result, ShareGuard, Store, StoreError};
 
 use crate::Verdict;
 use crate::choices::Choices;
-use crate::damage::build_damaged_disk;
+use crate::damage::{FILE_DISKS, build_damaged_disk};
 use crate::fixture::{FILES, build_grid_options, get_encoding, run_with_timeout};
 
 /// The first segment of each run of records in the fixture.
@@ -79,7 +79,7 @@ async fn use_store(disk: &MemoryDisk, node: NodeId) -> Result<()> {
 pub(super) fn open_damaged_disk(script: &[u8]) -> Verdict {
     run_with_timeout(async {
         let mut choices = Choices(script);
-        let (_, disk) = build_damaged_disk(&mut choices);
+        let (_, disk) = build_damaged_disk(&FILE_DISKS, &mut choices);
         let mut choose_node = || {
             let level = choices.choose_item(&[0, 1, 6, 7, 12, 30]);
             NodeId { level, index: choices.choose_item(&DATA_SEGMENTS) >> level }

@@ -5,10 +5,11 @@ use std::io::Write;
 use std::path::Path;
 
 use tempfile::{NamedTempFile, TempDir};
-use truckee_bench::{Manifest, Part, SizeMix};
+use truckee_bench::{FarmLoad, Manifest, Part, SizeMix};
 use truckee_client::PendingWrite;
 use truckee_config::{
-    Authority, ClientConfig, ServerConfig, ServerSpec, create_grid, load_credentials, load_roster,
+    Authority, ClientConfig, ServerConfig, ServerSpec, SiteCacheConfig, create_grid,
+    load_credentials, load_roster,
 };
 use truckee_directory::{Attributes, FileKind, TrashId, encode_name, escape_name, split_path};
 use truckee_format::{Capability, Entropy, FileId, WriteKey};
@@ -57,7 +58,7 @@ pub(super) fn parse_name(bytes: &[u8]) -> Verdict {
     results.contains(&true).into()
 }
 
-fn use_as_file<T>(bytes: &[u8], load_file: impl FnOnce(&Path) -> T) -> T {
+pub(super) fn use_as_file<T>(bytes: &[u8], load_file: impl FnOnce(&Path) -> T) -> T {
     let mut file = NamedTempFile::new().unwrap();
     file.write_all(bytes).unwrap();
     load_file(file.path())
@@ -81,7 +82,17 @@ pub(super) fn build_config_files() -> Vec<Vec<u8>> {
     ];
     let mut files = paths.map(|path| fs::read(path).unwrap());
     files[0].extend(b"capacity = \"1.5 TiB\"\nsweep_interval = \"5m 3s\"\nmove_rate = 10000\n");
-    files.into()
+    let cache_file = "client_config = \"client.toml\"\nlisten_address = \"127.0.0.1:1\"\ndirectory = \"data\"\n\
+        size = \"1 TiB\"\naccess_log_size = \"2 MiB\"\naccess_log_directory = \"log\"\n";
+    let mut config = ClientConfig::load(&grid.get_client_path()).unwrap();
+    config.credential.content.expiry_unix_seconds = Some(1 << 32);
+    let authority = Authority::load(&grid.get_authority_path()).unwrap();
+    config.credential = authority.get_signing_key().sign_record(config.credential.content);
+    config.save(&grid.get_client_path()).unwrap();
+    files
+        .into_iter()
+        .chain([cache_file.into(), fs::read(grid.get_client_path()).unwrap()])
+        .collect()
 }
 
 /// Loads `bytes` as each kind of file. It opens no path and no address that the file names.
@@ -91,6 +102,7 @@ pub(super) fn load_config_file(bytes: &[u8]) -> Verdict {
         [
             ServerConfig::load(path).err(),
             ClientConfig::load(path).err(),
+            SiteCacheConfig::load(path).err(),
             Authority::load(path).err(),
             load_roster(path, authority).err(),
             load_credentials(path).err(),
@@ -113,7 +125,7 @@ pub(super) fn load_inventory(bytes: &[u8]) -> Verdict {
 
 pub(super) fn build_bench_inputs() -> Vec<Vec<u8>> {
     let manifest = [1, 2].map(|seed| format!("{} {seed}\n", create_capability(seed).expose_text()));
-    vec![manifest.concat().into(), "1/4".into(), "4k/90:1MiB/10,512".into()]
+    vec![manifest.concat().into(), "1/4".into(), "4k/90:1MiB/10,512".into(), "frames:8@2.5".into()]
 }
 
 pub(super) fn parse_bench_input(bytes: &[u8]) -> Verdict {
@@ -122,5 +134,8 @@ pub(super) fn parse_bench_input(bytes: &[u8]) -> Verdict {
     if let Ok(canonical_text) = &manifest {
         assert_eq!(canonical_text.parse::<Manifest>().unwrap().expose_text(), *canonical_text);
     }
-    (manifest.is_ok() | text.parse::<Part>().is_ok() | text.parse::<SizeMix>().is_ok()).into()
+    let is_option = text.parse::<Part>().is_ok()
+        | text.parse::<SizeMix>().is_ok()
+        | text.parse::<FarmLoad>().is_ok();
+    (manifest.is_ok() | is_option).into()
 }
