@@ -32,7 +32,7 @@ Every change already was a function of a tree, and every key passes through `fin
 |---|---|---|
 | A server elects the first submitter | That is the first *loser*. A writer at 100 ms was elected and lost every race to a near one, which never learned of it. The existing starvation test failed | Elect the recent proposer |
 | Losers of the first race keep asking for a ballot | A simulated frame took 113 requests with 10 writers and 294 with 100, all starting at once | A conditional edit gives up once its base is replaced. With the row above, under 200 |
-| Requests expire only by version | A tester's paused committer applied a dead lock holder's `unlink` 20 s later, after the next holder's save | A deadline of 4 s in grid time. A pause between the plan and its proposal can still do it |
+| Requests expire only by version | A tester's paused committer applied a dead lock holder's `unlink` 20 s later, after the next holder's save | A deadline of 4 s in grid time. [Servers enforce it](bugs/new-late-proposals.md), because a pause can follow the plan |
 | A committer stays while several clients write | An idle one at 100 ms held three local mounts at 315 ms a creation | It resigns 10 s after its own last change. A busy distant one still slows them |
 
 ## Results

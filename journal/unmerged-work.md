@@ -6,7 +6,6 @@ None of this code is in the product. Only the last row's commit is in the histor
 
 | Last commit | Content | State |
 |---|---|---|
-| 3b944774 | Servers refuse an expired proposal; a creator reports missing shares; `prefetch` verifies its cache | No test has run. The first is a deadline and not a fence, and leaves a window of 4 s without a lock |
 | None | Accounts and quotas | A draft |
 | 6adfe073 | [`rekey`](rekey.md) | It compiles, and has never run. It deletes the old files |
 | 3e3b943a | Catch-up at CPU saturation, which does not converge today; repair's floor of 7 MiB/s; the pacer's test bounds; stress scripts | The whole suite has not run |

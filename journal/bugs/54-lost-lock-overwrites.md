@@ -31,7 +31,7 @@ No check in the holder can close the rest, because its last message can be delay
 the lock was broken meanwhile. Fencing only the files on which another client has a lease would miss appends, which take none, and a paused holder, whose leases have expired.
 
 **A delayed grant.** `lock break` now holds the exclusive lease for 13 s: the 6 s for which a commit relies on a renewal, and a request's default timeout. I expected a longer network delay to defeat it.
-In the simulation, commits that were delayed by 1 and 5 s arrived late without it, and none of 1 to 40 s did with it. Those of 10 s or more arrived late in neither, because the delayed request was only the fetch of a partial segment, which timed out. A proposal that is delayed by 14 s does arrive late.
+In the simulation, commits that were delayed by 1 and 5 s arrived late without it, and none of 1 to 40 s did with it. Those of 10 s or more arrived late in neither, because the delayed request was only the fetch of a partial segment, which timed out. A proposal that was delayed by 14 s arrived late, until [proposals got an expiry](new-late-proposals.md).
 The breaker takes the first position in the queue before the break, or a waiter would get the lease. No server rule changes, and the command takes 13 s longer.
 This relies on a bound, so it proves nothing for a longer `--timeout`, or for a lease that expires.
 

@@ -11,7 +11,7 @@ use truckee_protocol::Priority;
 use crate::extended_attributes::ExtendedAttributeUpdate;
 use crate::versions::ListChange;
 use crate::write::StagedBlocks;
-use crate::{ContentId, Error, Result};
+use crate::{ContentId, Error, Expiry, Result};
 
 /// The most data in one [`Edit`]. [`crate::File::write_stream`] has no such limit.
 pub const MAX_EDIT_BYTES: usize = 64 << 20;
@@ -92,6 +92,7 @@ pub struct Edit {
     pub(crate) metadata: Option<MetadataUpdate>,
     pub(crate) extended_attributes: Option<ExtendedAttributeUpdate>,
     pub(crate) base_version: Option<Version>,
+    pub(crate) expiry: Option<Expiry>,
     pub(crate) retries_conflicts: bool,
     pub(crate) deletes_file: bool,
     pub(crate) ignores_leases: bool,
@@ -171,6 +172,16 @@ impl Edit {
     pub fn if_version(mut self, version: Version) -> Self {
         self.base_version = Some(version);
         self
+    }
+
+    /// Makes the edit fail with [`Expiry::ERROR`] unless it reaches the servers before `expiry`, if any.
+    pub fn set_expiry(mut self, expiry: Option<Expiry>) -> Self {
+        self.expiry = expiry;
+        self
+    }
+
+    pub(crate) fn compute_expiry_time(&self) -> Option<crate::BootTime> {
+        self.expiry.as_ref().map(Expiry::compute_time)
     }
 
     /// When another writer wins the version, applies the edit to the winner's version instead of

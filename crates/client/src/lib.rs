@@ -83,9 +83,10 @@ pub use truckee_format::{
     Capability, Encoding, FileId, MAX_FILE_BYTES, MAX_METADATA_BYTES, ShareIndex, Version,
 };
 pub use truckee_protocol::{
-    CACHE_LEASE_TERM, Catalog, LEASE_LIFETIME, LeaseMode, LockedRanges, Snapshot,
+    BootTime, CACHE_LEASE_TERM, Catalog, LEASE_LIFETIME, LeaseMode, LockedRanges, Snapshot,
 };
 pub use truckee_quorum::Unavailable;
 pub use versions::{
     DEFAULT_VERSION_RETENTION, MAX_WHOLE_REPLACEMENTS, RetainedVersion, VersionRecord,
 };
+pub use write::expiry::Expiry;

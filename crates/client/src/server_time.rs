@@ -49,6 +49,12 @@ impl GridClock {
         self.extrapolate_within(MAX_READING_AGE)
     }
 
+    /// Returns [`Self::extrapolate_time`], and a reading of the boot clock that is no later.
+    pub fn read_both_clocks(&self) -> Option<(Duration, BootTime)> {
+        let boot_time = self.pool.get_boot_time();
+        Some((self.extrapolate_time()?, boot_time))
+    }
+
     /// Returns whether there is no reading, or half of its lifetime has passed.
     pub(crate) fn needs_refresh(&self) -> bool {
         self.extrapolate_within(MAX_READING_AGE / 2).is_none()

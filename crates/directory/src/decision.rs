@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::{Instant, sleep};
-use truckee_client::{Client, Edit, Error as ClientError, File, Result as ClientResult, Version};
+use truckee_client::{
+    Client, Edit, Error as ClientError, Expiry, File, Result as ClientResult, Version,
+};
 use truckee_format::{ReadKey, encode_to_vec};
 
 use crate::entry::{Sealer, StoredEntry};
@@ -135,12 +137,21 @@ impl Decision {
 
     /// Tries to decide the transaction as `proposed`, and returns the outcome that won.
     pub(crate) async fn propose_outcome(&self, proposed: Outcome) -> ClientResult<Outcome> {
+        self.propose_before(proposed, None).await
+    }
+
+    /// Like [`Self::propose_outcome`], with an edit that has `expiry`.
+    pub(crate) async fn propose_before(
+        &self,
+        proposed: Outcome,
+        expiry: Option<Expiry>,
+    ) -> ClientResult<Outcome> {
         let metadata = proposed.to_metadata();
         let edit = match self.base_version {
             None => Edit::new().delete_file().set_metadata(metadata).retry_on_conflict(),
             Some(base) => Edit::new().if_version(base).ignore_leases(),
         };
-        match self.file.commit(edit).await {
+        match self.file.commit(edit.set_expiry(expiry)).await {
             Ok(_) => Ok(proposed),
             Err(error @ (ClientError::Deleted | ClientError::Conflict { .. })) => {
                 self.read_outcome().await?.ok_or(error)

@@ -236,6 +236,7 @@ impl Directories {
             root: root.unwrap_or(&shared).clone(),
             shared,
             uses_cache_leases: false,
+            expiry: None,
         }
     }
 }

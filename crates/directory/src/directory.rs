@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
-use truckee_client::{Capability, Client, File, FileId, GridClock, Version};
+use truckee_client::{Capability, Client, Expiry, File, FileId, GridClock, Version};
 use truckee_format::Entropy;
 
 use crate::entry::{KeySpace, Sealer, StoredEntry};
@@ -89,6 +89,7 @@ pub struct Directory {
     /// The directory whose capability led to this one.
     pub(crate) root: Arc<SharedDirectory>,
     pub(crate) uses_cache_leases: bool,
+    pub(crate) expiry: Option<Expiry>,
 }
 
 impl Directory {
@@ -102,6 +103,12 @@ impl Directory {
     /// through an ordinary handle.
     pub fn to_cached(&self) -> Self {
         Self { uses_cache_leases: true, ..self.clone() }
+    }
+
+    /// Returns a handle whose insertions, removals and incoming renames have `expiry`, as in
+    /// [`truckee_client::Edit::set_expiry`].
+    pub fn to_expiring(&self, expiry: Option<Expiry>) -> Self {
+        Self { expiry, ..self.clone() }
     }
 
     /// Returns the entry `name` of the version that this process last read, if its pages are cached
@@ -151,6 +158,7 @@ impl Directory {
             shared,
             root: self.root.clone(),
             uses_cache_leases: false,
+            expiry: None,
         }
     }
 

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
-use truckee_client::{Edit, Error as ClientError, File, FileId, Version};
+use truckee_client::{Edit, Error as ClientError, Expiry, File, FileId, Version};
 use truckee_format::WriteKey;
 
 use crate::ancestry::DirectoryMove;
@@ -110,7 +110,18 @@ impl Transaction {
                 return self.commit_with_intents().await;
             }
             let (directory, steps) = self.steps.values().next().expect("a transaction has a step");
-            Ok(match directory.run_change(None, combine_steps(steps)).await? {
+            let (change, expiry) = (combine_steps(steps), self.home.expiry.clone());
+            let pool = directory.directories.get_client().get_pool().clone();
+            let change = move |tree: &mut Tree| {
+                if let Some(time) = expiry.as_ref().map(Expiry::compute_time) {
+                    if time <= pool.get_boot_time() {
+                        return Err(Error::from(Expiry::ERROR).into());
+                    }
+                    tree.limit_expiry(time);
+                }
+                change(tree)
+            };
+            Ok(match directory.run_change(None, change).await? {
                 Some(()) => Attempt::Committed,
                 None => Attempt::Aborted { file_version: None },
             })
@@ -244,9 +255,9 @@ impl Transaction {
         }
         // A local writer may learn the outcome before this task does.
         self.set_replaced_locally(proposed);
-        let result = match decision.propose_outcome(proposed).await {
+        let result = match decision.propose_before(proposed, self.home.expiry.clone()).await {
             Err(ClientError::Indeterminate { cause, .. }) => {
-                let result = decision.propose_outcome(proposed).await;
+                let result = decision.propose_before(proposed, self.home.expiry.clone()).await;
                 Ok(result.map_err(|_| Error::Incomplete(Box::new(Error::Client(cause.into()))))?)
             }
             result => result,

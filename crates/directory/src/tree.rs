@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use truckee_client::Version;
+use truckee_client::{BootTime, Version};
 
 use crate::Error;
 use crate::intent::{BlockingIntent, IntentContext};
@@ -49,6 +49,8 @@ pub(crate) struct Tree<'a> {
     pub(crate) page_count: PageIndex,
     /// Whether a change affects the listing, and so the modification time.
     pub(crate) has_changed_names: bool,
+    /// The time from which servers must refuse the changes.
+    pub(crate) expiry_time: Option<BootTime>,
     /// If set, the keys that the tree and its clones have read or written. A scan or a read of the
     /// version replaces them with `None`.
     access_log: Option<Rc<RefCell<Option<Keys>>>>,
@@ -91,8 +93,13 @@ impl<'a> Tree<'a> {
             changed_pages,
             page_count,
             has_changed_names,
+            expiry_time: None,
             access_log,
         }
+    }
+
+    pub(crate) fn limit_expiry(&mut self, time: BootTime) {
+        self.expiry_time = Some(self.expiry_time.map_or(time, |other| other.min(time)));
     }
 
     /// Returns the tree of the loaded pages.

@@ -174,6 +174,8 @@ pub enum FileRequest {
         /// Whether the records may take the second half of a full server's reserve, because the write
         /// helps to free space or may already be decided.
         uses_reserve: bool,
+        /// The time of the server's clock from which it answers [`Refusal::Expired`].
+        expiry_unix_ms: Option<u64>,
     },
     /// Records a root, and applies the accepted proposal if it matches.
     Commit {

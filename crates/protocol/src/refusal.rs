@@ -105,6 +105,9 @@ pub enum Refusal {
     /// The server knows a snapshot that would show the new body. Its catalog precedes this refusal.
     #[error("has a snapshot that this client does not know; if that persists, start a manager")]
     StaleStamp,
+    /// The proposal arrived after the expiry that its writer has set.
+    #[error("received the proposal after its expiry")]
+    Expired,
 }
 
 pub(crate) fn escape_text(text: &str) -> String {

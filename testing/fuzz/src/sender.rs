@@ -229,6 +229,7 @@ impl<'a> Sender<'a> {
                 false => Payload { staging: None, runs: vec![build_run(index)] },
             },
             proof_subtrees: Vec::from_iter((index < 2).then_some(NodeId::ROOT)),
+            expiry_unix_ms: None,
             uses_reserve: false,
         })
         .await;

@@ -73,6 +73,8 @@ pub struct Scenario {
     pub full_disks: Vec<(usize, u64)>,
     /// Whether a writer withdraws a write that too many of those refuse.
     pub withdraws_writes: bool,
+    /// Whether each write of the first writer expires after its first ballot.
+    pub has_expiring_writes: bool,
     /// The servers with a sealed staging of every body, which accept it in a recovery without a fetch.
     pub staged_servers: Vec<usize>,
     /// The number of writes and of ballots for each writer.

@@ -56,6 +56,18 @@ fn racing_writers_have_one_winner() {
 }
 
 #[test]
+fn empty_version_in_place_of_an_expired_write_keeps_one_winner() {
+    for (name, build_scenario) in &RANDOM_FAMILIES[..4] {
+        let add_expiry = |seed| Scenario { has_expiring_writes: true, ..build_scenario(seed) };
+        assert_reached(
+            name,
+            explore_random_runs(add_expiry, 0..500).unwrap(),
+            &[Conflict, Recovery],
+        );
+    }
+}
+
+#[test]
 fn creation_and_deletion_are_safe() {
     check_exhaustively("deletion", &[Conflict, Recovery, Deletion]);
 }

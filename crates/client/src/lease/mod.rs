@@ -84,6 +84,12 @@ impl Lease {
         self.guard.driver.is_valid()
     }
 
+    /// Returns a time before which no other client gets the lease through its expiry or through
+    /// [`File::break_locks`]. Use it in the [`crate::Expiry`] of an edit that the lease protects.
+    pub fn get_expiry_time(&self) -> crate::BootTime {
+        self.guard.driver.get_expiry_time()
+    }
+
     /// Ends the claim, and waits briefly for the servers, so that another client can acquire the
     /// lease at once. Dropping the lease does the same without waiting.
     pub async fn release(self) {

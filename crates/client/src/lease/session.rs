@@ -88,6 +88,10 @@ impl SessionDriver {
         self.state.lock().machine.is_valid(self.get_time())
     }
 
+    pub(super) fn get_expiry_time(&self) -> crate::BootTime {
+        self.state.lock().machine.get_expiry_time()
+    }
+
     /// Returns whether the lease is held. Unless it is valid, that takes a renewal.
     pub(super) async fn verify_continuity(self: &Arc<Self>) -> Result<bool> {
         if !self.is_valid() {

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use truckee_format::{MAX_CHANGE_COUNT, SignedRoot, Stamp, Version};
-use truckee_protocol::machine::writer::{AdmissionError, Event, LeasePolicy, Write};
+use truckee_protocol::machine::writer::{AdmissionError, Event, LeasePolicy, Write, WriterHost};
 use truckee_protocol::{ClientId, get_root_version};
 use truckee_quorum::Unavailable;
 use truckee_transport::Direction;
@@ -20,7 +20,7 @@ use super::plan::Plan;
 use super::upload::Records;
 use super::{VersionPrecondition, find_root};
 use crate::edit::Step;
-use crate::{ContentId, Edit, Error, PendingWrite, Result, Retention, WriteReceipt};
+use crate::{ContentId, Edit, Error, Expiry, PendingWrite, Result, Retention, WriteReceipt};
 
 pub(super) struct QueuedEdit {
     pub(super) edit: Edit,
@@ -136,8 +136,12 @@ impl<'a> Batch<'a> {
             HeadState::Suspect => false,
             HeadState::Fresh => true,
         };
+        let now = self.context.get_boot_time();
+        let needs_clocks = self.edits.iter().any(|queued| queued.edit.expiry.is_some())
+            && !self.driver.host.expiry.has_recent_offsets(now);
         if let Some(session) = machine.get_session()
             && may_skip_takeover
+            && !needs_clocks
             && !machine.is_preempted()
             && session.get_open_version() > remote.get_highest_version()
             && (ignores_leases
@@ -146,6 +150,7 @@ impl<'a> Batch<'a> {
             return Ok(session.head.clone());
         }
         self.head_state = HeadState::Fresh;
+        self.driver.host.expiry.remove_old_offsets(now);
         let get_policy =
             || if ignores_leases { LeasePolicy::Override } else { LeasePolicy::Respect };
         let is_deletion = self.edits[0].edit.deletes_file;
@@ -262,17 +267,30 @@ impl<'a> Batch<'a> {
             Box::pin(self.driver.wait_until_committed(highest_root.as_ref())).await?;
             return Box::pin(self.handle_loss(body.version, &write)).await;
         }
+        let expiry_time = self.edits.iter().filter_map(|it| it.edit.compute_expiry_time()).min();
+        if expiry_time.is_some_and(|time| time <= self.context.get_boot_time()) {
+            self.reject_expiring_edits();
+            return Ok(());
+        }
+        self.driver.host.expiry.start_write(expiry_time);
         let pending = PendingWrite::new(body.file_id, body.version, body.write_id);
         let to_indeterminate = |cause| Error::Indeterminate { pending, cause };
         if let Some(head) = highest_root.filter(|_| !write.ignores_leases) {
             self.context.identity.record_own_write(ContentId::from_root(&head));
         }
         let decision = self.driver.decide_version(write.clone(), records, precondition).await;
+        let is_late = decision.as_ref().is_ok_and(|root| root.write_id != pending.write_id)
+            && self.driver.host.is_write_expired();
+        self.driver.host.expiry.finish_write(is_late);
         let root = decision.map_err(to_indeterminate)?;
         permit.record_completion();
         if root.write_id != pending.write_id {
             let commit = Box::pin(self.driver.wait_until_committed(Some(&root)));
             commit.await.map_err(to_indeterminate)?;
+            if is_late {
+                self.reject_expiring_edits();
+                return Ok(());
+            }
             if self.driver.host.empty_bodies.iter().any(|body| body.write_id == root.write_id) {
                 return Box::pin(self.handle_own_empty_version(&write)).await;
             }
@@ -294,6 +312,12 @@ impl<'a> Batch<'a> {
             callers,
         });
         Ok(())
+    }
+
+    /// Fails the edits that have an expiry. The others try again.
+    fn reject_expiring_edits(&mut self) {
+        let expiring = self.edits.extract_if(.., |queued| queued.edit.expiry.is_some());
+        expiring.for_each(|queued| queued.send_error(Expiry::ERROR));
     }
 
     /// Follows the empty version with which this writer has replaced `write`. The full disks that caused
@@ -409,7 +433,10 @@ impl<'a> Batch<'a> {
             MAX_CHANGE_COUNT as u64,
         )?;
         let first = &self.edits[0].edit;
-        let encoding = encode_plan(&self.context, head, &plan, layout, first.staged.clone());
+        let forces_staging =
+            self.driver.host.expiry.was_last_write_late && !self.driver.host.uses_reserve;
+        let encoding =
+            encode_plan(&self.context, head, &plan, layout, first.staged.clone(), forces_staging);
         let EncodedPlan { changes, records } = self.driver.run_alongside(encoding).await?;
         let mut body = self.context.build_empty_body(head);
         (body.size, body.changes, body.deleted) = (plan.get_size(), changes, first.deletes_file);

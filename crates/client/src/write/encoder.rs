@@ -79,11 +79,13 @@ pub(super) async fn encode_plan(
     plan: &Plan,
     layout: Layout,
     staged: Option<Arc<StagedBlocks>>,
+    forces_staging: bool,
 ) -> Result<EncodedPlan> {
     let WriteContext { remote, key, timeout, .. } = context;
     let Layout { data_runs, partial_segments, ready_changes: mut changes } = layout;
     let old_segments = read_old_segments(context, head, partial_segments).await?;
     let mut upload = Upload::new(remote, key, *timeout, staged);
+    upload.forces_staging = forces_staging;
     let (file_id, encoding) = (remote.get_file_id(), remote.get_encoding());
     let segment_count: u64 = data_runs.iter().map(|run| run.count_segments()).sum();
     // Servers write a much shorter run twice, first to their log.

@@ -108,6 +108,7 @@ impl Exchange {
         let (cache, file_id) = (&host.context.cache, &sent.proposal.body.file_id);
         self.cached_proof = cache.find_tree_proof(file_id, sent.get_parent_tree_root(), changes);
         self.cached_tree_root = None;
+        let is_own_write = host.own_proposal.iter().any(|own| Arc::ptr_eq(own, &sent.proposal));
         let prover_count = if changes.is_empty() { 0 } else { PROVER_COUNT };
         let cache_lease = self.remote.suspend_cache_lease(&sent.proposal);
         // The client's link may be the limit, so the fastest servers get their records first.
@@ -128,6 +129,11 @@ impl Exchange {
                     },
                     cache_lease,
                     uses_reserve,
+                    // A repeated body may already be decided.
+                    expiry_unix_ms: (host
+                        .expiry
+                        .convert_expiry(&placement.get_member(*index).server))
+                    .filter(|_| !sent.proposal.is_repeated && is_own_write),
                 },
                 None => FileRequest::ProposeHashes { epoch, proposal },
             };
@@ -205,6 +211,8 @@ impl Exchange {
                 self.nearly_full_shares.extend(is_nearly_full.then_some(index));
                 host.has_nearly_full_servers = self.nearly_full_shares.len()
                     > self.round.get_placement().encoding.tolerated_liars();
+                let server = self.round.get_placement().get_member(index).server;
+                host.expiry.record_reading(server, unix_ms, host.context.get_boot_time());
                 self.times_ms.insert(index, unix_ms);
                 let times_ms = self.times_ms.values().copied().collect();
                 if let Some(time) = compute_median_time(&self.round.get_placement(), times_ms) {
@@ -242,6 +250,11 @@ impl Exchange {
                 Refusal::PreemptedByPriority(ballot) => {
                     host.contention.record_rival(&ballot);
                     Event::Refused(index, Refusal::Preempted(ballot))
+                }
+                Refusal::Expired => {
+                    let server = self.round.get_placement().get_member(index).server;
+                    host.expiry.record_refusal(index, &server);
+                    Event::Refused(index, refusal)
                 }
                 refusal => Event::Refused(index, refusal),
             },

@@ -17,6 +17,7 @@ use truckee_quorum::{RemoteFile, Unavailable};
 
 use super::VersionPrecondition;
 use super::contention::Contention;
+use super::expiry::ExpiryState;
 use super::retention::Authorship;
 use crate::cache::ReadCache;
 use crate::client::SharedFile;
@@ -69,6 +70,10 @@ impl WriteContext {
         })
     }
 
+    pub(super) fn get_boot_time(&self) -> crate::BootTime {
+        self.remote.get_pool().get_boot_time()
+    }
+
     pub(super) fn has_old_head(&self) -> bool {
         // A lease excludes other writers, and its renewals are rounds.
         !self.remote.has_recent_round()
@@ -113,6 +118,7 @@ pub(super) struct Host {
     /// The exclusive handle whose write is being decided. It must recognize an empty version as its own.
     pub(super) precondition: Option<VersionPrecondition>,
     pub(super) contention: Contention,
+    pub(super) expiry: ExpiryState,
     pub(super) authorship: Authorship,
     /// Whether over f promises of the last ballot have reported that.
     pub(super) has_nearly_full_servers: bool,
@@ -134,6 +140,7 @@ impl Host {
             context,
             precondition: None,
             contention: Contention::default(),
+            expiry: ExpiryState::default(),
             authorship: Authorship::default(),
             has_nearly_full_servers: false,
             uses_reserve: false,
@@ -212,6 +219,10 @@ impl WriterHost for Host {
         let identity = &self.context.identity;
         proposal.body.version > identity.get_fence_version()
             && ClientId::from_ballot(&proposal.ballot) != identity.get_client_id()
+    }
+
+    fn is_write_expired(&self) -> bool {
+        self.expiry.is_expired(&self.get_placement(), self.context.get_boot_time())
     }
 
     fn get_counter_step(&self) -> u64 {

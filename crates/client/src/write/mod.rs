@@ -17,6 +17,7 @@ mod contention;
 mod driver;
 mod encoder;
 mod exchange;
+pub(crate) mod expiry;
 mod extended_attributes;
 mod host;
 mod partial_segments;

@@ -51,6 +51,8 @@ pub(super) struct Upload<'a> {
     inline_bytes: usize,
     stager: Option<Stager>,
     quorum: StagingQuorum,
+    /// Whether records that fit inline are staged too.
+    pub(super) forces_staging: bool,
 }
 
 impl<'a> Upload<'a> {
@@ -69,6 +71,7 @@ impl<'a> Upload<'a> {
             inline_bytes: 0,
             stager: None,
             quorum: StagingQuorum::Stored,
+            forces_staging: false,
         }
     }
 
@@ -88,7 +91,9 @@ impl<'a> Upload<'a> {
             let name = "the record byte count that a share gets besides the staging";
             Error::check_limit(name, self.inline_bytes as u64, MAX_INLINE_BYTES as u64)?;
         }
-        if self.inline_bytes > MAX_INLINE_BYTES {
+        if self.inline_bytes > MAX_INLINE_BYTES
+            || (self.forces_staging && self.records.staged.is_none())
+        {
             let stager = match &mut self.stager {
                 Some(stager) => stager,
                 None => {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
+use truckee_client::BootTime;
 
 use super::BLOCKED;
 use super::change_set::ChangeSet;
@@ -49,6 +50,7 @@ pub(super) struct BatchPlan {
     pub(super) changed_pages: Pages,
     pub(super) page_count: PageIndex,
     pub(super) has_changed_names: bool,
+    pub(super) expiry_time: Option<BootTime>,
     /// The same effect for any later version, if the tree has recorded its accesses and they allow that.
     pub(super) change_set: Option<ChangeSet>,
 }
@@ -103,6 +105,14 @@ pub(super) fn plan_batch(mut tree: Tree, changes: &[QueuedChange]) -> TreeResult
     }
     let change_set = tree.take_change_set()?;
     tree.upgrade_format()?;
-    let Tree { changed_pages, page_count, has_changed_names, .. } = tree;
-    Ok(BatchPlan { outputs, has_effects, changed_pages, page_count, has_changed_names, change_set })
+    let Tree { changed_pages, page_count, has_changed_names, expiry_time, .. } = tree;
+    Ok(BatchPlan {
+        outputs,
+        has_effects,
+        changed_pages,
+        page_count,
+        has_changed_names,
+        expiry_time,
+        change_set,
+    })
 }

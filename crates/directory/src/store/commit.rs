@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
-use truckee_client::{Edit, Error as ClientError, Version};
+use truckee_client::{Edit, Error as ClientError, Expiry, Version};
 
 use super::batch::{BatchPlan, ChangeKind, Output, QueuedChange, plan_batch};
 use super::receipts::MAX_VERSION_RECEIPTS;
@@ -140,6 +140,11 @@ impl PageStore {
             if batch.is_empty() {
                 return Ok(());
             }
+            if self.clock.extrapolate_time().is_none()
+                && batch.iter().any(|change| change.kind.is_submitted())
+            {
+                Box::pin(self.refresh_clock()).await?;
+            }
             let (snapshot, is_fresh) = match cached.take() {
                 Some(snapshot) => (snapshot, false),
                 None => (self.fetch_latest_snapshot(&self.file).await?, true),
@@ -161,22 +166,26 @@ impl PageStore {
             let result = match plan.change_set.take() {
                 _ if plan.changed_pages.is_empty() => Ok(true),
                 None => self.commit_plan(&snapshot, &plan, is_fresh).await,
-                Some(change_set) => match self.seal_request(snapshot.get_version(), change_set) {
-                    Some(request) => {
-                        self.file.spawn_task(self.clone().forward_batch(
-                            std::mem::take(batch),
-                            plan,
-                            request,
-                        ));
-                        return Ok(());
+                Some(change_set) => {
+                    match self.seal_request(snapshot.get_version(), change_set, plan.expiry_time) {
+                        Some(request) => {
+                            self.file.spawn_task(self.clone().forward_batch(
+                                std::mem::take(batch),
+                                plan,
+                                request,
+                            ));
+                            return Ok(());
+                        }
+                        None if batch.len() == 1 => {
+                            self.commit_plan(&snapshot, &plan, is_fresh).await
+                        }
+                        None => {
+                            (max_weight, cached) = (batch.len() / 2, Some(snapshot));
+                            self.requeue_changes(batch.split_off(max_weight));
+                            continue;
+                        }
                     }
-                    None if batch.len() == 1 => self.commit_plan(&snapshot, &plan, is_fresh).await,
-                    None => {
-                        (max_weight, cached) = (batch.len() / 2, Some(snapshot));
-                        self.requeue_changes(batch.split_off(max_weight));
-                        continue;
-                    }
-                },
+                }
             };
             if !matches!(result, Ok(false)) {
                 let result = result.map(drop);
@@ -193,6 +202,11 @@ impl PageStore {
                 }
             }
         }
+    }
+
+    async fn refresh_clock(&self) -> Result<()> {
+        self.clock.record_time(self.file.fetch_server_time().await?);
+        Ok(())
     }
 
     async fn wait_for_turn(&self, backoff: &mut Backoff) -> Result<()> {
@@ -232,12 +246,18 @@ impl PageStore {
             edit = edit.write(get_page_offset(*index), page.encode());
         }
         edit = edit.set_size(get_page_offset(plan.page_count));
+        edit = edit.set_expiry(plan.expiry_time.map(|time| Expiry::new(move || time)));
         if plan.has_changed_names {
             edit = Attributes::update_in_edit(edit, Attributes::touch_times);
         }
         let is_applied = match self.file.commit(edit).await {
             Ok(_) => true,
             Err(ClientError::Conflict { .. } | ClientError::Contended { .. }) => false,
+            // The next plan rejects the expired changes, even if this machine's clock had stopped.
+            Err(ClientError::Rejected { reason: Expiry::REASON }) => {
+                Box::pin(self.refresh_clock()).await?;
+                false
+            }
             Err(ClientError::Indeterminate { pending, cause }) => {
                 let (full_count, result) =
                     (cause.count_full_disks(), self.file.resolve_write(pending).await);

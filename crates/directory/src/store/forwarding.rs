@@ -10,13 +10,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 use truckee_client::relay::{MAX_RELAYED_BYTES, NoticeSubscription, RelayEvent, Submission};
-use truckee_client::{Client, FileId, Version};
+use truckee_client::{BootTime, Client, FileId, Version};
 use truckee_format::ShareIndex;
 
 use super::PageStore;
 use super::batch::{BatchPlan, ChangeKind, QueuedChange};
 use super::change_set::ChangeSet;
-use super::receipts::{ChangeRequest, RequestId, Verdict};
+use super::receipts::{ChangeRequest, REQUEST_LIFETIME, RequestId, Verdict};
 use super::relay::RelayState;
 use crate::backoff::{Backoff, STARVATION_DURATION};
 use crate::{Error, Result};
@@ -26,9 +26,6 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(300);
 /// How long a submitter waits before it commits its request itself. With the client's default timeout,
 /// an outage is still reported within 10 s.
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// A paused committer or a replay must not apply a dead client's request after its locks have expired.
-const REQUEST_LIFETIME: Duration = Duration::from_secs(4);
 
 /// The result of an attempt to decide a request.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -100,7 +97,7 @@ impl PageStore {
         let kind = ChangeKind::Submitted { key_count: request.change_set.count_keys() };
         let clock = self.clock.clone();
         match self
-            .queue_change(move |tree| tree.decide_request(&request, clock.extrapolate_time()), kind)
+            .queue_change(move |tree| tree.decide_request(&request, clock.read_both_clocks()), kind)
             .await
         {
             Ok(verdict) => Ok(Answer::Decided(verdict, self.get_newest_version())),
@@ -114,9 +111,12 @@ impl PageStore {
         &self,
         base_version: Version,
         change_set: ChangeSet,
+        expiry_time: Option<BootTime>,
     ) -> Option<SealedRequest> {
         let id = RequestId::from_le_bytes(self.entropy.generate_bytes());
-        let deadline_ms = (self.clock.extrapolate_time()? + REQUEST_LIFETIME).as_millis();
+        let (grid_time, boot_time) = self.clock.read_both_clocks()?;
+        let lifetime = expiry_time.map_or(Duration::MAX, |time| time.get_duration_since(boot_time));
+        let deadline_ms = (grid_time + lifetime.min(REQUEST_LIFETIME)).as_millis();
         let request = Arc::new(ChangeRequest { id, base_version, deadline_ms, change_set });
         let message = self.relay_sealer.as_ref()?.seal_value(&Message::Request(request.clone()));
         (message.len() <= MAX_RELAYED_BYTES).then_some(SealedRequest { request, message })

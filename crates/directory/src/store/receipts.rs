@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use truckee_client::Version;
+use truckee_client::{BootTime, Version};
 use truckee_format::encode_to_vec;
 
 use super::change_set::ChangeSet;
@@ -18,6 +18,9 @@ const RECEIPT_VERSION_COUNT: u64 = 4096;
 pub(super) const MAX_VERSION_RECEIPTS: usize = 64;
 /// Expired receipts are removed in one of this many versions, so that the others write fewer pages.
 const EXPIRY_INTERVAL: u64 = 16;
+
+/// A paused committer or a replay must not apply a dead client's request after its locks have expired.
+pub(super) const REQUEST_LIFETIME: Duration = Duration::from_secs(4);
 
 pub(super) type RequestId = u64;
 
@@ -72,18 +75,22 @@ impl Tree<'_> {
         expired.try_for_each(|record| self.remove_record(&record.key))
     }
 
-    /// Returns the verdict of `request`, after applying or rejecting it if it has none.
+    /// Returns the verdict of `request`, after applying or rejecting it if it has none. `times` has the
+    /// current grid time and boot time. The version expires with a request that it applies.
     pub(super) fn decide_request(
         &mut self,
         request: &ChangeRequest,
-        grid_time: Option<Duration>,
+        times: Option<(Duration, BootTime)>,
     ) -> TreeResult<Verdict> {
         if let Some(verdict) = self.find_verdict(request)? {
             return Ok(verdict);
         }
-        let verdict = if grid_time.is_some_and(|time| time.as_millis() <= request.deadline_ms)
+        let verdict = if let Some((grid_time, boot_time)) = times
+            && let remaining_ms @ 1.. = request.deadline_ms.saturating_sub(grid_time.as_millis())
             && self.apply_change_set(&request.change_set)?
         {
+            let remaining_ms = remaining_ms.min(REQUEST_LIFETIME.as_millis()) as u64;
+            self.limit_expiry(boot_time + Duration::from_millis(remaining_ms));
             Verdict::Applied
         } else {
             Verdict::Rejected
@@ -137,14 +144,14 @@ mod tests {
             ChangeRequest {
                 id: self.next_id,
                 base_version: self.version,
-                deadline_ms: 0,
+                deadline_ms: 1,
                 change_set,
             }
         }
 
         fn commit_request(&mut self, request: &ChangeRequest) -> Verdict {
             let mut tree = self.get_tree();
-            let verdict = tree.decide_request(request, Some(Duration::ZERO)).unwrap();
+            let verdict = tree.decide_request(request, Some(Default::default())).unwrap();
             let Tree { changed_pages, page_count, .. } = tree;
             self.pages.extend(changed_pages);
             (self.page_count, self.version) = (page_count, self.version.get_next());
@@ -172,7 +179,10 @@ mod tests {
                 let (mut tree, is_expired) =
                     (stored.get_tree(), stored.version.0 > RECEIPT_VERSION_COUNT);
                 let expected = if is_expired { Verdict::Expired } else { verdict };
-                assert_eq!(tree.decide_request(request, Some(Duration::ZERO)).unwrap(), expected);
+                assert_eq!(
+                    tree.decide_request(request, Some(Default::default())).unwrap(),
+                    expected
+                );
                 assert!(tree.changed_pages.is_empty());
             }
             stored.apply_change(|tree| tree.put_value(OTHER_KEY, vec![]));

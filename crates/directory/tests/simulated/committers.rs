@@ -357,3 +357,71 @@ fn delayed_request_of_a_dead_client_is_not_applied() {
         assert_eq!(list_names(&fixture.root).await, [""; 0]);
     });
 }
+
+#[test]
+fn delayed_committer_does_not_apply_the_unlink_of_a_dead_client() {
+    let mut delayed_count = 0;
+    for step in 0..40 {
+        run_simulation(async {
+            let fixture = Fixture::start(step).await;
+            let writers = connect_writers(&fixture, 2).await;
+            let [(committer, committer_root), (submitter, root)] = &writers[..] else { panic!() };
+            toggle_link(root, "warm".into(), 1).await;
+            sleep(Duration::from_secs(2)).await;
+            create_file(committer_root, "scene").await;
+            committer_root.get_file().announce_committer();
+            sleep(Duration::from_millis(50)).await;
+            root.get_entry(b"scene").await.unwrap();
+            let (sender, mut submission) = tokio::sync::watch::channel(());
+            intercept_relays(&fixture, fixture.grid.list_servers(), move |_, request, _| {
+                matches!(request, RelayRequest::Submit(_)).then(|| sender.send_replace(()));
+                None
+            });
+            let root = root.clone();
+            submitter.process.spawn_task(async move {
+                _ = Box::pin(root.remove_file(b"scene", Any)).await;
+            });
+            submission.changed().await.unwrap();
+            submitter.process.kill_process();
+            sleep(Duration::from_micros(step * 100)).await;
+            let (network, node) = (fixture.grid.get_network(), committer.process.get_node());
+            let servers = Vec::from_iter(
+                fixture.grid.list_servers().into_iter().map(|it| fixture.grid.get_node(it)),
+            );
+            network.block_direction(&[node], &servers);
+            sleep(Duration::from_millis(100)).await;
+            network.set_paused(node, step % 2 == 0);
+            sleep(Duration::from_secs(5 + step % 3 * 4)).await;
+            let expected_names = list_names(&fixture.root).await;
+            delayed_count += expected_names.len();
+            network.heal_partitions();
+            network.set_paused(node, false);
+            sleep(Duration::from_secs(30)).await;
+            assert_eq!(list_names(&fixture.root).await, expected_names, "step {step}");
+        });
+    }
+    assert!(delayed_count > 0);
+}
+
+#[test]
+fn committer_with_an_old_grid_time_applies_a_request() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let writers = connect_writers(&fixture, 2).await;
+        let (committer, submitter) = (&writers[0].1, &writers[1].1);
+        toggle_link(committer, "first".into(), 1).await;
+        sleep(Duration::from_secs(100)).await;
+        committer.get_file().announce_committer();
+        sleep(Duration::from_millis(50)).await;
+        let submission_count = Arc::new(AtomicUsize::new(0));
+        let counter = submission_count.clone();
+        intercept_relays(&fixture, fixture.grid.list_servers(), move |_, request, _| {
+            counter.fetch_add(matches!(request, RelayRequest::Submit(_)).into(), Ordering::Relaxed);
+            None
+        });
+        assert!(submitter.find_entry(b"name").await.unwrap().is_none());
+        let link = build_link(submitter.get_capability(), FileKind::File);
+        submitter.insert_entry(b"name", &link, Absent).await.unwrap();
+        assert_eq!(submission_count.load(Ordering::Relaxed), 1);
+    });
+}

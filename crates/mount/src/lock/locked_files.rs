@@ -9,7 +9,7 @@ use std::sync::Arc;
 use fuser::Errno;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use truckee_client::{Error, FileId, Lease};
+use truckee_client::{Error, Expiry, FileId, Lease};
 
 use crate::errno::Failure;
 
@@ -109,6 +109,21 @@ pub(crate) async fn verify_locks(
     let results = join_all(files.iter().map(|file| file.verify_lease(renewal))).await;
     let errors = results.into_iter().filter_map(Result::err);
     errors.max_by_key(|error| matches!(error, LockError::Lost(_))).map_or(Ok(()), Err)
+}
+
+/// Returns the expiry that keeps a change from arriving under the next holder of one of `files`.
+pub(crate) fn build_expiry(files: &[Arc<LockedFile>]) -> Option<Expiry> {
+    // The change must not keep a lease past its unlock. A released lease keeps its last time.
+    let leases = files.iter().filter_map(|file| file.lease.as_ref());
+    let leases: Vec<_> = leases.map(|it| (Arc::downgrade(it), it.get_expiry_time())).collect();
+    (!leases.is_empty()).then(|| {
+        Expiry::new(move || {
+            let times = leases.iter().map(|(lease, first_time)| {
+                lease.upgrade().map_or(*first_time, |lease| lease.get_expiry_time())
+            });
+            times.min().expect("`leases` is not empty")
+        })
+    })
 }
 
 #[derive(Default)]

@@ -103,6 +103,10 @@ impl Volume {
     ) -> Result<()> {
         let parent = self.get_node(parent)?;
         let directory = parent.get_directory()?;
+        let (process, path) =
+            (self.kernel.get_process_id(caller), parent.locate_child(name).path.clone());
+        let expiry = Box::pin(self.write_back.check_lost_locks(process, &[(&path, None)])).await?;
+        let directory = &directory.to_expiring(expiry);
         let precondition = Box::pin(self.check_unlink(&parent, name, caller)).await?;
         let _change =
             self.write_back.entry_changes.begin_change((parent.get_file_id(), name.to_vec()));

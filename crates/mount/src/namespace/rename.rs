@@ -83,7 +83,7 @@ impl Volume {
         Err(Errno::EBUSY.into())
     }
 
-    /// Returns the precondition of an `unlink` by `thread_id`, whose process must have lost no lock.
+    /// Returns the precondition of an `unlink` by `thread_id`.
     /// If that process has tried to move the entry to a backup name, it repeats the checks of that rename.
     /// If the entry is its backup, it must have seen all appends to it.
     pub(crate) async fn check_unlink(
@@ -93,7 +93,6 @@ impl Volume {
         thread_id: ThreadId,
     ) -> Result<Precondition> {
         let (caller, location) = (self.kernel.get_process_id(thread_id), parent.locate_child(name));
-        self.write_back.check_lost_locks(caller, &[(&location.path, None)]).await?;
         let key = (caller, location.entry.clone());
         if !self.backup_renames.lock().contains(&key) {
             if !self.write_back.bases.lock().has_backup(caller, &location.entry) {
@@ -243,7 +242,8 @@ impl Rename<'_> {
         let new_location = new_parent.locate_child(new_name);
         let target_id = target.as_ref().map(|entry| entry.file_id);
         let files = [(&*location.path, Some(source.file_id)), (&*new_location.path, target_id)];
-        Box::pin(volume.write_back.check_lost_locks(self.caller, &files)).await?;
+        let expiry = Box::pin(volume.write_back.check_lost_locks(self.caller, &files)).await?;
+        let destination = &destination.to_expiring(expiry);
         // The fixed order keeps two renames from waiting for each other.
         let mut file_ids = [self.is_backup().then_some(source.file_id), target_id];
         file_ids.sort();

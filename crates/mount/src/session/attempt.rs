@@ -9,8 +9,8 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use tokio::time::Instant;
 use tokio_util::io::StreamReader;
 use truckee_client::{
-    ContentId, Edit, Error, File, FileStatus, PendingWrite, Result, StreamPosition, Version,
-    WriteReceipt,
+    ContentId, Edit, Error, Expiry, File, FileStatus, PendingWrite, Result, StreamPosition,
+    Version, WriteReceipt,
 };
 
 use super::batch::{Batch, BatchKind};
@@ -222,7 +222,7 @@ impl Attempt {
                 }
             };
             match result {
-                Err(Error::Rejected { reason: INVALID_LOCK_REASON }) => {}
+                Err(Error::Rejected { reason: INVALID_LOCK_REASON | Expiry::REASON }) => {}
                 Err(Error::DiskFull { .. }) if self.retention == ParentRetention::UnlessRefused => {
                     self.retention = ParentRetention::UnlessFull;
                 }

@@ -10,7 +10,7 @@ use truckee_client::{Edit, Error, FileId, LeaseMode};
 use super::state::State;
 use super::write_back::{STALL_TIMEOUT, WriteBack};
 use crate::lock::locked_files::{
-    ChangeScope, LockError, LockedFile, LockedFiles, Renewal, verify_locks,
+    ChangeScope, LockError, LockedFile, LockedFiles, Renewal, build_expiry, verify_locks,
 };
 
 /// The reason with which [`Protection::require_valid_locks`] rejects an edit.
@@ -45,10 +45,11 @@ impl Protection {
     }
 
     /// Makes the client check the locks each time that it builds a proposal from `edit`. That can be
-    /// long after the commit's start: after a pause, an outage or a conflict.
+    /// long after the commit's start: after a pause, an outage or a conflict. Servers refuse a proposal
+    /// that arrives after the locks may have ended.
     pub(super) fn require_valid_locks(&self, edit: Edit) -> Edit {
         let protection = self.clone();
-        edit.clone().update_metadata(move |metadata| {
+        edit.clone().set_expiry(build_expiry(&self.list_files())).update_metadata(move |metadata| {
             match protection.list_files().iter().all(|file| file.has_valid_lease()) {
                 true => edit.compute_metadata(metadata),
                 false => Err(Error::Rejected { reason: INVALID_LOCK_REASON }),

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
-use truckee_client::{FileId, PrefetchBudget};
+use truckee_client::{Expiry, FileId, PrefetchBudget};
 use truckee_directory::Directories;
 
 use super::barriers::MountBarriers;
@@ -23,7 +23,7 @@ use crate::conflict::BaseTable;
 use crate::errno::Result;
 use crate::interrupt::Arrival;
 use crate::kernel::{Kernel, ProcessId};
-use crate::lock::locked_files::{ChangeScope, LockedFiles, Renewal, verify_locks};
+use crate::lock::locked_files::{ChangeScope, LockedFiles, Renewal, build_expiry, verify_locks};
 use crate::lock::waits::LockWaits;
 use crate::unsaved::unreported_drops::UnreportedDrops;
 use crate::unsaved::writer::create_directories;
@@ -116,15 +116,17 @@ impl WriteBack {
     }
 
     /// Checks a rename or removal by `process` of `files`, each given by its path and, if known, its ID.
-    /// It fails if a lock that may protect them is lost, or cannot be renewed.
+    /// It fails if a lock that may protect them is lost, or cannot be renewed. Returns the change's expiry.
     pub(crate) async fn check_lost_locks(
         &self,
         process: ProcessId,
         files: &[(&str, Option<FileId>)],
-    ) -> Result<()> {
+    ) -> Result<Option<Expiry>> {
         let scope = ChangeScope { pids: &[process.pid].into(), files, own_file_id: None };
-        let result = verify_locks(self.locked_files.select_files(scope), Renewal::Always).await;
-        result.map_err(|error| error.report_refusal(files[0].0))
+        let locked_files = self.locked_files.select_files(scope);
+        let result = verify_locks(locked_files.clone(), Renewal::Always).await;
+        result.map_err(|error| error.report_refusal(files[0].0))?;
+        Ok(build_expiry(&locked_files))
     }
 
     pub(crate) async fn reserve_memory(&self, byte_count: usize) -> OwnedSemaphorePermit {

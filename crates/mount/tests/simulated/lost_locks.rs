@@ -196,11 +196,13 @@ fn has_late_commit(
                 file.write_bytes(4096, vec![1; 4096]).await.unwrap();
             }
             file.write_bytes(1, "X").await.unwrap();
+            let has_synced = std::cell::Cell::new(false);
             let delay_commit = async {
                 // The servers have renewed the lease of `lock`, so the local mount sends the commit.
                 sleep(ROUND_TRIP * 3 / 4).await;
                 network.block_direction(&mount_nodes[..1], server_nodes);
                 sleep(SECOND / 10).await;
+                assert!(!has_synced.get(), "no commit is in flight");
                 network.set_paused(mount_nodes[0], is_paused);
                 let heal_network = async {
                     sleep(delay).await;
@@ -210,7 +212,11 @@ fn has_late_commit(
                 };
                 join!(break_lock(&locked_file), heal_network).0.unwrap();
             };
-            _ = join!(file.sync_file(), delay_commit);
+            let sync_file = async {
+                _ = file.sync_file().await;
+                has_synced.set(true);
+            };
+            join!(sync_file, delay_commit);
         };
         let read_under_lock = async {
             sleep(if has_waiter { Duration::ZERO } else { 3 * SECOND / 2 }).await;
@@ -227,8 +233,10 @@ fn has_late_commit(
 fn check_commit_in_flight(needs_fetch: bool, delays_seconds: &[u64]) {
     for (has_waiter, is_paused) in [(false, false), (true, false), (true, true)] {
         let conditions = (has_waiter, is_paused);
+        // After a delayed fetch, the holder may learn of the break before it proposes.
         assert!(
-            has_late_commit((2 * SECOND, needs_fetch), conditions, File::break_leases),
+            needs_fetch
+                || has_late_commit((2 * SECOND, needs_fetch), conditions, File::break_leases),
             "no commit is in flight"
         );
         for delay in delays_seconds.iter().copied().map(Duration::from_secs) {
@@ -250,9 +258,7 @@ fn proposal_in_flight_arrives_before_a_lock_break_ends() {
     check_commit_in_flight(false, &[2, 5, 10]);
 }
 
-/// A known bug: the servers do not check the lock, and the break holds its lease for only 13 s.
 #[test]
-#[should_panic(expected = "the commit is late")]
 fn proposal_delayed_by_14_seconds_does_not_arrive_after_a_lock_break() {
-    check_commit_in_flight(false, &[14]);
+    check_commit_in_flight(false, &[14, 20, 40]);
 }

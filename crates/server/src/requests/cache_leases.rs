@@ -175,7 +175,7 @@ impl LockedShare<'_> {
 
     pub(super) fn accept_after_recalls(
         &mut self,
-        (epoch, cache_lease): (Epoch, Option<CacheLeaseId>),
+        (epoch, cache_lease, expiry_unix_ms): (Epoch, Option<CacheLeaseId>, Option<u64>),
         proposal: Arc<SignedProposal>,
         payload: Payload,
         proof_subtrees: Vec<NodeId>,
@@ -184,6 +184,9 @@ impl LockedShare<'_> {
             + size_of_val(&proposal.body.changes[..])
             + size_of_val(&proof_subtrees[..]);
         self.attempt_or_delay(byte_count, move |share| {
+            if expiry_unix_ms.is_some_and(|expiry| expiry <= share.server.options.get_unix_ms()) {
+                return Err(Refusal::Expired);
+            }
             share.accept_proposal((epoch, cache_lease), &proposal, &payload, &proof_subtrees)
         })
     }

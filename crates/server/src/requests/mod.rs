@@ -311,12 +311,18 @@ impl Server {
                 proof_subtrees,
                 cache_lease,
                 uses_reserve,
+                expiry_unix_ms,
                 ..
             } => {
                 share.state.relay.record_proposer(caller);
                 share.receive_root(caller, parent.as_ref())?;
                 share.check_reserve(epoch, &proposal.body, &payload, uses_reserve)?;
-                share.accept_after_recalls((epoch, cache_lease), proposal, payload, proof_subtrees)
+                share.accept_after_recalls(
+                    (epoch, cache_lease, expiry_unix_ms),
+                    proposal,
+                    payload,
+                    proof_subtrees,
+                )
             }
             FileRequest::CatchUpInReserve => {
                 share.start_catch_up_in_reserve();

@@ -55,6 +55,7 @@ struct ProposalDelta {
     signature: Signature,
     payload: Payload,
     proof_subtrees: Vec<NodeId>,
+    expiry_unix_ms: Option<u64>,
     cache_lease: Option<CacheLeaseId>,
 }
 
@@ -88,6 +89,7 @@ impl Reference {
                 proposal,
                 payload,
                 proof_subtrees,
+                expiry_unix_ms,
                 cache_lease,
                 uses_reserve,
             } if payload.count_record_bytes() <= MAX_RECORD_BYTES => {
@@ -129,6 +131,7 @@ impl Reference {
                     signature: proposal.signature,
                     payload: payload.clone(),
                     proof_subtrees: proof_subtrees.clone(),
+                    expiry_unix_ms: *expiry_unix_ms,
                     cache_lease: *cache_lease,
                 })?;
                 (epoch, root, parent_siblings, Some(delta))
@@ -185,6 +188,7 @@ impl Reference {
             proposal: Arc::new(Signed::from_parts(proposal, delta.signature)),
             payload: delta.payload,
             proof_subtrees: delta.proof_subtrees,
+            expiry_unix_ms: delta.expiry_unix_ms,
             cache_lease: delta.cache_lease,
             uses_reserve: self.uses_reserve,
         })
@@ -336,6 +340,7 @@ mod tests {
                 proposal: key.sign_record(proposal).into(),
                 payload: Payload { staging: None, runs },
                 proof_subtrees: Vec::new(),
+                expiry_unix_ms: None,
                 uses_reserve: false,
                 cache_lease: None,
             })

@@ -292,6 +292,7 @@ impl WriterDriver {
                 proposal,
                 payload,
                 proof_subtrees: Vec::new(),
+                expiry_unix_ms: None,
                 uses_reserve: false,
                 cache_lease: None,
             },

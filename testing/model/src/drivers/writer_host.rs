@@ -102,6 +102,11 @@ impl WriterHost for Host<'_, '_> {
         self.client.highest_root.clone()
     }
 
+    /// A refusal as expired changes no share, so it equals a lost request. Only the retry differs.
+    fn is_write_expired(&self) -> bool {
+        self.context.model.scenario.has_expiring_writes && self.client.id == 0
+    }
+
     fn get_stamper(&self) -> Stamper {
         let (model, mut stamper) = (self.context.model, Stamper::default());
         let kept_stamp =

@@ -84,6 +84,7 @@ fn forge_requests(request: &FileRequest, key: &SigningKey) -> Vec<FileRequest> {
                 proposal: Arc::new(proposal),
                 payload: payload.clone(),
                 proof_subtrees: Vec::new(),
+                expiry_unix_ms: None,
                 uses_reserve: false,
             };
             let stage = FileRequest::Stage { staging_id: StagingId(1), step: StagingStep::Begin };

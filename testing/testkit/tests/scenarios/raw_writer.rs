@@ -188,6 +188,7 @@ impl RawWriter {
             proposal: self.sign_proposal(edit, counter),
             payload: edit.payloads[index].clone(),
             proof_subtrees: vec![NodeId::ROOT],
+            expiry_unix_ms: None,
             uses_reserve: false,
         };
         self.send_request(index, request).await

@@ -66,6 +66,7 @@ impl Fixture {
             proposal: Arc::new(self.get_signing_key().sign_record(proposal)),
             payload: Payload::default(),
             proof_subtrees: Vec::new(),
+            expiry_unix_ms: None,
             uses_reserve: false,
         }
     }

@@ -6,10 +6,12 @@ use std::time::Duration;
 use truckee_format::Version;
 
 use crate::{
-    BootTime, KnownRivals, LEASE_RENEWAL_INTERVAL, LEASE_VALIDITY, LeaseClaim, LeaseMode,
-    LeaseRequest, LeaseRevision, LockedRanges, Reply,
+    BootTime, KnownRivals, LEASE_LIFETIME, LEASE_RENEWAL_INTERVAL, LEASE_VALIDITY, LeaseClaim,
+    LeaseMode, LeaseRequest, LeaseRevision, LockedRanges, Reply,
 };
 
+/// Covers clock drift, and the recovery of a proposal that only some shares have accepted.
+const EXPIRY_MARGIN: Duration = Duration::from_secs(3);
 /// The pause after a renewal that failed.
 const RENEWAL_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -114,6 +116,12 @@ impl LeaseSession {
     /// then have used the file since the last grant.
     pub fn is_valid(&self, now: BootTime) -> bool {
         self.grant.as_ref().is_some_and(|grant| now < grant.request_time + LEASE_VALIDITY)
+    }
+
+    /// Returns the time until which servers keep the last grant, less [`EXPIRY_MARGIN`].
+    pub fn get_expiry_time(&self) -> BootTime {
+        let duration = LEASE_LIFETIME - EXPIRY_MARGIN;
+        self.grant.as_ref().map_or_else(BootTime::default, |grant| grant.request_time + duration)
     }
 
     /// Judges a share's `reply` to a renewal, received at `now`. A share that has forgotten an expired

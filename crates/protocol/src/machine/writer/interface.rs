@@ -50,6 +50,11 @@ pub trait WriterHost {
         false
     }
 
+    /// Returns whether shares refuse the operation's write as expired, unless a takeover repeats it.
+    fn is_write_expired(&self) -> bool {
+        false
+    }
+
     /// Returns whether the writer's own shared lease excludes `proposal`, which changes the contents.
     fn is_fenced(&self, _proposal: &SignedProposal) -> bool {
         false

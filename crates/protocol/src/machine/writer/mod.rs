@@ -277,13 +277,15 @@ impl<H: WriterHost> Transition<'_, H> {
             // The write's parent was no deletion, so the file is forked.
             self.abandon_round("preparing the write", 1, Default::default());
             self.fail_operation()
-        } else if session.check_admission(&self.host.get_placement(), &write).is_ok() {
+        } else if session.check_admission(&self.host.get_placement(), &write).is_ok()
+            && !self.host.is_write_expired()
+        {
             self.propose_new_body(session, write.body.clone(), RecordSource::Own, Purpose::Retry)
         } else if session.is_deletion_only {
             self.abandon_round("preparing the write", 1, Default::default());
             self.fail_operation()
         } else {
-            // After a new lease or a full disk, an empty version makes the failure definite.
+            // After a new lease, a full disk or an expiry, an empty version makes the failure definite.
             let body = self.host.generate_empty_body(session.head.as_ref(), None);
             self.propose_new_body(session, body, RecordSource::Omitted, Purpose::Retry)
         }

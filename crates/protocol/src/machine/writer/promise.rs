@@ -387,8 +387,10 @@ impl<H: WriterHost> Transition<'_, H> {
             _ if self.must_retain_head(&round.session) => false,
             TakeoverStep::Proceed | TakeoverStep::Wait => {
                 // A ballot that is exempt from a lease proposes an empty version instead.
-                let is_admitted =
-                    |write: &Write| write.ignores_leases || round.session.rival_lease.is_none();
+                let is_admitted = |write: &Write| {
+                    (write.ignores_leases || round.session.rival_lease.is_none())
+                        && !self.host.is_write_expired()
+                };
                 operation.prepares_deletion
                     || operation
                         .write

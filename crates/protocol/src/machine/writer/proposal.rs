@@ -252,6 +252,7 @@ impl<H: WriterHost> Transition<'_, H> {
             Refusal::Leased(_)
             | Refusal::LeaseUnproven(_)
             | Refusal::LeaseRevoked
+            | Refusal::Expired
             | Refusal::Recovering => tally.objectors.insert(index),
             // The share no longer has its acceptance, so it will never record the confirmation.
             Refusal::Behind if tally.acceptors.contains(index) => tally.objectors.insert(index),

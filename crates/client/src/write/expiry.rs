@@ -1,0 +1,119 @@
+//! Lets servers refuse a proposal that arrives late, however long a pause or the network has delayed it.
+//!
+//! Each server gets the expiry in its own clock, so no clocks need to be synchronized.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use truckee_format::ShareIndex;
+use truckee_protocol::{BootTime, Placement, ServerId, ShareSet};
+
+use crate::Error;
+
+/// The age up to which readings of the servers' clocks convert an expiry.
+const MAX_OFFSET_AGE: Duration = Duration::from_secs(60);
+
+/// The time of the client's boot clock from which no server accepts a new proposal of an edit.
+#[derive(Clone)]
+pub struct Expiry(Arc<dyn Fn() -> BootTime + Send + Sync>);
+
+impl std::fmt::Debug for Expiry {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("Expiry")
+    }
+}
+
+impl Expiry {
+    /// The reason in the [`Error::Rejected`] of an expired edit. That edit is never applied.
+    pub const REASON: &str = "the change expired before it reached the servers";
+    /// That error.
+    pub const ERROR: Error = Error::Rejected { reason: Self::REASON };
+
+    /// `compute_time` runs again after the edit's upload, so it can follow the renewals of a lease.
+    pub fn new(compute_time: impl Fn() -> BootTime + Send + Sync + 'static) -> Self {
+        Self(Arc::new(compute_time))
+    }
+
+    /// Returns the current value.
+    pub fn compute_time(&self) -> BootTime {
+        self.0()
+    }
+}
+
+/// The expiry of a writer's running write, and what converts it to each server's clock.
+#[derive(Default)]
+pub(super) struct ExpiryState {
+    time: Option<BootTime>,
+    /// The shares that have refused the running write as expired.
+    refusing_shares: ShareSet,
+    /// A lower bound of each server's lead over the boot clock. The first reading stays, because a
+    /// later one would hide that a hypervisor has stopped that clock.
+    offsets_ms: BTreeMap<ServerId, i128>,
+    first_reading_time: BootTime,
+    /// Whether the last write expired. The next then stages its records, in case the link is too slow.
+    pub(super) was_last_write_late: bool,
+}
+
+impl ExpiryState {
+    fn has_old_offsets(&self, now: BootTime) -> bool {
+        now.get_duration_since(self.first_reading_time) > MAX_OFFSET_AGE
+    }
+
+    /// Returns whether an expiring write needs no new promises, which carry the readings.
+    pub(super) fn has_recent_offsets(&self, now: BootTime) -> bool {
+        !self.offsets_ms.is_empty() && !self.has_old_offsets(now)
+    }
+
+    /// Precedes a takeover.
+    pub(super) fn remove_old_offsets(&mut self, now: BootTime) {
+        if self.has_old_offsets(now) {
+            self.offsets_ms.clear();
+        }
+    }
+
+    pub(super) fn record_reading(&mut self, server: ServerId, unix_ms: u64, now: BootTime) {
+        if self.offsets_ms.is_empty() {
+            self.first_reading_time = now;
+        }
+        self.offsets_ms.entry(server).or_insert(i128::from(unix_ms) - now.0.as_millis() as i128);
+    }
+
+    /// Drops the reading of `server`, which is too low if its reply was delayed or its clock was set.
+    /// Otherwise one such reading would fail each write that needs `server`.
+    pub(super) fn record_refusal(&mut self, index: ShareIndex, server: &ServerId) {
+        self.refusing_shares.insert(index);
+        self.offsets_ms.remove(server);
+    }
+
+    pub(super) fn start_write(&mut self, time: Option<BootTime>) {
+        (self.time, self.refusing_shares) = (time, ShareSet::default());
+    }
+
+    /// `is_late` says that the write has lost its version after its expiry.
+    pub(super) fn finish_write(&mut self, is_late: bool) {
+        (self.time, self.was_last_write_late) = (None, is_late);
+        if !self.refusing_shares.is_empty() && is_late {
+            self.offsets_ms.clear();
+        }
+    }
+
+    /// Returns whether the client's clock, or that of an honest server, has reached the expiry.
+    pub(super) fn is_expired(&self, placement: &Placement, now: BootTime) -> bool {
+        self.time.is_some_and(|time| {
+            time <= now
+                || self.refusing_shares.count_shares() > placement.encoding.tolerated_liars()
+        })
+    }
+
+    /// Returns the expiry by the clock of `server`, or by the median clock if that has no reading.
+    pub(super) fn convert_expiry(&self, server: &ServerId) -> Option<u64> {
+        let time_ms = self.time?.0.as_millis() as i128;
+        let offset_ms = self.offsets_ms.get(server).copied().or_else(|| {
+            let mut offsets_ms: Vec<_> = self.offsets_ms.values().copied().collect();
+            offsets_ms.sort_unstable();
+            offsets_ms.get(offsets_ms.len() / 2).copied()
+        })?;
+        Some((time_ms + offset_ms).clamp(0, u64::MAX.into()) as u64)
+    }
+}
