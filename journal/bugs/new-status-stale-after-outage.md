@@ -21,9 +21,15 @@ With the manager killed first, it said "Yes" and "6 s ago" for 15 s.
 **Rejected.** Always publishing adds requests to every small grid. Counting the shares of stopped servers does not cover a killed manager.
 A timestamp in the status needs synchronized clocks.
 
-**Cost.** 16 bytes in each health report, and 17 for each server in a published status. A restart between two probes now makes a server a later choice of target for ten minutes.
+**Cost.** 24 bytes in each health report, and 25 for each server in a published status. A restart between two probes now makes a server a later choice of target for ten minutes.
 
-**Still open.** A partition changes no boot identifier. One that fits between two probes (5 s apart), or into the 20 s after the last manager's death, can still leave a stale "Yes", with its correct age.
+**Partitions.** One changes no boot identifier, and no server sees one that separates it only from a client. So the creator reports a missing share to the members that it has reached.
+They list the file in partial scans, and count the report in their health. A changed count turns a "Yes" into "Unknown" until the next scan.
+The first version also hid a "No", for as long as an outage made creations incomplete. It reported only after the stragglers' timeout, which a command does not wait for.
+
+**Still open.** A member that stopped answering after the creator's last probe is reported after 1 s, since an immediate report of every straggler would keep a busy grid at "Unknown". A creator that exits first leaves the file to the next sweep.
+
+On a real grid of 10,358 files with a killed manager and two paused servers, `status` said "Unknown" right after a `put`, and `status --scan` said "No".
 
 **Tests.** In the manager's `partial_scans` scenarios: `status_covers_an_outage_that_takes_the_grid_below_large_grid_shares`,
-`status_covers_a_restart_that_no_probe_has_detected` and `scan_age_includes_the_time_since_publication`.
+`status_covers_a_partition_that_no_probe_has_detected`, `status_covers_a_restart_that_no_probe_has_detected` and `scan_age_includes_the_time_since_publication`.

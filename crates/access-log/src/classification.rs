@@ -70,6 +70,7 @@ pub(crate) fn classify_request(request: &FileRequest) -> Option<Access> {
         | FileRequest::Recover(_)
         | FileRequest::ReportFork(_)
         | FileRequest::CatchUpInReserve
+        | FileRequest::ReportMissingShares
         | FileRequest::ListUploads
         | FileRequest::Relay(_) => return None,
     };

@@ -53,12 +53,14 @@ impl Manager {
     }
 
     pub(crate) async fn run_probes(&self, is_announced: bool) -> Infallible {
-        let mut previous = (self.describe_grid(), self.list_boot_ids());
+        let get_state =
+            || (self.describe_grid(), self.list_boot_ids(), self.list_incomplete_creation_counts());
+        let mut previous = get_state();
         let mut is_publishing = false;
         loop {
             sleep(self.options.get_probe_interval()).await;
             self.probe_grid(is_announced).await;
-            let current = (self.describe_grid(), self.list_boot_ids());
+            let current = get_state();
             if current != previous {
                 self.request_scans();
             }
@@ -147,6 +149,9 @@ impl Manager {
         }
         if let Some(health) = &health {
             record.record_boot_id(health.boot_id);
+            if health.incomplete_creation_count != record.health.incomplete_creation_count {
+                record.last_incomplete_creation = Some(Instant::now());
+            }
         }
         record.record_probe(status);
         let had_problem = record.health.describe_problem().is_some();

@@ -48,6 +48,14 @@ impl Manager {
         servers.iter().map(|it| state.servers.get_record(it).boot_id).collect()
     }
 
+    pub(crate) fn list_incomplete_creation_counts(&self) -> Vec<u64> {
+        let (servers, state) = (self.list_up_servers(&self.pool.get_roster()), self.state.lock());
+        servers
+            .iter()
+            .map(|it| state.servers.get_record(it).health.incomplete_creation_count)
+            .collect()
+    }
+
     fn has_current_scan(&self, roster: &VerifiedRoster, status: &GridStatus) -> bool {
         let state = self.state.lock();
         state.select_scan(roster).is_some_and(|(scan, _)| {
@@ -56,7 +64,12 @@ impl Manager {
                 roster.servers.iter().map(|entry| state.servers.get_record(&entry.id));
             let start_time = Some(scan.end_time - scan.duration);
             scan.grid_state == status.get_grid_state()
-                && !records.any(|record| record.is_up() && record.last_probe_failure > start_time)
+                && !records.any(|record| {
+                    let has_uncounted_files =
+                        status.can_lose_two_racks && record.last_incomplete_creation > start_time;
+                    record.is_up()
+                        && (record.last_probe_failure > start_time || has_uncounted_files)
+                })
         })
     }
 
@@ -70,6 +83,7 @@ impl Manager {
             manager: self.credential.clone(),
             is_outdated: status.is_outdated,
             boot_ids: self.list_boot_ids(),
+            incomplete_creation_counts: self.list_incomplete_creation_counts(),
             json,
         };
         let request = Request::PublishStatus(Arc::new(self.key.sign_record(status)));
@@ -99,7 +113,10 @@ impl Manager {
         if let Some(age_seconds) = &mut grid_status.scan_age_seconds {
             *age_seconds += ages[ages.len() / 2] as f64;
         }
-        if status.boot_ids != self.list_boot_ids() {
+        // A missing share cannot change a "No", and an outage can make every creation incomplete.
+        let has_uncounted_files = grid_status.can_lose_two_racks
+            && status.incomplete_creation_counts != self.list_incomplete_creation_counts();
+        if status.boot_ids != self.list_boot_ids() || has_uncounted_files {
             grid_status.mark_outdated();
         }
         Some(grid_status)

@@ -40,6 +40,8 @@ pub struct HealthReport {
     pub has_clients: bool,
     /// Changes with each restart or detected rollback.
     pub boot_id: u128,
+    /// The [`crate::FileRequest::ReportMissingShares`] requests since the start.
+    pub incomplete_creation_count: u64,
 }
 
 impl HealthReport {

@@ -316,6 +316,8 @@ pub enum FileRequest {
     Relay(RelayRequest),
     /// Asks a site cache for [`Reply::ProvenRange`]. A server refuses it.
     ReadThroughCache(Box<crate::CacheRequest>),
+    /// Says that a member has missed the creation, so that managers count the file. Needs the file's key.
+    ReportMissingShares,
 }
 
 /// One step in the life of a staging.

@@ -18,6 +18,8 @@ pub struct PublishedStatus {
     pub is_outdated: bool,
     /// The [`crate::HealthReport::boot_id`] of each server that is up, in the roster's order.
     pub boot_ids: Vec<Option<u128>>,
+    /// The [`crate::HealthReport::incomplete_creation_count`] of the same servers.
+    pub incomplete_creation_counts: Vec<u64>,
     /// The summary, which servers do not interpret.
     pub json: String,
 }
@@ -34,6 +36,7 @@ impl VerifiedRoster {
     pub fn is_valid_status(&self, status: &SignedStatus) -> bool {
         status.json.len() <= MAX_STATUS_BYTES
             && status.boot_ids.len() <= MAX_ROSTER_SERVERS
+            && status.incomplete_creation_counts.len() <= MAX_ROSTER_SERVERS
             && self.check_manager_signature(&status.manager, status).is_ok()
     }
 }

@@ -136,6 +136,7 @@ impl FileRequest {
             | Self::InstallPlacement { .. }
             | Self::ProposeHashes { .. }
             | Self::CatchUpInReserve
+            | Self::ReportMissingShares
             | Self::InstallTombstone(_) => DiskAccess::Vote,
         }
     }
@@ -177,6 +178,7 @@ impl FileRequest {
             | Self::InstallTombstone(_)
             | Self::ProposeHashes { .. }
             | Self::CatchUpInReserve
+            | Self::ReportMissingShares
             | Self::ReportFork(_)
             | Self::GetTime
             | Self::GetRetainedList(_)

@@ -108,6 +108,7 @@ impl Server {
         let mut errors = table.failures.values().filter_map(|failure| failure.stall_error.as_ref());
         HealthReport {
             boot_id: self.rollback_detector.get_boot_id(),
+            incomplete_creation_count: self.digests.incomplete_files.lock().report_count,
             has_clients: self.scheduler.has_foreground(),
             software_version: env!("CARGO_PKG_VERSION").into(),
             max_feature_level: MAX_FEATURE_LEVEL,

@@ -1,12 +1,15 @@
 //! Creates the shares of one placement.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 
-use futures::FutureExt;
-use tokio::time::Instant;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 use truckee_format::WriteKey;
-use truckee_protocol::{FileRequest, Placement, PlacementCertificate, Refusal, ServerId, ShareSet};
+use truckee_protocol::{
+    FileRequest, Placement, PlacementCertificate, Refusal, Request, ServerId, ShareSet,
+};
 use truckee_quorum::{Event, Failure, RemoteFile, Round, Unavailable};
 use truckee_transport::{CallError, Lane};
 
@@ -25,6 +28,24 @@ pub(super) struct Attempt {
     pub(super) may_improve: bool,
     /// Why fewer than W shares were created, if so.
     pub(super) failure: Option<Unavailable>,
+}
+
+/// Tells `created_shares` if another member lacks its share, since no manager may see the cause.
+fn report_missing_shares(remote: &RemoteFile, key: &WriteKey, created_shares: ShareSet) {
+    let placement = remote.get_placement();
+    if created_shares == placement.get_all_shares() {
+        return;
+    }
+    for index in created_shares.iter() {
+        let request = Request::File(placement.file_id, FileRequest::ReportMissingShares);
+        let server = placement.get_member(index).server;
+        drop(remote.get_pool().send(
+            server,
+            Lane::Interactive,
+            request,
+            Some(key.get_signing_key()),
+        ));
+    }
 }
 
 impl Client {
@@ -107,14 +128,36 @@ impl Client {
         }
         let failure = (!quorums.is_write_quorum(created_shares))
             .then(|| round.build_error("creating the file", quorums.write.into(), created_shares));
+        // A command may exit within [`PROBE_TIMEOUT`], so only usable stragglers defer the report.
+        let defers_report = straggler_deadline.is_some()
+            && placement.get_all_shares().difference(created_shares).iter().all(|index| {
+                round.get_outstanding_shares().contains(index)
+                    && usable_servers.contains(&placement.get_member(index).server)
+            });
+        if failure.is_none() && !defers_report {
+            report_missing_shares(&remote, &key, created_shares);
+        }
         if straggler_deadline.is_some() && !round.get_outstanding_shares().is_empty() {
             let deadline = Instant::now() + self.0.options.timeout;
             round.set_deadline(deadline);
-            let retries = Round::new(&remote, Lane::Interactive, deadline);
-            let task =
-                finish_creation(self.0.pool.clone(), round, retries.with_writer_key(signing_key));
-            let receiver = self.0.unfinished_creations.subscribe();
-            tokio::spawn(task.map(|()| drop(receiver)));
+            let retries =
+                Round::new(&remote, Lane::Interactive, deadline).with_writer_key(signing_key);
+            let (receiver, remote, key) =
+                (self.0.unfinished_creations.subscribe(), remote.clone(), key.clone());
+            tokio::spawn(async move {
+                let created_shares = Mutex::new(created_shares);
+                let finish =
+                    finish_creation(remote.get_pool().clone(), round, retries, &created_shares);
+                let mut finish = pin!(finish);
+                let has_finished = timeout(PROBE_TIMEOUT, &mut finish).await.is_ok();
+                if defers_report {
+                    report_missing_shares(&remote, &key, *created_shares.lock());
+                }
+                if !has_finished {
+                    finish.await;
+                }
+                drop(receiver);
+            });
         }
         Attempt { remote, key, created_shares, has_lost_connection, may_improve, failure }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 use truckee_protocol::{FileRequest, ServerId, ShareSet};
 use truckee_quorum::{Event, Round};
@@ -24,7 +25,13 @@ pub(super) fn compute_straggler_deadline(start_time: Instant) -> Instant {
 }
 
 /// Waits for the outstanding requests of `creation`, and repeats those that fail transiently in `retries`.
-pub(super) async fn finish_creation(pool: Pool, mut creation: Round, mut retries: Round) {
+/// It adds the new shares to `created_shares`.
+pub(super) async fn finish_creation(
+    pool: Pool,
+    mut creation: Round,
+    mut retries: Round,
+    created_shares: &Mutex<ShareSet>,
+) {
     let placement = creation.get_placement();
     let request = FileRequest::Create { placement, uses_reserve: false, needs_sync: true };
     let deadline = creation.get_deadline();
@@ -41,13 +48,14 @@ pub(super) async fn finish_creation(pool: Pool, mut creation: Round, mut retries
                     time if time > creation.get_deadline() => creation.set_deadline(time),
                     _ => return,
                 },
+                Event::Reply(index, _) => created_shares.lock().insert(index),
                 _ => {}
             },
-            event = retries.receive_event(None), if is_retrying => {
-                if matches!(event, Event::Ended | Event::Moved) {
-                    return;
-                }
-            }
+            event = retries.receive_event(None), if is_retrying => match event {
+                Event::Ended | Event::Moved => return,
+                Event::Reply(index, _) => created_shares.lock().insert(index),
+                _ => {}
+            },
             else => return,
         }
     }

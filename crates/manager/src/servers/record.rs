@@ -38,6 +38,8 @@ pub(crate) struct ServerRecord {
     pub(crate) last_probe_failure: Option<Instant>,
     /// The last one that it has reported.
     pub(crate) boot_id: Option<u128>,
+    /// When a probe last found a new [`HealthReport::incomplete_creation_count`].
+    pub(crate) last_incomplete_creation: Option<Instant>,
     next_padded_probe_time: Option<Instant>,
     /// The disk space of the shares that placements assign to it. It does not rest on its own word.
     pub(crate) assigned_bytes: u64,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use truckee_manager::{GridStatus, ManagerOptions};
-use truckee_protocol::{Refusal, Request};
+use truckee_protocol::{FileRequest, Refusal, Request};
 use truckee_testkit::{SimulatedGrid, run_simulation};
 use truckee_transport::{Caller, Handler, Outcome};
 
@@ -107,6 +107,15 @@ fn digests_of_liars_hide_no_share_that_a_creation_missed() {
         sleep(Duration::from_secs(100)).await;
         let move_count = manager.count_all_moves();
         grid.set_interceptor(0, Some(Arc::new(refuse_files)));
+        // Without the creator's report, only digests show the missing share.
+        let drop_reports = |handler: &dyn Handler, caller: &Caller, request: Request| match request
+        {
+            Request::File(_, FileRequest::ReportMissingShares) => {
+                Outcome::Ready(Err(Refusal::Forbidden))
+            }
+            request => handler.handle_request(caller, request),
+        };
+        (1..14).for_each(|server| grid.set_interceptor(server, Some(Arc::new(drop_reports))));
         let modeled = ModeledFile::create(&grid, 100).await;
         sleep(Duration::from_secs(60)).await;
         grid.set_interceptor(0, None);
@@ -217,4 +226,46 @@ fn long_backlog_of_small_files_is_repaired() {
             modeled.assert_intact(&grid).await;
         }
     });
+}
+
+#[test]
+fn status_covers_a_partition_that_no_probe_has_detected() {
+    for is_manager_killed in [true, false] {
+        run_simulation(async {
+            let grid = start_grid(10, 10, 0);
+            let _files = ModeledFile::create_many(&grid, FILE_COUNT, 100).await;
+            let manager = SimulatedManager::start_with_options(&grid, build_options());
+            sleep(Duration::from_secs(21)).await;
+            assert!(fetch_status(&grid).await.can_lose_two_racks);
+            if is_manager_killed {
+                manager.client.process.kill_process();
+            }
+            let ignore_writers =
+                |handler: &dyn Handler, caller: &Caller, request: Request| match caller.is_writer {
+                    true => Outcome::Pending(Box::pin(std::future::pending())),
+                    false => handler.handle_request(caller, request),
+                };
+            (0..2).for_each(|server| grid.set_interceptor(server, Some(Arc::new(ignore_writers))));
+            let _degraded_file = ModeledFile::create(&grid, 100).await;
+            // The creator waits 1 s for its stragglers.
+            sleep(Duration::from_millis(1100)).await;
+            let mut degraded_count = 0;
+            for _ in 0..10 {
+                let status = fetch_status(&grid).await;
+                let is_degraded = !survey_grid(&grid).await.can_lose_two_racks;
+                assert!(!(status.can_lose_two_racks && is_degraded));
+                degraded_count += usize::from(is_degraded);
+                sleep(Duration::from_secs(1)).await;
+            }
+            // A running manager adds the shares as soon as it has the report.
+            assert!(degraded_count > 0 || !is_manager_killed);
+            if !is_manager_killed {
+                wait_until("status says yes", async || {
+                    fetch_status(&grid).await.can_lose_two_racks
+                })
+                .await;
+                assert!(survey_grid(&grid).await.can_lose_two_racks);
+            }
+        });
+    }
 }

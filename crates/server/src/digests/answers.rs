@@ -102,6 +102,7 @@ impl Server {
                     let selected =
                         members.filter(|it| is_selected.get(usize::from(**it)) != Some(&false));
                     let is_irregular = entry.has_mismatch
+                        || self.digests.incomplete_files.lock().file_ids.contains(&entry.file_id)
                         || entry.is_crowded
                         || entry.status == ShareStatus::Unsettled;
                     Some(entry.file_id) > after

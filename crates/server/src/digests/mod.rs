@@ -4,6 +4,7 @@
 //! current or [`ShareStatus::Unknown`], and that of a loaded one is checked when it is needed.
 
 mod answers;
+mod incomplete_files;
 mod table;
 
 use std::sync::Arc;
@@ -26,6 +27,8 @@ const CONCURRENT_LOAD_COUNT: usize = 16;
 pub(crate) struct Digests {
     /// It is locked after a share, never before one.
     pub(crate) table: Mutex<DigestTable>,
+    /// It is locked after the table, never before it.
+    pub(crate) incomplete_files: Mutex<incomplete_files::IncompleteFiles>,
     /// How far the table has the shares that the store had at the start.
     listing: tokio::sync::Mutex<Listing>,
 }

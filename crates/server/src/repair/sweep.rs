@@ -174,6 +174,9 @@ impl Sweep<'_> {
         if entry.has_mismatch != answers.has_mismatch {
             table.set_mismatch(file_id, answers.has_mismatch);
         }
+        if answers.has_mismatch || answers.matches.len() + 1 >= entry.members.len() {
+            server.digests.incomplete_files.lock().file_ids.remove(&file_id);
+        }
         let is_synced = server.get_entry_state(&table, entry.sync_key) == SyncState::Synced;
         if self.is_retry {
             return (!is_synced).then_some((file_id, Some(answers)));

@@ -62,6 +62,7 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
         | FileRequest::Propose { .. }
         | FileRequest::ProposeHashes { .. }
         | FileRequest::CatchUpInReserve
+        | FileRequest::ReportMissingShares
         | FileRequest::Relay(_)
         | FileRequest::Stage { .. } => caller.is_writer,
         // A server knows file identifiers, and must not block their writers.
@@ -323,6 +324,10 @@ impl Server {
                     payload,
                     proof_subtrees,
                 )
+            }
+            FileRequest::ReportMissingShares => {
+                self.digests.incomplete_files.lock().insert_file(share.hosted.get_file_id());
+                Ok(Reply::Done.into())
             }
             FileRequest::CatchUpInReserve => {
                 share.start_catch_up_in_reserve();

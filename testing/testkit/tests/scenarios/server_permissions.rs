@@ -117,6 +117,7 @@ fn each_request_needs_its_role_and_key() {
             (get_recorded("Propose"), WRITERS),
             (FileRequest::ProposeHashes { epoch, proposal }, WRITERS),
             (FileRequest::CatchUpInReserve, WRITERS),
+            (FileRequest::ReportMissingShares, WRITERS),
             (get_recorded("Stage"), WRITERS),
             (lease(LeaseRequest::Break(claim)), WRITERS),
             (lease(LeaseRequest::List), "cCmM"),
