@@ -151,6 +151,15 @@ impl DiskCache {
         self.run_load(probe).await == Some(true)
     }
 
+    /// Returns whether the disk has the whole range, at the latest after the pending stores.
+    pub async fn contains_range(self: &Arc<Self>, id: RangeId) -> bool {
+        if self.load_range(id).await.list_gaps().is_empty() {
+            return true;
+        }
+        self.flush_stores().await;
+        self.load_range(id).await.list_gaps().is_empty()
+    }
+
     /// Returns what the cache has of the range.
     pub async fn load_range(self: &Arc<Self>, id: RangeId) -> PartialRange {
         self.run_load(move |cache| cache.read_range(id))

@@ -47,4 +47,6 @@ pub struct CacheRequest {
     pub range: SegmentRange,
     /// Whether the reply has records, and not only hashes.
     pub needs_records: bool,
+    /// Whether the cache refuses, instead of fetching, unless its disk has the whole range.
+    pub is_probe: bool,
 }

@@ -136,7 +136,7 @@ impl State {
         &self,
         caller: Caller,
         file_id: FileId,
-        CacheRequest { view, root, tree_root, range, needs_records }: CacheRequest,
+        CacheRequest { view, root, tree_root, range, needs_records, is_probe }: CacheRequest,
     ) -> Result<ProvenRange, Refusal> {
         let view = match view {
             View::Retained(_) if caller.is_writer || caller.role.may_read_history() => view,
@@ -169,6 +169,9 @@ impl State {
             ..TreeSource::from_root(root.as_ref(), lane, SERVER_TIMEOUT)
         };
         file.confirmations.confirm_tree(remote, &source).await?;
+        if is_probe && !self.disk.contains_range(RangeId::new(remote, &source, range)).await {
+            return Err(Refusal::ViewUnavailable(None));
+        }
         let mut proven =
             self.read_range(remote, &source, RangeId::new(remote, &source, range)).await?;
         proven.runs.retain(|_| needs_records);

@@ -1,6 +1,7 @@
 //! `truckee prefetch`.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -77,18 +78,23 @@ async fn list_tree_assets(root: Directory) -> Result<Vec<Asset>> {
     Ok(assets)
 }
 
-/// Reads `asset` through the caches, and returns the disk space of its data.
+/// Reads `asset` through the caches, and returns the disk space and the byte ranges of its data.
 async fn download_asset(
     client: &Client,
     asset: &Asset,
     cache: Option<&DiskCache>,
     progress: &Progress,
-) -> Result<u64> {
+) -> Result<(u64, Vec<Range<u64>>)> {
+    let mut ranges = Vec::<Range<u64>>::new();
     let file = client.open_file(&asset.capability).await?;
     let mut extents = file.pin_latest().await?.stream_extents(0, u64::MAX);
     let (mut position, mut data_bytes) = (0, 0);
     while let Some((offset, data)) = extents.try_next().await? {
         let end = offset + data.len() as u64;
+        match ranges.last_mut() {
+            Some(last) if last.end == offset => last.end = end,
+            _ => ranges.push(offset..end),
+        }
         progress.add_bytes((end - position) as usize);
         (position, data_bytes) = (end, data_bytes + data.len() as u64);
         if let Some(cache) = cache {
@@ -97,7 +103,22 @@ async fn download_asset(
     }
     progress.add_bytes(asset.size.saturating_sub(position) as usize);
     let encoding = file.get_encoding();
-    Ok(DiskCache::estimate_stored_bytes(&encoding, encoding.count_segments(data_bytes)))
+    Ok((DiskCache::estimate_stored_bytes(&encoding, encoding.count_segments(data_bytes)), ranges))
+}
+
+/// Fails unless `ranges` of `asset` are cached. A read succeeds without that, and a later one can evict them.
+async fn verify_asset(client: &Client, asset: &Asset, ranges: Vec<Range<u64>>) -> Result<()> {
+    let file = client.open_file(&asset.capability).await?;
+    file.get_status().await?;
+    for range in ranges {
+        if let Some(cache) = file.find_incomplete_cache(range).await {
+            anyhow::bail!(
+                "only a part is cached: {cache} lacks data of {}, or does not answer",
+                asset.path
+            );
+        }
+    }
+    Ok(())
 }
 
 impl Arguments {
@@ -129,11 +150,13 @@ impl Arguments {
             let progress = Progress::start("prefetch", Some(total_bytes));
             let downloads = stream::iter(&assets).map(async |asset| {
                 let result = download_asset(client, asset, cache.as_deref(), &progress).await;
-                result.with_context(|| format!("cannot prefetch {}", asset.path))
+                result
+                    .map(|download| (asset, download))
+                    .with_context(|| format!("cannot prefetch {}", asset.path))
             });
-            let needed_bytes = (downloads.buffer_unordered(MAX_CONCURRENT_DOWNLOADS))
-                .try_fold(0, async |sum, byte_count| Ok(sum + byte_count))
-                .await?;
+            let results: Vec<_> =
+                downloads.buffer_unordered(MAX_CONCURRENT_DOWNLOADS).try_collect().await?;
+            let needed_bytes: u64 = results.iter().map(|(_, (byte_count, _))| byte_count).sum();
             drop(progress);
             if let Some(cache) = &cache {
                 cache.flush_stores().await;
@@ -151,6 +174,9 @@ impl Arguments {
                     "only a part is cached: {dropped_count} ranges were not written"
                 );
             }
+            let checks = stream::iter(results)
+                .map(|(asset, (_, ranges))| verify_asset(client, asset, ranges));
+            checks.buffer_unordered(MAX_CONCURRENT_DOWNLOADS).try_collect::<()>().await?;
             print_message(format_args!(
                 "Prefetched {} files, {}.",
                 assets.len(),

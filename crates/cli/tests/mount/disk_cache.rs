@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::os::unix::fs::MetadataExt;
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -75,6 +76,39 @@ fn prefetch_fills_the_cache_of_a_mount_or_says_why_not() {
     }
     grid.run(&["mount", "studio:", "warm", "--cache-directory", "warm/new"])
         .expect_failure(1, "inside the mount point");
+}
+
+#[test]
+fn prefetch_succeeds_only_if_the_disk_cache_has_kept_the_data() {
+    let (grid, root) = start_grid();
+    grid.run(&["alias", "add", "studio", &root]).expect_text();
+    let data = generate_data(12 << 20);
+    grid.run_with_input(&["put", "-", "studio:asset"], &data).expect_text();
+    // The estimate fits into this size, but concurrent stores can cause an eviction.
+    for index in 0..8 {
+        let name = format!("cache-{index}");
+        let result =
+            grid.run(&["prefetch", "studio:", "--cache-size", "16MiB", "--cache-directory", &name]);
+        let directories = fs::read_dir(grid.get_path(&name)).unwrap();
+        let entries = directories.filter_map(|it| fs::read_dir(it.unwrap().path()).ok()).flatten();
+        let stored_bytes: u64 =
+            entries.map(|it| it.unwrap().metadata().unwrap().blocks() * 512).sum();
+        assert!(stored_bytes > 0);
+        if stored_bytes < data.len() as u64 {
+            result.expect_failure(1, "only a part is cached");
+        }
+    }
+}
+
+#[test]
+fn prefetch_fails_if_a_site_cache_is_down() {
+    let grid = Grid::start_with_options(&["--site-caches", "1"]);
+    create_asset(&grid, &grid.run(&["mkdir"]).expect_text());
+    let arguments = ["prefetch", "studio:", "--cache-size", "0"];
+    grid.run(&arguments).expect_failure(0, "1 files, 32");
+    let status: Value = grid.run(&["local", "status", ".", "--json"]).expect_json();
+    send_signal(status["site_caches"][0]["pid"].as_u64().unwrap() as u32, Signal::KILL);
+    grid.run(&arguments).expect_failure(1, "the site cache at");
 }
 
 #[test]

@@ -89,6 +89,34 @@ impl File {
         }
     }
 
+    /// Describes the disk cache, or without one a site cache, if it lacks a part of `bytes` of the
+    /// newest known version. It downloads no data.
+    pub async fn find_incomplete_cache(&self, bytes: std::ops::Range<u64>) -> Option<String> {
+        let (CacheTiers { disk, site_caches }, remote) = (&*self.shared.tiers, &self.shared.remote);
+        let (source, encoding) = (
+            &self.build_source(&remote.get_highest_root()?, Lane::Interactive),
+            self.get_encoding(),
+        );
+        let segments = encoding.locate_bytes(bytes.start, bytes.end.saturating_sub(bytes.start));
+        for range in
+            segments.split_at_multiples(truckee_protocol::get_max_range_segments(&encoding))
+        {
+            if let Some(disk) = disk.get()
+                && !disk.contains_range(RangeId::new(remote, source, range)).await
+            {
+                return Some("the disk cache".into());
+            }
+            // A read that the disk answers reaches no site cache.
+            let request = SiteRequest { remote, source, range, needs_records: false };
+            if disk.get().is_none()
+                && let Some(address) = site_caches.find_cache_without(request).await
+            {
+                return Some(format!("the site cache at {address}"));
+            }
+        }
+        None
+    }
+
     /// Stores what a freshness round has carried for the complete `collector`.
     pub(crate) fn store_collected_range(&self, source: &TreeSource, collector: &RangeCollector) {
         let range = collector.get_range();

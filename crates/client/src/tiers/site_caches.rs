@@ -34,11 +34,17 @@ pub(super) struct SiteRequest<'a> {
 }
 
 impl SiteRequest<'_> {
-    fn send_to_cache(&self, cache: &ServerEntry) -> PendingResponse {
+    fn send_to_cache(&self, cache: &ServerEntry, is_probe: bool) -> PendingResponse {
         let Self { remote, source, range, needs_records } = *self;
         let TreeSource { view, tree_root, lane, .. } = *source;
-        let request =
-            CacheRequest { view, root: source.root.clone(), tree_root, range, needs_records };
+        let request = CacheRequest {
+            view,
+            root: source.root.clone(),
+            tree_root,
+            range,
+            needs_records,
+            is_probe,
+        };
         let request =
             Request::File(remote.get_file_id(), FileRequest::ReadThroughCache(request.into()));
         remote.get_pool().send(cache.id, lane, request, source.writer_key.as_ref())
@@ -128,6 +134,25 @@ impl SiteCaches {
         range.split_at_multiples(self.count_stripe_segments(encoding)).collect()
     }
 
+    fn choose_cache<'a>(
+        &self,
+        SiteRequest { remote, range, .. }: &SiteRequest,
+        caches: impl Iterator<Item = &'a CacheHealth>,
+    ) -> Option<&'a CacheHealth> {
+        let stripe_index = range.start / self.count_stripe_segments(&remote.get_encoding());
+        caches.max_by_key(|cache| {
+            hash_record("site-cache", &(cache.entry.id, remote.get_file_id(), stripe_index))
+        })
+    }
+
+    /// Returns the address of the cache that serves the range of `request`, unless it reports storing that.
+    pub(super) async fn find_cache_without(&self, request: SiteRequest<'_>) -> Option<&str> {
+        let entry = &self.choose_cache(&request, self.0[0].iter())?.entry;
+        let response =
+            tokio::time::timeout(BUSY_HEDGE_DELAY, request.send_to_cache(entry, true)).await;
+        (!matches!(response, Ok(Ok(Ok(_))))).then_some(&entry.address)
+    }
+
     /// Returns a site cache's verified reply, or else the result of `fallback`, which asks the servers.
     pub(super) async fn fetch_or_fall_back<T: From<ProvenRange>>(
         &self,
@@ -135,13 +160,10 @@ impl SiteCaches {
         fallback: impl Future<Output = Result<T, FetchError>>,
     ) -> Result<T, FetchError> {
         let (SiteRequest { remote, range, .. }, mut fallback) = (&request, pin!(fallback));
-        let (encoding, file_id) = (remote.get_encoding(), remote.get_file_id());
+        let encoding = remote.get_encoding();
         let size_class = get_size_class(range.count_segments() * encoding.segment_bytes() as u64);
-        let stripe_index = range.start / self.count_stripe_segments(&encoding);
-        let cache =
-            (self.0[size_class].iter().filter(|cache| !cache.is_suspended())).max_by_key(|cache| {
-                hash_record("site-cache", &(cache.entry.id, file_id, stripe_index))
-            });
+        let usable = self.0[size_class].iter().filter(|cache| !cache.is_suspended());
+        let cache = self.choose_cache(&request, usable);
         let Some(cache) = cache else { return fallback.await };
 
         let start_time = Instant::now();
@@ -163,7 +185,7 @@ impl SiteCaches {
         };
         let response = tokio::select! {
             biased;
-            response = request.send_to_cache(&cache.entry) => response,
+            response = request.send_to_cache(&cache.entry, false) => response,
             result = run_hedge => return result,
         };
         match response.map(|response| response.map(|reply| request.verify_reply(reply))) {

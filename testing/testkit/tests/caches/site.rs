@@ -252,7 +252,14 @@ fn cached_history_is_served_only_to_those_whom_the_servers_would_serve() {
         let root = remote.read_latest(None, deadline).await.unwrap().root.unwrap();
         let request_range = async |pool: &Pool, view, segment_count, is_writer: bool| {
             let (tree_root, range) = (root.tree_root, SegmentRange::new(0, segment_count));
-            let request = CacheRequest { view, root: None, tree_root, range, needs_records: true };
+            let request = CacheRequest {
+                view,
+                root: None,
+                tree_root,
+                range,
+                needs_records: true,
+                is_probe: false,
+            };
             let request = Request::File(file_id, FileRequest::ReadThroughCache(request.into()));
             let key =
                 capability.get_write_key().filter(|_| is_writer).map(|it| it.get_signing_key());
