@@ -251,3 +251,30 @@ fn concurrent_changes_from_several_clients_all_land_with_two_racks_killed() {
         });
     }
 }
+
+/// Otherwise it could remove a file that a lock's next holder has found and saved.
+#[test]
+fn a_removal_that_crashes_at_any_point_is_settled_before_a_lease_expires() {
+    run_simulation(async {
+        let (fixture, mut outcomes) = (Fixture::start(0).await, BTreeSet::new());
+        for write_count in 0.. {
+            let name = write_count.to_string();
+            let directory = create_directory(&fixture.root, &name).await;
+            create_file(&directory, "scene").await;
+            let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+            let parent = open_path(&root, &name).await;
+            let remove = async move { parent.remove_file(b"scene", Any).await };
+            let has_finished = run_until_crash(&fixture, &client, write_count, remove).await;
+            sleep(Duration::from_secs(3)).await;
+            let is_removed = list_names(&directory).await.is_empty();
+            create_file(&directory, "other").await;
+            let entry = directory.find_entry(b"scene").await.unwrap();
+            assert_eq!(entry.is_none(), is_removed, "after {write_count} writes");
+            outcomes.insert(is_removed);
+            if has_finished {
+                break;
+            }
+        }
+        assert_both_outcomes(outcomes);
+    });
+}

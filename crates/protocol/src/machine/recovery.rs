@@ -88,8 +88,8 @@ pub struct RecoveryMachine {
     placement: Arc<SignedPlacement>,
     parent: Option<Arc<SignedRoot>>,
     is_forced: bool,
-    /// Whether the proposal is too large to copy while a reader waits.
-    is_large: bool,
+    /// Whether the attempt finishes an excluded proposal that k members hold.
+    finishes_excluded: bool,
     /// The members that have failed in the current phase.
     failed_shares: ShareSet,
     false_holders: FalseHolders,
@@ -116,7 +116,7 @@ impl RecoveryMachine {
             placement,
             parent,
             is_forced,
-            is_large: false,
+            finishes_excluded: false,
             failed_shares: ShareSet::default(),
             false_holders: FalseHolders::default(),
             full_shares: ShareSet::default(),
@@ -124,10 +124,10 @@ impl RecoveryMachine {
         }
     }
 
-    /// Makes the attempt recover an excluded proposal that over k members hold. The failure of two racks
-    /// could end that exclusion after the other members have freed the writer's staging.
-    pub fn mark_proposal_large(&mut self) {
-        self.is_large = true;
+    /// Makes the attempt recover an excluded proposal that k members hold. Otherwise other reports
+    /// could end that exclusion later: under a lock's next holder, or after the writer's staging has expired.
+    pub fn include_excluded_proposal(&mut self) {
+        self.finishes_excluded = true;
     }
 
     /// Applies `event`, and appends what the driver must do to `actions`.
@@ -224,7 +224,7 @@ impl RecoveryMachine {
                 .is_none()
         {
             *is_excluded = true;
-            if !self.is_forced && !self.is_large {
+            if !self.is_forced && !self.finishes_excluded {
                 return self.finish_attempt(RecoveryOutcome::Excluded, actions);
             }
         }
@@ -248,12 +248,23 @@ impl RecoveryMachine {
         // readers a proposal that excludes all lower ones, which only a liar may have held so far.
         let origin =
             evidence.list_signed_proposals().max_by_key(|proposal| proposal.ballot.content);
+        let (encoding, write_quorum) =
+            (&self.placement.encoding, usize::from(self.placement.quorums.write));
+        // A rival on W - f members may be decided, so its blocks must remain for the audit.
+        let may_finish_excluded = |origin: &SignedProposal| {
+            let holders = evidence.select_holders(&origin.body);
+            let count_rival_holders = |rival: &Arc<SignedProposal>| {
+                evidence.select_holders(&rival.body).difference(holders).count_shares()
+            };
+            holders.difference(self.false_holders.get_shares(&origin.body)).count_shares()
+                >= encoding.needed_shares()
+                && evidence.list_signed_proposals().all(|rival| {
+                    count_rival_holders(rival) + encoding.tolerated_liars() < write_quorum
+                })
+        };
         let Some(origin) = origin.filter(|origin| {
-            reports.len() >= usize::from(self.placement.quorums.write)
-                && (self.is_forced
-                    || !*is_excluded
-                    || evidence.select_holders(&origin.body).count_shares()
-                        > self.placement.encoding.needed_shares())
+            reports.len() >= write_quorum
+                && (self.is_forced || !*is_excluded || may_finish_excluded(origin))
         }) else {
             let outcome =
                 if *is_excluded { RecoveryOutcome::Excluded } else { RecoveryOutcome::Failed };

@@ -20,7 +20,7 @@ use truckee_transport::Lane;
 use crate::Server;
 use crate::hosted_share::{HostedShare, LockedShare};
 
-/// The failed attempts after which a share leaves a large proposal excluded.
+/// The failed attempts after which a share leaves a proposal excluded.
 const MAX_EXCLUDED_ATTEMPT_COUNT: u32 = 8;
 
 pub(super) struct Coordinator<'a> {
@@ -78,10 +78,8 @@ impl<'a> Coordinator<'a> {
             is_forced,
             &mut actions,
         );
-        if self.failure_count < MAX_EXCLUDED_ATTEMPT_COUNT
-            && self.hosted.store_share.lock().is_accepted_staged()
-        {
-            machine.mark_proposal_large();
+        if self.failure_count < MAX_EXCLUDED_ATTEMPT_COUNT {
+            machine.include_excluded_proposal();
         }
         let false_holders = self.hosted.lock(self.server).state.recovery.false_holders.clone();
         if let Some((_, proposal, shares)) =

@@ -61,11 +61,6 @@ impl ShareGuard<'_> {
         stagings.filter(|(_, staging)| staging.is_sealed).map(|(id, _)| *id).collect()
     }
 
-    /// Returns whether the accepted proposal has taken its records from a staging.
-    pub fn is_accepted_staged(&self) -> bool {
-        self.core.state.get_accepted_staging_id().is_some()
-    }
-
     /// Returns the hash of `node` in a staging. Blocks.
     pub(crate) fn get_staged_hash(&self, staging_id: StagingId, node: NodeId) -> Result<Hash> {
         let tree = self.core.state.get_staging(staging_id)?.tree.clone();

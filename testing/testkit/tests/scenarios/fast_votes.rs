@@ -12,6 +12,7 @@ use truckee_protocol::{
 use truckee_testkit::run_simulation;
 
 use crate::raw_writer::RawWriter;
+use crate::support::drop_requests;
 
 /// Longer than the silence that a recovery vote needs, and shorter than the servers' own timers.
 const WRITER_SILENCE: Duration = Duration::from_millis(600);
@@ -120,6 +121,8 @@ fn recovery_step_needs_seven_distinct_votes_of_the_step_before() {
     run_simulation(async {
         let writer = RawWriter::start().await;
         let (edit, rival) = (writer.build_edit(1), writer.build_edit(2));
+        // The servers' own recovery would give the edit a root.
+        drop_requests(&writer.grid, &writer.holders, |it| matches!(it, FileRequest::Inspect));
         writer.propose_edit(0..5, &edit, 10).await;
         sleep(WRITER_SILENCE).await;
         let request = writer.build_recovery(&edit, 12, 10);
@@ -147,6 +150,7 @@ fn recovery_step_needs_seven_distinct_votes_of_the_step_before() {
             let response = writer.send_as_member(1, FileRequest::Recover(with_step(step))).await;
             assert!(matches!(response, Err(Refusal::Invalid(_))), "{response:?}");
         }
+        writer.holders.iter().for_each(|server| writer.grid.set_interceptor(*server, None));
         // Share 9 fetches its blocks, and then holds the body above the rival's ballot.
         writer.collect_votes(9..10, &with_step(RecoveryStep::Accept(promises))).await;
         let rival_request = FileRequest::Recover(writer.build_recovery(&rival, 12, 11));

@@ -14,7 +14,9 @@ use truckee_testkit::{PowerLoss, run_simulation};
 use truckee_transport::{Caller, Handler, Outcome};
 
 use crate::raw_writer::RawWriter;
-use crate::support::{assert_contents, assert_shares_sound, drop_request, reopen_file};
+use crate::support::{
+    assert_contents, assert_shares_sound, drop_request, drop_requests, reopen_file,
+};
 
 /// Kills the servers of shares 0 and 1, and makes that of share 2 silent.
 fn fail_two_racks_and_one_server(writer: &RawWriter) {
@@ -151,7 +153,12 @@ fn reader_gets_a_proposal_recovered_that_liars_deny_only_to_servers() {
         let edit = writer.build_edit(1);
         writer.propose_edit(0..6, &edit, 10).await;
         (0..2).for_each(|index| lie_to_servers(&writer, index, None));
-        sleep(Duration::from_secs(5)).await;
+        // The servers' own attempts fail until they leave the proposal excluded.
+        let honest_servers = &writer.holders[2..];
+        drop_requests(&writer.grid, honest_servers, |it| matches!(it, FileRequest::Recover(_)));
+        sleep(Duration::from_secs(600)).await;
+        honest_servers.iter().for_each(|server| writer.grid.set_interceptor(*server, None));
+        sleep(Duration::from_secs(60)).await;
         let reports = writer.collect_reports(0..10).await;
         assert!(Evidence::new(&writer.placement, &reports, Version(2)).find_pending().is_some());
         // Share 9 coordinates although it does not hold the proposal.
