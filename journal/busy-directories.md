@@ -48,3 +48,8 @@ The [manual](../docs/directory-internals.md#cost) has the rates on an idle machi
 - A change that reads a range of names still races, and waits 2 s for a turn. No routine creation or rename does.
 - A busy directory grants no cache lease, so a creation through a mount still makes 52 `read_head` requests of its 143. Linux asks for the directory's attributes at each permission check.
 - A server that elects every writer makes those who use it race until they have lost twice and move on.
+
+## Under faults
+
+The file system simulation's five clients forwarded changes only by chance, and nothing counted that. Its seeds from 2000000000 on wait for a submission in each round. Within 12 ms they
+kill, pause or cut off the last committer or the submitter. A test requires that such changes and faults occur. The model has no forwarding, since a committer is an ordinary conditional writer.

@@ -46,6 +46,10 @@ fn main() -> anyhow::Result<ExitCode> {
         println!("seed {} failed: {}", failure.seed, failure.message);
     });
     println!("{}faults: {:?}", summary.statistics, summary.fault_counts);
+    println!(
+        "{} forwarded changes, {} interrupted",
+        summary.forwarded_count, summary.forwarding_fault_count
+    );
     println!("{count} seeds, {} failed", summary.failures.len());
     Ok(if summary.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -2,7 +2,9 @@
 
 use std::num::NonZeroUsize;
 
-use truckee_filesystem_simulation::simulation::{FIRST_SNAPSHOT_SEED, run_seed, run_seeds};
+use truckee_filesystem_simulation::simulation::{
+    FIRST_FORWARDING_FAULT_SEED, FIRST_SNAPSHOT_SEED, run_seed, run_seeds,
+};
 
 #[test]
 fn every_mix_is_linearizable_with_and_without_faults() {
@@ -22,6 +24,15 @@ fn snapshots_show_whole_renames_and_one_owner_of_each_file() {
     let summary = run_seeds(seeds, NonZeroUsize::new(2).unwrap(), |_| {});
     assert_eq!(summary.failures, []);
     assert!(summary.snapshot_count >= 18 * 7, "{} snapshots", summary.snapshot_count);
+}
+
+#[test]
+fn forwarded_changes_are_linearizable_under_faults_of_their_clients() {
+    let seeds = FIRST_FORWARDING_FAULT_SEED..FIRST_FORWARDING_FAULT_SEED + 27;
+    let summary = run_seeds(seeds, NonZeroUsize::new(2).unwrap(), |_| {});
+    assert_eq!(summary.failures, []);
+    assert!(summary.forwarded_count >= 100, "{} forwarded changes", summary.forwarded_count);
+    assert!(summary.forwarding_fault_count >= 10, "{} faults", summary.forwarding_fault_count);
 }
 
 #[test]

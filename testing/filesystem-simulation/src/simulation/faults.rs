@@ -26,6 +26,16 @@ pub(super) enum Fault {
     ExpireCreations,
 }
 
+/// The faults that interrupt one client.
+pub(super) const CLIENT_FAULTS: &[Fault] = &[
+    Fault::KillClient,
+    Fault::KillClientInWrite,
+    Fault::PauseClient,
+    Fault::IsolateClient,
+    Fault::BlockReplies,
+    Fault::ResetConnections,
+];
+
 /// Injects a random fault at a random time, and returns once it has ended.
 pub(super) async fn inject_fault(
     grid: &SimulatedGrid,
@@ -33,9 +43,20 @@ pub(super) async fn inject_fault(
     mut random: Random,
 ) -> Fault {
     sleep(Duration::from_millis(random.generate_in(0..=400))).await;
-    let (fault, network) = (random.choose_item(Fault::VARIANTS), grid.get_network());
+    let fault = random.choose_item(Fault::VARIANTS);
     let machine = &machines[random.generate_index(machines.len())];
-    let client = [machine.process.get_node()];
+    apply_fault(grid, machine, fault, random).await;
+    fault
+}
+
+/// Injects `fault`, into `machine` if it concerns a client, and returns once it has ended.
+pub(super) async fn apply_fault(
+    grid: &SimulatedGrid,
+    machine: &Machine,
+    fault: Fault,
+    mut random: Random,
+) {
+    let (network, client) = (grid.get_network(), [machine.process.get_node()]);
     // The longest durations exceed a request's timeout and a lease's lifetime.
     let duration =
         Duration::from_millis(random.choose_item(&[100, 1500, 4000, 9000, 25_000, 25_000]));
@@ -80,7 +101,6 @@ pub(super) async fn inject_fault(
         }
     }
     tracing::info!("fault {fault:?} has ended");
-    fault
 }
 
 /// Advances the wall clock past the expiry of every unfinished creation.

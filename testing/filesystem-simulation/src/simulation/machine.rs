@@ -6,6 +6,7 @@ use std::sync::Arc;
 use tokio_util::sync::CancellationToken;
 use truckee_client::Capability;
 use truckee_directory::{Directories, DirectoryOptions};
+use truckee_format::PublicKey;
 use truckee_mount::{LockKind, MountOptions, ThreadId, Volume};
 use truckee_testkit::{SimulatedGrid, WallClock};
 
@@ -17,6 +18,7 @@ use crate::workload::{Client, Process, Random, Recorder};
 
 pub(super) struct Machine {
     pub(super) process: truckee_testkit::Process,
+    pub(super) key: PublicKey,
     pub(super) commands: CommandClient,
     client: Arc<Client>,
     pub(super) superblock: Arc<Superblock>,
@@ -46,6 +48,7 @@ impl Machine {
         };
         let kernel = Arc::<SimulatedKernel>::default();
         let volume = Volume::new(root.clone(), "/mount".into(), options, kernel.clone());
+        let key = grid_client.key.get_public_key();
         let (process, killed) = (grid_client.process, CancellationToken::new());
         let (collector, kill_guard) =
             (root.clone().run_trash_collector(), killed.clone().drop_guard());
@@ -60,7 +63,7 @@ impl Machine {
             root: (root_id, root),
         };
         let superblock = Arc::new(Superblock::new(volume.into(), kernel));
-        Ok(Self { process, commands, client, superblock, killed })
+        Ok(Self { process, key, commands, client, superblock, killed })
     }
 
     pub(super) fn create_process(&self, random: &mut Random) -> Process<SystemCalls> {

@@ -4,6 +4,7 @@ mod audit;
 mod commands;
 mod data_calls;
 mod faults;
+mod forwarding;
 mod kernel;
 mod large_files;
 mod machine;
@@ -14,6 +15,7 @@ mod scenario;
 mod snapshots;
 mod system_calls;
 
+pub use forwarding::FIRST_FORWARDING_FAULT_SEED;
 pub use large_files::{LargeFileScenario, run_large_file_seed};
 pub use runner::{Report, Summary, run_seed, run_seeds};
 pub use saves::run_save_seed;

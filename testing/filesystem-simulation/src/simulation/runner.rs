@@ -28,6 +28,10 @@ pub struct Report {
     pub sent_bytes: u64,
     /// The snapshots whose trees were checked.
     pub snapshot_count: usize,
+    /// The answers that committers sent to forwarded changes.
+    pub forwarded_count: u64,
+    /// The faults that were aimed at a forwarded change.
+    pub forwarding_fault_count: usize,
 }
 
 /// The result of [`run_seeds`].
@@ -41,6 +45,10 @@ pub struct Summary {
     pub fault_counts: BTreeMap<&'static str, u64>,
     /// The snapshots that they checked.
     pub snapshot_count: usize,
+    /// The sum of their [`Report::forwarded_count`].
+    pub forwarded_count: u64,
+    /// The sum of their [`Report::forwarding_fault_count`].
+    pub forwarding_fault_count: usize,
 }
 
 /// The model accepts `EBUSY` from any concurrent call, so this limits how many there are.
@@ -69,6 +77,8 @@ fn simulate_seed(seed: u64) -> anyhow::Result<Report> {
             faults: scenario.faults.iter().map(Into::into).collect(),
             sent_bytes: scenario.grid.get_network().count_sent_bytes(),
             snapshot_count: scenario.checked_snapshot_count,
+            forwarded_count: scenario.forwarding.count_answers(),
+            forwarding_fault_count: scenario.forwarding_fault_count,
         };
         anyhow::Ok((report, result))
     })?;
@@ -96,11 +106,20 @@ pub fn run_seeds(
     let run_worker = || {
         while let Some(seed) = take_seed() {
             let message = match catch_unwind(|| run_seed(seed)) {
-                Ok(Ok(Report { mut history, faults, snapshot_count, .. })) => {
+                Ok(Ok(Report {
+                    mut history,
+                    faults,
+                    snapshot_count,
+                    forwarded_count,
+                    forwarding_fault_count,
+                    ..
+                })) => {
                     history.retain(|operation| operation.conditions != Conditions::Sequential);
                     let mut summary = summary.lock();
                     summary.statistics.add_history(&history);
                     summary.snapshot_count += snapshot_count;
+                    summary.forwarded_count += forwarded_count;
+                    summary.forwarding_fault_count += forwarding_fault_count;
                     faults.iter().for_each(|it| *summary.fault_counts.entry(it).or_default() += 1);
                     continue;
                 }

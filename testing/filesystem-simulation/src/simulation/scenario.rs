@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::{join_all, join3};
+use futures::future::{join_all, join4};
 use strum::VariantArray;
 use tempfile::TempDir;
 use tokio::time::sleep;
@@ -12,6 +12,7 @@ use truckee_testkit::{GridOptions, Latency, SimulatedGrid};
 
 use super::audit::{check_ownership, record_trash};
 use super::faults::{Fault, expire_creations, inject_fault};
+use super::forwarding::{FIRST_FORWARDING_FAULT_SEED, ForwardingMonitor};
 use super::machine::Machine;
 use super::snapshots::{FIRST_SNAPSHOT_SEED, Snapshots};
 use crate::checker::{Conditions, Id, ROOTS};
@@ -38,6 +39,7 @@ pub(super) struct Plan {
     pub(super) mix: Mix,
     pub(super) has_faults: bool,
     pub(super) has_snapshots: bool,
+    has_forwarding_faults: bool,
 }
 
 impl Plan {
@@ -45,9 +47,11 @@ impl Plan {
     pub(super) fn from_seed(seed: u64) -> Self {
         let mix_count = Mix::VARIANTS.len() as u64;
         let mix = Mix::VARIANTS[(seed % mix_count) as usize];
+        let has_faults = !(seed / mix_count).is_multiple_of(3);
         Self {
             mix,
-            has_faults: !(seed / mix_count).is_multiple_of(3),
+            has_faults,
+            has_forwarding_faults: has_faults && seed >= FIRST_FORWARDING_FAULT_SEED,
             has_snapshots: seed >= FIRST_SNAPSHOT_SEED,
         }
     }
@@ -59,6 +63,8 @@ pub(super) struct Scenario {
     pub(super) recorder: Recorder,
     pub(super) faults: Vec<Fault>,
     pub(super) checked_snapshot_count: usize,
+    pub(super) forwarding: ForwardingMonitor,
+    pub(super) forwarding_fault_count: usize,
     snapshots: Snapshots,
     roots: Vec<Capability>,
     machines: Vec<Machine>,
@@ -72,9 +78,12 @@ impl Scenario {
         let mut options = GridOptions { seed, latency, ..GridOptions::default() };
         // No disk fills here, and the pinned seeds were found with this value.
         options.server.store.removal_reserve_bytes = 0;
+        let grid = SimulatedGrid::start(options);
         Ok(Self {
             plan: Plan::from_seed(seed),
-            grid: SimulatedGrid::start(options),
+            forwarding: ForwardingMonitor::install_interceptors(&grid),
+            forwarding_fault_count: 0,
+            grid,
             recorder: Recorder::default(),
             faults: Vec::new(),
             checked_snapshot_count: 0,
@@ -139,8 +148,15 @@ impl Scenario {
             let name = format!("{round_index}-{index}");
             self.snapshots.create_concurrent_snapshot(grid, name, grid.fork_generator())
         });
-        let (faults, ..) = join3(join_all(faults), join_all(workers), join_all(snapshots)).await;
-        self.faults.extend(faults);
+        let interrupt_submission = async {
+            self.plan.has_forwarding_faults.then_some(())?;
+            self.forwarding.interrupt_submission(grid, &self.machines, grid.fork_generator()).await
+        };
+        let (faults, _, _, forwarding_fault) =
+            join4(join_all(faults), join_all(workers), join_all(snapshots), interrupt_submission)
+                .await;
+        self.forwarding_fault_count += usize::from(forwarding_fault.is_some());
+        self.faults.extend(faults.into_iter().chain(forwarding_fault));
         for (index, root_id) in MACHINE_ROOTS.into_iter().enumerate() {
             if !self.machines[index].process.is_alive() {
                 self.machines[index] = self.start_machine(root_id).await?;
