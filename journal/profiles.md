@@ -50,3 +50,6 @@ A file's encoding shows whether it is finished, so resuming needs no record.
 ## Fault tests
 
 Seeds from 4,000,000,000 on give the simulation 6-of-12 on 12 racks or 23-of-29 on 40, with all its faults and liars.
+750 plain seeds and 15 with managers found no fault. Seeds with old disks have not run on these encodings.
+
+On a real grid of 40 racks, `du` showed 264.4 MiB for a tree of 72 MiB before a `recode`, and 95.9 MiB after it. With two of a file's racks killed, reads, appends, creations and `recode` in both directions worked.

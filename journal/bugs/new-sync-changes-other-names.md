@@ -34,6 +34,6 @@ except for its root and below a directory link. Now 44 bits of each do, so `Node
 `cp main:f /mnt/f` and `get` replaced their own source by a new file, since only uploads had the check. Every download now has it, unless it reads a snapshot or a retained version.
 An SMB or NFS export that renumbers inodes still hides an overlap.
 
-## Open
+## A link to a replaced file
 
-- If a directory or a link replaces a file, a link to that file which the source lacks ends when the trash is purged. That is by reading the code.
+If a directory or a link replaced a file, a link to that file which the source lacked ended when the trash was purged. Only an update had made such links copies. Both replacements now do.

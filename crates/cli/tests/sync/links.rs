@@ -109,3 +109,22 @@ fn new_hard_links_are_deleted_without_a_conflict() {
     run_lines(&grid, &[["sync tree main:", "sync main: output"], removals].concat());
     assert!(!grid.get_path("output/a").exists());
 }
+
+#[test]
+fn link_that_the_source_lacks_outlasts_the_replacement_of_its_owner() {
+    let grid = start_grid();
+    for name in ["directory", "link"] {
+        write_file(&grid, &format!("tree/{name}"), name);
+        let path = grid.get_path(&format!("tree/{name}"));
+        fs::hard_link(&path, path.with_extension("extra")).unwrap();
+    }
+    run_lines(&grid, &["sync tree main:"]);
+    fs::remove_dir_all(grid.get_path("tree")).unwrap();
+    write_file(&grid, "tree/directory/a", "unrelated");
+    fs::hard_link(grid.get_path("tree/directory/a"), grid.get_path("tree/link")).unwrap();
+    run_lines(&grid, &["sync tree main: --trash-retention 0s"]);
+    grid.assert_contents("main:link", b"unrelated");
+    for name in ["directory", "link"] {
+        grid.assert_contents(&format!("main:{name}.extra"), name.as_bytes());
+    }
+}

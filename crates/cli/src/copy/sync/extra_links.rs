@@ -1,6 +1,7 @@
 //! Keeps the contents of the links in a grid's destination that the source lacks.
 //!
-//! A file on a grid is updated in place, which would also change what those links show.
+//! A file on a grid is updated in place, which would also change what those links show. One that a
+//! directory or a link replaces goes to the trash, whose purge would end them.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -20,7 +21,7 @@ use crate::copy::{Ancestors, Node, Walk};
 use crate::exit::{find_cause, ignore_deleted};
 
 type LinkPaths = BTreeMap<Option<FileId>, Vec<PathBuf>>;
-/// The links below the destination, by their file. The first update in place causes their scan.
+/// The links below the destination, by their file. The first update or replacement causes their scan.
 pub type DestinationLinks = OnceCell<LinkPaths>;
 
 async fn find_link_paths(root: Node) -> Result<LinkPaths> {
@@ -63,6 +64,15 @@ impl Synchronizer {
             }
         }
         Ok(())
+    }
+
+    /// Like [`Self::detach_extra_links`], for any entry `node` that a directory or a link is about to replace.
+    pub(super) async fn detach_links_before_replacement(&self, node: &Node) -> Result<()> {
+        if !matches!(node, Node::Grid(..)) || node.is_link() || node.is_directory() {
+            return Ok(());
+        }
+        let Some(contents) = ignore_deleted(node.open_file(0).await)? else { return Ok(()) };
+        self.detach_extra_links(node, &contents).await
     }
 
     async fn detach_link(&self, path: &Path, owner: &Node, contents: &OpenFile) -> Result<()> {

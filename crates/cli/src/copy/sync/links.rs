@@ -200,7 +200,11 @@ impl Synchronizer {
         }
         self.remove_blocking_directory(parent, &mut pair).await?;
         let precondition = match &pair.existing {
-            Some(existing) => self.check_replaceable(parent, &pair.name, existing).await?,
+            Some(existing) => {
+                let precondition = self.check_replaceable(parent, &pair.name, existing).await?;
+                Box::pin(self.detach_links_before_replacement(existing)).await?;
+                precondition
+            }
             None => Precondition::Absent,
         };
         match (&parent.location, target.filter(|_| !self.options.dry_run)) {

@@ -204,6 +204,7 @@ impl Synchronizer {
         self.record_source_omissions(&path, &source)?;
         if let Some(node) = existing.take_if(|node| !node.is_directory() || node.is_link()) {
             self.check_replaceable(parent, &name, &node).await?;
+            Box::pin(self.detach_links_before_replacement(&node)).await?;
             self.remove_entry(parent, &name, &node).await?;
         }
         existing.iter().try_for_each(|node| self.check_not_source(node))?;
