@@ -91,3 +91,9 @@ identical, and the second has no fault but a dead writer, after which the file m
 
 A surviving confirmation proves W acceptances, but no decision. With up to N - W confirmers, two liars produce the same state. From R confirmers on, an alarm
 is probably sound in one epoch. We did not prove that across moves, so R to W - 1 surviving confirmers raise none.
+
+## The test's three fork alarms
+
+After a change of the servers' first saves, the seeds 0 to 499 raised two alarms, and the test required three. No alarm was missing: a fork without one fails its seed. The count is that of forks, and
+every change of the schedules redraws it. Those seeds gave 4 before the change and 2 after it, and the next 1,000 gave 4, with no failure. At a mean of 2 or 3, a build has fewer than three
+in 42 to 68% of the draws. The test now adds 500 seeds at a time, under the same assertions, until three files have forked, and fails after 2,500.

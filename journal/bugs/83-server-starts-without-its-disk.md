@@ -27,8 +27,24 @@ disk later needs no confirmation and does not count as rolled back.
 | Asking once, and starting if they are silent | Hosts that are reinstalled during an outage would acknowledge writes onto their root file systems |
 | Waiting for all nine | One server that never starts would stop a new grid |
 
-**Limits.** If six of the nine witnesses are reinstalled too or lie, and the other three are down, every answer equals that of a new grid with three servers not yet started, and the
+**A new grid that is killed at once.** Witnesses saved their table at most every 5 s, and a server took shares before it had sent any position. After a kill in the first
+3 s no witness knew the server, so a reinstalled host started empty in 3 of 3 runs, and its real disk was then refused. A witness now saves a server's first position
+before it replies, and the server takes no share and records no store until two thirds have replied so.
+
+| Rejected | Why |
+|---|---|
+| Only saving at once | It narrows the window to one write, but a slow disk widens it again |
+| Saving every position before the reply | Each server would replace and sync a file every second, and any position proves the store |
+| No reply after a failed save | A grid whose disks are all full could not gain a server. Such a witness counts as a liar until its retry succeeds |
+
+The first version waited on a tokio `watch` channel. That wakes its receivers in a random order, so equal seeds gave different traces.
+The test on real processes also failed in 17 of 90 runs, because `local up` confirmed the disk of a new server, which skips its first start. The wait was reverted for that.
+`local up` now leaves a first start unconfirmed, and returns once each new server has recorded its store. The test then passed 60 of 60 runs on an overloaded machine.
+An operator who confirms a new server's disk still skips it.
+
+**Limits.** The two quorums share three of nine witnesses, so two may lie or be reinstalled. A witness that was down gets the position a second after its start.
+Once all have it: if six of the nine witnesses are reinstalled too or lie, and the other three are down, every answer equals that of a new grid with three servers not yet started, and the
 server starts empty. So does a new server whose disk
 was never mounted; it refuses once the disk hides that store. If the record cannot be written after the store has opened, the server warns and runs, so that a full disk can be emptied.
 
-**Test.** `missing_disks.rs` in `truckee-cli`.
+**Test.** `missing_disks.rs` in `truckee-cli`, `first_starts.rs` in the simulation, and `first_start.rs` in the model.

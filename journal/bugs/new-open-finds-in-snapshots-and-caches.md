@@ -4,6 +4,5 @@ Testers found these on real processes. None has a fix or a test.
 
 | Symptom | Failing runs | Likely cause |
 |---|---|---|
-| If a new grid is killed within 3 s, a reinstalled host starts empty and its real disk is then refused | 3 of 3, and 0 of 3 after 15 s | Witnesses save a first position within 5 s |
 | At 20 I/Os a second for each server, writes on a mount take up to 14.5 s, and 5 s or more after the first 40 s | 2 of 2 | Not diagnosed |
 | A mount that is paused for 45 s beside a busy directory fails its change in flight with `EIO` | 2 of 3 | Its receipt expires after 4,096 versions |

@@ -151,6 +151,32 @@ fn reinstalled_host_refuses_a_missing_disk_until_it_is_confirmed() {
 }
 
 #[test]
+fn reinstalled_host_refuses_a_missing_disk_after_a_new_grid_is_killed() {
+    let grid = Grid::start_with_options(&["--servers", "10", "--racks", "10"]);
+    let target = grid.put_data(b"old");
+    grid.wait_until_current(&target);
+    let mut servers = grid.list_servers();
+    grid.kill_servers(&servers);
+    let server = servers.remove(0);
+    reinstall_host(&server, &grid.get_path("disk"));
+    let witnesses = Vec::from_iter(servers.iter().map(|server| spawn_server(&grid, server)));
+    for server in &servers {
+        wait_until("the server listens", || std::net::TcpStream::connect(&server.address).is_ok());
+    }
+    let config_path = server.data_directory.with_file_name("server.toml");
+    let stopped = StoppedServer { grid, server, config_path };
+    let outcome = stopped.run_server();
+    for witness in witnesses {
+        common::send_signal(witness.id(), Signal::TERM);
+        Outcome::wait_for_child(witness).expect_text();
+    }
+    outcome.expect_failure(1, "has no store");
+    stopped.attach_disk("disk");
+    stopped.grid.restart_servers();
+    stopped.grid.assert_contents(&target, b"old");
+}
+
+#[test]
 fn reinstalled_hosts_store_nothing_while_their_witnesses_are_down() {
     let grid = start_witnessed_grid();
     let target = grid.put_data(b"old");

@@ -19,10 +19,10 @@ const STORE_ID_PATH: &str = "store-id";
 
 /// The result of comparing the data directory with the record.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum StoreCheck {
+pub enum StoreCheck {
     /// It has the recorded store.
     Recorded,
-    /// The server may open or create its store, and must then call [`record_store`].
+    /// The server may open or create its store, and must then record it.
     Admitted,
     /// Neither it nor the host has a record of a store, so only the witnesses can know of one.
     FirstStart,
@@ -52,7 +52,8 @@ fn has_store(directory: &Path) -> Result<bool, ServerError> {
     Ok(has_file(LOG_PATH)? || has_file(OLD_LOG_PATH)?)
 }
 
-fn compare_store(config: &ServerConfig) -> Result<StoreCheck, ServerError> {
+/// Compares the data directory of `config` with the host's record, and changes neither.
+pub fn compare_store(config: &ServerConfig) -> Result<StoreCheck, ServerError> {
     let (path, directory) = (get_record_path(config), &config.data_directory);
     let record = read_optional_file(&path).map_err(|cause| ConfigError::Read { path, cause })?;
     let convert_error = |cause| ServerError::DataDirectory { path: directory.clone(), cause };
@@ -100,7 +101,7 @@ pub(crate) async fn finish_first_start(
     config: &ServerConfig,
     server: &Server,
 ) -> Result<(), ServerError> {
-    if server.rollback_detector.wait_for_store_status().await == StoreStatus::Rejected {
+    if server.wait_for_store_status().await == StoreStatus::Rejected {
         return Err(ServerError::DifferentStore { path: config.data_directory.clone() });
     }
     record_store(config);

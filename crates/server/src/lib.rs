@@ -32,7 +32,7 @@ mod space_refusals;
 mod state_lock;
 
 pub use error::ServerError;
-pub use expected_store::confirm_replaced_disk;
+pub use expected_store::{StoreCheck, compare_store, confirm_replaced_disk};
 pub use options::{ServerOptions, WallClock};
 pub use process::run_server;
 pub use server::Server;

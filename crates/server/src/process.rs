@@ -75,7 +75,7 @@ pub async fn run_server(
     };
     let is_first_start = store_check == StoreCheck::FirstStart;
     if is_first_start {
-        server.rollback_detector.mark_first_start();
+        server.mark_first_start();
     } else if store_check == StoreCheck::Admitted {
         record_store(&config);
     }

@@ -32,7 +32,7 @@ use crate::requests::{
     Announcements, DelayBudget, Leases, PublishedStatuses, RequestHandler, RequestQueues, Uploads,
 };
 use crate::rollback::{
-    BlockedFiles, DirectoryCheck, MemberWait, RollbackDetector, WitnessTable,
+    BlockedFiles, DirectoryCheck, MemberWait, RollbackDetector, StoreStatus, WitnessTable,
     run_rollback_detection,
 };
 use crate::scheduler::Scheduler;
@@ -179,6 +179,19 @@ impl Server {
             repair_receiver: Mutex::new(Some(repair_receiver)),
             shares: Mutex::default(),
         }))
+    }
+
+    /// Makes a store without shares provisional. Call it before the server runs or listens, if the host has
+    /// no record of a store.
+    pub fn mark_first_start(&self) {
+        if self.store.get_usage().share_count == 0 {
+            self.rollback_detector.set_store_status(StoreStatus::Provisional);
+        }
+    }
+
+    /// Waits until the store is established or rejected, and returns which.
+    pub async fn wait_for_store_status(&self) -> StoreStatus {
+        self.rollback_detector.wait_for_store_status().await
     }
 
     /// Returns the handler that answers this server's connections.

@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use truckee_client::{Client, ClientOptions, File};
 use truckee_format::{Entropy, SigningKey};
 use truckee_manager::{Manager, ManagerOptions};
+use truckee_protocol::machine::first_start::StoreStatus;
 use truckee_protocol::{
     Credential, Role, Roster, ServerEntry, ServerId, ServerState, SignedCredential, SignedRoster,
     VerifiedRoster,
@@ -338,6 +339,15 @@ impl SimulatedGrid {
     /// A server that fails to open its store, or stops by itself, is listed by
     /// [`SimulatedGrid::take_exit_errors`].
     pub fn start_server(&self, server: usize) {
+        self.start_process(server, false);
+    }
+
+    /// Like [`Self::start_server`], on a new or reinstalled host, which has no record of its store.
+    pub fn start_unrecorded_server(&self, server: usize) {
+        self.start_process(server, true);
+    }
+
+    fn start_process(&self, server: usize, is_first_start: bool) {
         let Machine { key, node, disk, interceptor, rot, .. } = self.get_machine(server);
         let process = self.network.start_process(node);
         let pool = self.create_pool(&process, None);
@@ -356,6 +366,15 @@ impl SimulatedGrid {
             Err(error) => return record_exit(error.to_string()),
         };
         self.state.lock().machines[server].instance = Arc::downgrade(&instance);
+        if is_first_start {
+            instance.mark_first_start();
+            let (instance, record_exit) = (instance.clone(), record_exit.clone());
+            process.spawn_task(async move {
+                if instance.wait_for_store_status().await == StoreStatus::Rejected {
+                    record_exit("a witness holds a position of another store".into());
+                }
+            });
+        }
         let (handler, budget) =
             (interceptor.wrap_handler(instance.get_handler()), ServeBudget::default());
         process.accept_links(move |link| {

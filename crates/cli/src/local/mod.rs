@@ -5,7 +5,7 @@ mod ports;
 mod process;
 mod site_caches;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{self, Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use truckee_config::{ClientConfig, GridDirectory, ServerConfig, ServerSpec, create_grid};
 use truckee_format::Entropy;
 use truckee_protocol::{ServerEntry, ServerState};
+use truckee_server::{StoreCheck, compare_store, confirm_replaced_disk};
 
 pub use process::{Daemon, stop_daemons};
 
@@ -113,18 +114,29 @@ impl LocalGrid {
         stop_daemons(&changed_daemons)
     }
 
-    /// Lets the server called `name` start even if its data directory was emptied or replaced.
-    fn confirm_disk(&self, name: &str) -> Result<()> {
-        let config = ServerConfig::load(&self.layout.get_server_path(name))?;
-        Ok(truckee_server::confirm_replaced_disk(&config).map(drop)?)
+    fn compare_store(&self, name: &str) -> Result<StoreCheck> {
+        Ok(compare_store(&ServerConfig::load(&self.layout.get_server_path(name))?)?)
     }
 
-    /// Starts the servers that are stopped, and waits until every server answers.
+    /// Lets the server called `name` start even if its data directory was emptied or replaced. Returns
+    /// whether this is its first start, which a confirmation would skip.
+    fn prepare_disk(&self, name: &str) -> Result<bool> {
+        let config = ServerConfig::load(&self.layout.get_server_path(name))?;
+        let is_first_start = compare_store(&config)? == StoreCheck::FirstStart;
+        if !is_first_start {
+            confirm_replaced_disk(&config)?;
+        }
+        Ok(is_first_start)
+    }
+
+    /// Starts the servers that are stopped, and waits until every server answers and each new one has
+    /// recorded its store.
     pub async fn start_servers(&self) -> Result<()> {
         let pool = ClientConfig::load(&self.layout.get_client_path())?.connect_pool()?;
         let mut pending = self.list_servers()?;
         pending.retain(|entry| entry.state != ServerState::Lost);
         let (deadline, mut children) = (Instant::now() + START_TIMEOUT, BTreeMap::new());
+        let mut new_servers = BTreeSet::new();
         loop {
             // A server that was killed just now holds its lock for a moment, so every pass checks.
             for entry in &pending {
@@ -132,19 +144,27 @@ impl LocalGrid {
                 if let Some(child) = children.get_mut(&entry.id) {
                     daemon.check_child(child).context(format!("cannot start {}", entry.name))?;
                 } else if daemon.find_pid()?.is_none() {
-                    self.confirm_disk(&entry.name)
-                        .context(format!("cannot start {}", entry.name))?;
+                    if self
+                        .prepare_disk(&entry.name)
+                        .context(format!("cannot start {}", entry.name))?
+                    {
+                        new_servers.insert(entry.id);
+                    }
                     children.extend(daemon.start_if_stopped()?.map(|child| (entry.id, child)));
                 }
             }
             let probes = pending.iter().map(|entry| timeout(PROBE_TIMEOUT, pool.probe(entry.id)));
             let mut responses = join_all(probes).await.into_iter();
-            pending.retain(|_| !matches!(responses.next(), Some(Ok(Ok(Ok(_))))));
+            pending.retain(|entry| {
+                !matches!(responses.next(), Some(Ok(Ok(Ok(_)))))
+                    || new_servers.contains(&entry.id)
+                        && !matches!(self.compare_store(&entry.name), Ok(StoreCheck::Recorded))
+            });
             let Some(ServerEntry { name, address, .. }) = pending.first() else { return Ok(()) };
             if Instant::now() >= deadline {
                 let log_path = self.get_server_daemon(name).get_log_path();
                 bail!(
-                    "{name} runs but has not answered at {address} for {START_TIMEOUT:?}; see {}",
+                    "{name} runs but has not become ready at {address} within {START_TIMEOUT:?}; see {}",
                     log_path.display()
                 );
             }

@@ -6,6 +6,7 @@
 //!
 //! The servers, the clients and the model checker drive the same machines.
 
+pub mod first_start;
 pub mod lease;
 pub mod reader;
 pub mod recovery;

@@ -152,6 +152,12 @@ impl Handler for RequestHandler {
                 let response = async move { witness.keep_read_quorum(id, quorum).await };
                 return Outcome::Pending(response.boxed());
             }
+            Request::KeepPosition { position, checked } if caller.role == Role::Server => {
+                let id = ServerId(caller.key);
+                return server.start_response(async move |it| {
+                    Ok(it.keep_position(id, position, checked).await)
+                });
+            }
             Request::Catalog(request) if caller.role == Role::Manager => {
                 let voter = server.clone();
                 return Outcome::Pending(
@@ -168,10 +174,8 @@ impl Handler for RequestHandler {
             | Request::GetHealth
             | Request::GetReadQuorums(_)
             | Request::MarkEmptyServers(_)
+            | Request::KeepPosition { .. }
             | Request::KeepReadQuorum(_) => Err(Refusal::Forbidden),
-            Request::KeepPosition { position, checked } => {
-                server.keep_position(caller, position, checked)
-            }
             Request::GetSyncStatus(shown) => server.report_sync_status(caller, shown),
             Request::ReleaseCacheLease(file_id, id) => {
                 server.leases.cache.release_lease(caller, file_id, id);

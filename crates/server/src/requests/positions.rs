@@ -18,18 +18,18 @@ fn require_role(caller: &Caller, role: Role) -> Result<(), Refusal> {
 }
 
 impl Server {
-    pub(super) fn keep_position(
+    /// Answers once a position of `server` is saved, if there is one. A later position is saved within 5 s.
+    pub(super) async fn keep_position(
         &self,
-        caller: &Caller,
+        server: ServerId,
         position: Option<Arc<SignedPosition>>,
         checked: Option<DurablePosition>,
-    ) -> Answered {
-        require_role(caller, Role::Server)?;
-        let server = ServerId(caller.key);
+    ) -> Reply {
         if let Some(position) = position {
             self.witness_table.replace_position(server, checked, position);
         }
-        Ok(Reply::Position(self.witness_table.get_position(&server)).into())
+        self.witness_table.wait_for_first_save(&server).await;
+        Reply::Position(self.witness_table.get_position(&server))
     }
 
     pub(super) fn report_sync_status(

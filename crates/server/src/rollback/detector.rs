@@ -121,28 +121,17 @@ impl RollbackDetector {
         Ok(Self { key, disk, store, entropy, state, save_request, state_change, store_status })
     }
 
-    /// Makes a store without shares provisional. Call it before the server runs or listens.
-    pub(crate) fn mark_first_start(&self) {
-        if self.store.get_usage().share_count == 0 {
-            self.store_status.send_replace(StoreStatus::Provisional);
-        }
-    }
-
     pub(crate) fn get_store_status(&self) -> StoreStatus {
         *self.store_status.borrow()
     }
 
-    /// Sets the store's status to `status`, if it is provisional.
-    pub(super) fn resolve_provisional_store(&self, status: StoreStatus) {
-        if self.get_store_status() == StoreStatus::Provisional {
-            self.store_status.send_replace(status);
-        }
+    pub(crate) fn set_store_status(&self, status: StoreStatus) {
+        self.store_status.send_replace(status);
     }
 
-    /// Waits until the store is not provisional, and returns its status.
     pub(crate) async fn wait_for_store_status(&self) -> StoreStatus {
         let mut receiver = self.store_status.subscribe();
-        while self.get_store_status() == StoreStatus::Provisional {
+        while !self.get_store_status().is_final() {
             _ = receiver.changed().await;
         }
         self.get_store_status()
@@ -183,11 +172,11 @@ impl RollbackDetector {
         self.state.lock().rollback_time
     }
 
-    /// Signs the log's durable position. Returns `None` unless the history is durable and the store
-    /// is established.
+    /// Signs the log's durable position. Returns `None` unless the history is durable and the store's
+    /// status permits it.
     pub(crate) fn sign_position(&self) -> Option<Arc<SignedPosition>> {
         let mut state = self.state.lock();
-        if !state.is_saved || self.get_store_status() != StoreStatus::Established {
+        if !state.is_saved || !self.get_store_status().permits_signing() {
             return None;
         }
         let position = state.file.history.build_position(self.store.get_durable_position());
@@ -201,23 +190,28 @@ impl RollbackDetector {
         state.last_signed.clone()
     }
 
-    /// Stops all shares from voting if `shown` proves a rollback.
-    pub(crate) fn check_position(&self, shown: &SignedPosition) {
-        let mut state = self.state.lock();
+    /// Returns whether the server has signed `shown`, and its disk lacks that position.
+    pub(super) fn is_position_lost(&self, shown: &SignedPosition) -> bool {
+        let state = self.state.lock();
         let published = &state.published_positions;
         let is_published = |position| match published.binary_search(&position) {
             Ok(_) => true,
             Err(index) => index == 0 && published.len() == MAX_PUBLISHED_COUNT,
         };
-        if !state.file.history.is_position_lost(shown, is_published)
-            || !shown.is_signed_by(&self.key.get_public_key())
-        {
+        state.file.history.is_position_lost(shown, is_published)
+            && shown.is_signed_by(&self.key.get_public_key())
+    }
+
+    /// Stops all shares from voting if `shown` proves a rollback.
+    pub(crate) fn check_position(&self, shown: &SignedPosition) {
+        if !self.is_position_lost(shown) {
             return;
         }
         // A new generation would make the server's real disk count as rolled back.
         if self.get_store_status() != StoreStatus::Established {
-            return self.resolve_provisional_store(StoreStatus::Rejected);
+            return self.set_store_status(StoreStatus::Rejected);
         }
+        let mut state = self.state.lock();
         tracing::error!(
             lost_boot_number = shown.boot_number,
             lost_log_position = shown.log_position,

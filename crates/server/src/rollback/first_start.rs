@@ -1,14 +1,12 @@
-//! Asks the witnesses whether a server that has no local record of a store has run before.
-//!
-//! A reinstalled host whose disk is not mounted has the same files as a new server. Until the witnesses
-//! have answered, its store is *provisional*: it takes no share and signs no position.
+//! Asks the witnesses whether a server that has no local record of a store has run before, and has
+//! them save its first position. [`FirstStart`] has the rule.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
+use truckee_protocol::machine::first_start::{FirstStart, HeldPosition};
 use truckee_protocol::{Reply, Request, ServerId, SignedPosition, select_witnesses};
 use truckee_transport::{Lane, Pool};
 
@@ -18,24 +16,15 @@ const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
-/// Whether the open store is the one that the grid knows as this server's.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum StoreStatus {
-    /// The store is new, and too few witnesses have answered.
-    Provisional,
-    /// The server has recorded the store, or no witness knows of another.
-    Established,
-    /// The server has signed a position on another store, and must exit.
-    Rejected,
-}
-
-/// Returns the witnesses that answer, each with the position that it holds for the pool's server.
+/// Sends `position` to `witnesses`. Returns those that answer, each with the position that it has saved for
+/// the pool's server.
 async fn fetch_positions(
     pool: &Pool,
     witnesses: impl IntoIterator<Item = ServerId>,
+    position: Option<Arc<SignedPosition>>,
 ) -> Vec<(ServerId, Option<Arc<SignedPosition>>)> {
     let fetch_position = async |witness| {
-        let request = Request::KeepPosition { position: None, checked: None };
+        let request = Request::KeepPosition { position: position.clone(), checked: None };
         match timeout(WITNESS_TIMEOUT, pool.send(witness, Lane::Interactive, request, None)).await {
             Ok(Ok(Ok(Reply::Position(position)))) => Some((witness, position)),
             _ => None,
@@ -46,28 +35,40 @@ async fn fetch_positions(
 
 /// Returns whether a witness that answers now holds a position that the server `id` has signed.
 pub(crate) async fn has_signed_position(pool: &Pool, id: ServerId) -> bool {
-    let answers = fetch_positions(pool, select_witnesses(&pool.get_roster(), &id)).await;
+    let answers = fetch_positions(pool, select_witnesses(&pool.get_roster(), &id), None).await;
     answers.into_iter().filter_map(|(_, position)| position).any(|it| it.is_signed_by(&id.0))
 }
 
-/// Returns once the store is not provisional. Two thirds of the witnesses establish it, so a new grid
-/// serves while two of its racks have never started.
+/// Returns once the store is established or rejected.
 pub(super) async fn verify_first_start(server: &Server) {
-    let (detector, mut answered_witnesses) = (&server.rollback_detector, BTreeSet::new());
+    let (detector, mut first_start) = (&server.rollback_detector, FirstStart::default());
     let mut warning_time = Instant::now() + WARNING_INTERVAL;
-    while detector.get_store_status() == StoreStatus::Provisional {
+    while !detector.get_store_status().is_final() {
         let roster = server.pool.get_roster();
-        let witnesses = BTreeSet::from_iter(select_witnesses(&roster, &server.id));
+        let witnesses = select_witnesses(&roster, &server.id);
+        let awaited_witnesses = first_start.list_awaited_witnesses(&witnesses);
         for (witness, position) in
-            fetch_positions(&server.pool, &witnesses - &answered_witnesses).await
+            fetch_positions(&server.pool, awaited_witnesses, detector.sign_position()).await
         {
-            position.inspect(|position| detector.check_position(position));
-            answered_witnesses.insert(witness);
+            let held = match position {
+                None => HeldPosition::Absent,
+                Some(position) if detector.is_position_lost(&position) => {
+                    HeldPosition::OfAnotherStore
+                }
+                Some(_) => HeldPosition::OfThisStore,
+            };
+            first_start.handle_reply(witness, held);
         }
-        let silent_witnesses = &witnesses - &answered_witnesses;
-        if silent_witnesses.len() <= witnesses.len().div_ceil(3) {
-            return detector.resolve_provisional_store(StoreStatus::Established);
+        // A manager's probe may have rejected the store during the round.
+        if detector.get_store_status().is_final() {
+            return;
         }
+        let has_advanced = first_start.finish_round(&witnesses);
+        detector.set_store_status(first_start.get_status());
+        if has_advanced {
+            continue;
+        }
+        let silent_witnesses = first_start.list_awaited_witnesses(&witnesses);
         if Instant::now() >= warning_time {
             warning_time += WARNING_INTERVAL;
             let names: Vec<_> =

@@ -12,8 +12,9 @@ mod witness;
 pub(crate) use blocked_files::BlockedFiles;
 pub(crate) use detector::RollbackDetector;
 pub(crate) use directory_check::DirectoryCheck;
-pub(crate) use first_start::{StoreStatus, has_signed_position};
+pub(crate) use first_start::has_signed_position;
 pub(crate) use member_wait::MemberWait;
+pub(crate) use truckee_protocol::machine::first_start::StoreStatus;
 pub(crate) use witness::WitnessTable;
 
 use crate::Server;

@@ -1,12 +1,12 @@
 //! The positions that this server keeps for other servers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::timeout;
 use truckee_protocol::{DurablePosition, ServerId, SignedPosition};
 use truckee_store::{Disk, StoreError};
 use truckee_transport::Pool;
@@ -14,7 +14,7 @@ use truckee_transport::Pool;
 use super::state_file::{read_state_file, save_state_file};
 
 const POSITIONS_PATH: &str = "peer-positions";
-/// The minimum time between two writes of the file.
+/// The minimum time between two writes of the file, unless a server's first position waits.
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// One position for each live server of the roster, at most. Only its signer verifies it.
@@ -22,12 +22,22 @@ pub(crate) struct WitnessTable {
     disk: Arc<dyn Disk>,
     positions: Mutex<BTreeMap<ServerId, Arc<SignedPosition>>>,
     save_request: Notify,
+    /// The servers whose first position waits for a write of the file.
+    unsaved_servers: Mutex<BTreeSet<ServerId>>,
+    /// A `watch` channel would wake its waiters in a random order, so a simulation would not replay.
+    unsaved_change: Notify,
 }
 
 impl WitnessTable {
     pub(crate) fn open(disk: Arc<dyn Disk>) -> Result<Self, StoreError> {
         let positions = read_state_file(&*disk, POSITIONS_PATH)?.unwrap_or_default();
-        Ok(Self { disk, positions: Mutex::new(positions), save_request: Notify::new() })
+        Ok(Self {
+            disk,
+            positions: Mutex::new(positions),
+            save_request: Notify::new(),
+            unsaved_servers: Mutex::default(),
+            unsaved_change: Notify::new(),
+        })
     }
 
     pub(crate) fn get_position(&self, server: &ServerId) -> Option<Arc<SignedPosition>> {
@@ -52,8 +62,27 @@ impl WitnessTable {
             .get(&server)
             .is_none_or(|held| Some(held.content) == checked && *held != position)
         {
-            positions.insert(server, position);
+            if positions.insert(server, position).is_none() {
+                self.unsaved_servers.lock().insert(server);
+                self.unsaved_change.notify_waiters();
+            }
             self.save_request.notify_one();
+        }
+    }
+
+    /// Waits until no first position of `server` waits for a write. A failed write ends the wait too, since
+    /// a grid whose disks are all full must admit new servers.
+    pub(crate) async fn wait_for_first_save(&self, server: &ServerId) {
+        self.wait_for_unsaved(|servers| !servers.contains(server)).await;
+    }
+
+    async fn wait_for_unsaved(&self, condition: impl Fn(&BTreeSet<ServerId>) -> bool) {
+        loop {
+            let change = self.unsaved_change.notified();
+            if condition(&self.unsaved_servers.lock()) {
+                return;
+            }
+            change.await;
         }
     }
 
@@ -61,14 +90,16 @@ impl WitnessTable {
     pub(super) async fn run_saves(&self, pool: &Pool) {
         loop {
             self.save_request.notified().await;
-            let roster = pool.get_roster();
+            let (roster, new_servers) = (pool.get_roster(), self.unsaved_servers.lock().clone());
             self.positions.lock().retain(|server, _| roster.get_live_server(server).is_some());
             let positions = self.positions.lock().clone();
             if let Err(error) = save_state_file(&self.disk, POSITIONS_PATH, positions).await {
                 tracing::debug!(%error, path = POSITIONS_PATH, "cannot save the peers' positions");
                 self.save_request.notify_one();
             }
-            sleep(SAVE_INTERVAL).await;
+            self.unsaved_servers.lock().retain(|server| !new_servers.contains(server));
+            self.unsaved_change.notify_waiters();
+            _ = timeout(SAVE_INTERVAL, self.wait_for_unsaved(|servers| !servers.is_empty())).await;
         }
     }
 }

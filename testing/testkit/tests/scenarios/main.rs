@@ -20,6 +20,7 @@ mod edit_cost;
 mod false_holders;
 mod fast_votes;
 mod finality;
+mod first_starts;
 mod forks;
 mod full_disks;
 mod handover;
