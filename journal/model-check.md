@@ -159,9 +159,14 @@ and has one clock and no moves. 50,000 runs pass.
 | A creation waits only for the renewal interval | 2 |
 | A creation returns although R members lack its catalog | 1174 |
 
+## Placement rounds
+
+The model used to sequence a manager's two rounds itself. The copy had drifted: it read the roster's lost servers at each reply, and counted a lost server's vote, whereas the manager
+reads them once and asks only the others. Both now drive `PlacementMachine`. The choice of a ballot stays in the manager, because it needs signatures and randomness, and any choice is safe.
+
 ## Limits
 
-- The manager's two rounds, the dispatch of requests, catch-up and fetches are not machines. The model
+- The dispatch of requests, catch-up and fetches are not machines. The model
   sequences them itself, so rules 2, 3 and 5 are tested in the product only by the simulation.
 - Lost plus lying servers must number at most W - k. With three lost and two lying in ten racks, a takeover
   that hears every survivor discards a complete write. A test shows it, as another does for three liars.

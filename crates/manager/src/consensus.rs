@@ -1,14 +1,15 @@
-//! The second and third steps of a move: single-value Paxos on the placement register, and the
+//! The second and third steps of a move: the rounds of a [`PlacementMachine`], and the
 //! installation of its decision.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use truckee_format::{Ballot, Encoding, ShareIndex};
+use truckee_format::{Ballot, ShareIndex};
+use truckee_protocol::machine::placement::{PlacementMachine, PlacementQuorum, PlacementStep};
 use truckee_protocol::{
-    FileRequest, ManagerBallot, Placement, PlacementCertificate, PlacementProposal,
-    PlacementRegister, Quorums, Refusal, Reply, ShareSet, SignedManagerBallot, VerifiedRoster,
+    FileRequest, ManagerBallot, Placement, PlacementCertificate, PlacementProposal, Refusal, Reply,
+    SignedManagerBallot, VerifiedRoster,
 };
 use truckee_quorum::{Event, Failure, RemoteFile, Round};
 use truckee_transport::Lane;
@@ -19,33 +20,6 @@ use crate::{Manager, MoveError};
 
 const ROUND_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Which members may decide a placement.
-pub(crate) struct QuorumRule {
-    encoding: Encoding,
-    quorums: Quorums,
-    live: ShareSet,
-    is_recovery: bool,
-}
-
-impl QuorumRule {
-    pub(crate) fn new(placement: &Placement, roster: &VerifiedRoster, is_recovery: bool) -> Self {
-        Self {
-            encoding: placement.encoding,
-            quorums: placement.quorums,
-            live: placement.get_live_shares(roster),
-            is_recovery,
-        }
-    }
-
-    pub(crate) fn is_quorum(&self, voters: ShareSet) -> bool {
-        let voters = voters.intersection(self.live);
-        match self.is_recovery {
-            true => self.quorums.is_recovery_quorum(&self.encoding, voters, self.live),
-            false => self.quorums.is_write_quorum(voters),
-        }
-    }
-}
-
 impl Manager {
     /// Decides and installs the successor of the inspected placement, and returns it.
     ///
@@ -54,26 +28,24 @@ impl Manager {
         &self,
         remote: &RemoteFile,
         inspection: &Inspection,
-        rule: &QuorumRule,
+        quorum: PlacementQuorum,
         candidate: Option<&Placement>,
     ) -> Result<Option<Placement>, MoveError> {
         let (roster, current) = (self.pool.get_roster(), &inspection.placement);
         let ballot = self.create_ballot(&roster, inspection);
-        let request = FileRequest::PromisePlacement(Box::new(ballot.clone()));
-        let mut registers = self.collect_votes(remote, current, rule, &request).await?;
-        // A forged candidate is a liar's, which could as well report none. That of a revoked
-        // manager can never be installed.
-        for register in &mut registers {
-            register
-                .accepted
-                .take_if(|proposal| !roster.is_valid_placement_proposal(current, proposal));
-        }
-        let required = PlacementRegister::find_required_placement(&registers);
-        let Some(placement) = required.or(candidate).cloned() else { return Ok(None) };
-        let proposal =
-            self.key.sign_record(PlacementProposal { ballot, placement: placement.clone() });
-        let request = FileRequest::ProposePlacement(Box::new(proposal));
-        self.collect_votes(remote, current, rule, &request).await?;
+        let mut machine = PlacementMachine::new(quorum, candidate.cloned());
+        let mut request = FileRequest::PromisePlacement(Box::new(ballot.clone()));
+        let placement = loop {
+            match collect_votes(remote, &roster, current, &mut machine, &request).await? {
+                PlacementStep::Propose(placement) => {
+                    let proposal = PlacementProposal { ballot: ballot.clone(), placement };
+                    request =
+                        FileRequest::ProposePlacement(Box::new(self.key.sign_record(proposal)));
+                }
+                PlacementStep::Install(placement) => break placement,
+                PlacementStep::Finish => return Ok(None),
+            }
+        };
 
         let manager = Some(self.credential.clone());
         let certificate = PlacementCertificate { placement: placement.clone(), manager };
@@ -86,7 +58,11 @@ impl Manager {
             decided.find_share_index(&current.get_member(*index).server).is_none()
         };
         remote.notify_shares(&decided, decided.get_all_shares(), &request);
-        remote.notify_shares(current, rule.live.iter().filter(has_left).collect(), &request);
+        remote.notify_shares(
+            current,
+            quorum.get_live_shares().iter().filter(has_left).collect(),
+            &request,
+        );
         remote.adopt_placement(&decided);
         Ok(Some(placement))
     }
@@ -117,47 +93,48 @@ impl Manager {
             manager: self.credential.clone(),
         })
     }
+}
 
-    /// Sends `request` to the members of `current`, and returns the registers of a quorum.
-    async fn collect_votes(
-        &self,
-        remote: &RemoteFile,
-        current: &Placement,
-        rule: &QuorumRule,
-        request: &FileRequest,
-    ) -> Result<Vec<PlacementRegister>, MoveError> {
-        let mut round = Round::new(remote, Lane::Interactive, Instant::now() + ROUND_TIMEOUT);
-        if round.get_placement().epoch != current.epoch {
-            return Err(MoveError::Preempted);
-        }
-        round.send_to_shares(rule.live, request);
-        let (mut voters, mut registers, mut is_preempted) =
-            (ShareSet::default(), Vec::new(), false);
-        while !rule.is_quorum(voters)
-            && rule.is_quorum(voters.union(round.get_outstanding_shares()))
-        {
-            match round.receive_event(None).await {
-                Event::Reply(index, Reply::Register(register)) => {
-                    voters.insert(index);
-                    registers.push(*register);
+/// Sends `request` to the live members of `current`, and gives `machine` their votes until it has a quorum.
+async fn collect_votes(
+    remote: &RemoteFile,
+    roster: &VerifiedRoster,
+    current: &Placement,
+    machine: &mut PlacementMachine,
+    request: &FileRequest,
+) -> Result<PlacementStep, MoveError> {
+    let mut round = Round::new(remote, Lane::Interactive, Instant::now() + ROUND_TIMEOUT);
+    if round.get_placement().epoch != current.epoch {
+        return Err(MoveError::Preempted);
+    }
+    round.send_to_shares(machine.get_live_shares(), request);
+    let (is_promise, mut is_preempted) =
+        (matches!(request, FileRequest::PromisePlacement(_)), false);
+    while machine.can_reach_quorum(round.get_outstanding_shares()) {
+        match round.receive_event(None).await {
+            Event::Reply(index, Reply::Register(mut register)) => {
+                // A forged candidate is a liar's, which could as well report none. That of a revoked
+                // manager can never be installed.
+                register
+                    .accepted
+                    .take_if(|it| is_promise && !roster.is_valid_placement_proposal(current, it));
+                if let Some(step) = machine.handle_vote(index, *register) {
+                    return Ok(step);
                 }
-                Event::Reply(index, _) => round.record_failure(index, Failure::InvalidReply),
-                // It may be a lie, so it ends the round only if no quorum forms without it.
-                Event::Failed(_, Failure::Refused(Refusal::RegisterPreempted(_))) => {
-                    is_preempted = true
-                }
-                Event::Failed(..) | Event::Timer => {}
-                Event::Moved => return Err(MoveError::Preempted),
-                Event::Ended => break,
             }
-        }
-        match rule.is_quorum(voters) {
-            true => Ok(registers),
-            false if is_preempted => Err(MoveError::Preempted),
-            false => {
-                let needed_count = rule.quorums.write.into();
-                Err(round.build_error("deciding the placement", needed_count, voters).into())
+            Event::Reply(index, _) => round.record_failure(index, Failure::InvalidReply),
+            // It may be a lie, so it ends the round only if no quorum forms without it.
+            Event::Failed(_, Failure::Refused(Refusal::RegisterPreempted(_))) => {
+                is_preempted = true
             }
+            Event::Failed(..) | Event::Timer => {}
+            Event::Moved => return Err(MoveError::Preempted),
+            Event::Ended => break,
         }
     }
+    if is_preempted {
+        return Err(MoveError::Preempted);
+    }
+    let needed_count = current.quorums.write.into();
+    Err(round.build_error("deciding the placement", needed_count, machine.get_voters()).into())
 }

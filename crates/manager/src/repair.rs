@@ -7,11 +7,11 @@ use std::time::Duration;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, sleep_until};
 use truckee_format::{PublicKey, ShareIndex};
+use truckee_protocol::machine::placement::PlacementQuorum;
 use truckee_protocol::{FileRequest, Request, ShareSet, VerifiedRoster, rank_servers};
 use truckee_quorum::RemoteFile;
 use truckee_transport::Lane;
 
-use crate::consensus::QuorumRule;
 use crate::file::{FileState, ShareCondition};
 use crate::inspect::Inspection;
 use crate::plan::{Plan, Planner};
@@ -212,9 +212,10 @@ impl Manager {
             Goal::Resign(key) => !file.is_signed_by(key),
             _ => !inspection.may_have_version(remote),
         };
-        let rule = QuorumRule::new(current, &roster, goal == Goal::Recover);
+        let quorum =
+            PlacementQuorum::new(current, current.get_live_shares(&roster), goal == Goal::Recover);
         // The current members must have taken over from the previous ones before they hand over.
-        if !rule.is_quorum(file.select_voters()) && (!is_done || inspection.reports.is_empty()) {
+        if !quorum.is_quorum(file.select_voters()) && (!is_done || inspection.reports.is_empty()) {
             return Err(self.describe_missing_quorum(remote, file, inspection).await);
         }
         if is_done {
@@ -225,7 +226,8 @@ impl Manager {
             accepted.is_some_and(|proposal| roster.is_valid_placement_proposal(current, proposal))
         });
         // An accepted candidate may be decided, and must be installed before its targets expire.
-        if is_interrupted && self.decide_placement(remote, inspection, &rule, None).await?.is_some()
+        if is_interrupted
+            && self.decide_placement(remote, inspection, quorum, None).await?.is_some()
         {
             return Ok(true);
         }
@@ -251,7 +253,7 @@ impl Manager {
         {
             self.check_handover(remote, &self.inspect_file(remote, &[]).await).await?;
         }
-        let decided = self.decide_placement(remote, inspection, &rule, Some(&candidate)).await?;
+        let decided = self.decide_placement(remote, inspection, quorum, Some(&candidate)).await?;
         if decided.as_ref() == Some(&candidate) {
             reservation.record_success(&roster, &candidate);
         }

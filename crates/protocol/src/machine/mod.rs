@@ -8,6 +8,7 @@
 
 pub mod first_start;
 pub mod lease;
+pub mod placement;
 pub mod reader;
 pub mod recovery;
 pub mod repair;

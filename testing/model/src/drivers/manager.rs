@@ -1,12 +1,9 @@
-//! A manager's two rounds on the placement register. The product has no machine for them, so this
-//! driver sequences them, and calls the product's quorum and choice rules.
+//! Drives a manager's ballots on the placement register.
 
-use std::collections::BTreeMap;
-
-use truckee_format::{Ballot, ShareIndex};
+use truckee_format::Ballot;
+use truckee_protocol::machine::placement::{PlacementMachine, PlacementQuorum, PlacementStep};
 use truckee_protocol::{
-    Credential, FileRequest, ManagerBallot, PlacementProposal, PlacementRegister, Reply, Response,
-    Role, SignedManagerBallot,
+    Credential, FileRequest, ManagerBallot, PlacementProposal, Reply, Role, SignedManagerBallot,
 };
 
 use super::{Context, Input, Output};
@@ -20,9 +17,7 @@ pub(crate) struct ManagerDriver {
     pub(crate) planned: PlacementId,
     current: PlacementId,
     counter: u8,
-    /// `None` in the promise round.
-    proposed: Option<PlacementId>,
-    votes: BTreeMap<ShareIndex, Message<Response>>,
+    machine: Option<PlacementMachine>,
 }
 
 impl ManagerDriver {
@@ -39,23 +34,33 @@ impl ManagerDriver {
         match input {
             Input::StartMove(current) => {
                 (self.current, self.counter) = (*current, self.counter + 1);
-                (self.proposed, self.votes) = Default::default();
+                let placement = context.model.get_placement(*current);
+                // The quorums of a recovery include those of any other move.
+                let quorum =
+                    PlacementQuorum::new(placement, context.get_live_shares(placement), true);
+                let candidate = context.model.get_placement(self.planned).placement.clone();
+                self.machine = Some(PlacementMachine::new(quorum, Some(candidate)));
                 let ballot = Box::new(self.sign_ballot(context.model));
                 context.broadcast_request(self.current, FileRequest::PromisePlacement(ballot));
             }
-            Input::Response(_, response) if response.get_content().is_ok() => {
-                self.votes.insert(context.get_sender(), response.clone());
-                let current = context.model.get_placement(self.current);
-                let (voters, live) =
-                    (self.votes.keys().copied().collect(), context.get_live_shares(current));
-                if current.quorums.is_recovery_quorum(&current.encoding, voters, live) {
-                    match self.proposed {
-                        None => self.propose_placement(context),
-                        Some(decided) => self.publish_placement(decided, context),
+            Input::Response(_, response) => {
+                let Ok(Reply::Register(register)) = response.get_content() else { return };
+                let mut register = (**register).clone();
+                register
+                    .accepted
+                    .take_if(|_| context.model.has_mutation(Mutation::ManagerIgnoresRegister));
+                let machine = self.machine.as_mut().expect("a response follows a ballot");
+                match machine.handle_vote(context.get_sender(), register) {
+                    Some(PlacementStep::Propose(placement)) => {
+                        self.propose_placement(get_placement_id(&placement), context)
                     }
+                    Some(PlacementStep::Install(placement)) => {
+                        self.publish_placement(get_placement_id(&placement), context)
+                    }
+                    Some(PlacementStep::Finish) => unreachable!("the manager has a candidate"),
+                    None => {}
                 }
             }
-            Input::Response(..) => {}
             _ => unreachable!("the input is not a manager's"),
         }
     }
@@ -72,16 +77,7 @@ impl ManagerDriver {
         })
     }
 
-    fn propose_placement(&mut self, context: &mut Context) {
-        let votes = std::mem::take(&mut self.votes);
-        let registers = votes.values().filter_map(|response| match response.get_content() {
-            Ok(Reply::Register(register)) => Some(&**register),
-            _ => None,
-        });
-        let proposed = PlacementRegister::find_required_placement(registers)
-            .filter(|_| !context.model.has_mutation(Mutation::ManagerIgnoresRegister))
-            .map_or(self.planned, get_placement_id);
-        self.proposed = Some(proposed);
+    fn propose_placement(&self, proposed: PlacementId, context: &mut Context) {
         context.mark_milestone(Milestone::RegisterRecovery, proposed != self.planned);
         let proposal = sign_record(PlacementProposal {
             ballot: self.sign_ballot(context.model),
