@@ -164,6 +164,15 @@ and has one clock and no moves. 50,000 runs pass.
 The model used to sequence a manager's two rounds itself. The copy had drifted: it read the roster's lost servers at each reply, and counted a lost server's vote, whereas the manager
 reads them once and asks only the others. Both now drive `PlacementMachine`. The choice of a ballot stays in the manager, because it needs signatures and randomness, and any choice is safe.
 
+## Shared leases
+
+The lock model had its own shared acquisition: one grant at a fence of its choice, perhaps an extension, and a read after both. The client reads beside its first grant, raises and lowers
+fences, and closes open versions, and none of that was checked. Both now drive `FenceMachine`, and the model's shares compute their fences with the server's `FenceBounds`.
+50,000 runs pass, and all 15 mutations are still caught.
+
+The lock model still has its own shares, which call `LeaseTable::check_fences` where `ShareMachine` does. With `MemoryShare` it would need roots, certificates and handovers, which is the main model
+with clocks. It also restates the check after a late renewal, and its liars report no proposals.
+
 ## Limits
 
 - The dispatch of requests, catch-up and fetches are not machines. The model

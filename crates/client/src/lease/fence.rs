@@ -1,19 +1,17 @@
-//! Acquires a shared lease, under which no earlier proposal may change the contents.
-//!
-//! A read only shows that a proposal is not decided yet. So each share that grants the lease accepts no
-//! change after its fence version, and the holder needs R fences that are not above the latest root.
-//! X of them must be on shares without a change, and the others on shares that have confirmed none.
+//! Acquires a shared lease, by carrying out the steps of a [`FenceMachine`].
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use truckee_format::{SignedRoot, Version};
-use truckee_protocol::machine::lease::{LeaseRound, LeaseTerms, RenewalVerdict};
-use truckee_protocol::{
-    FileRequest, HeadRequest, LeaseMode, LeaseRefusals, LeaseRequest, Refusal, ShareSet,
+use truckee_format::{SignedBallot, SignedProposal, SignedRoot};
+use truckee_protocol::machine::lease::{
+    FenceEvent, FenceMachine, FenceStep, GrantVerifier, LeaseRound, LeaseTerms, RenewalVerdict,
 };
-use truckee_quorum::{Failure, Unavailable};
+use truckee_protocol::{
+    FileRequest, HeadRequest, LeaseMode, LeaseRefusals, LeaseRequest, Placement, Refusal, ShareSet,
+};
+use truckee_quorum::{Failure, RemoteFile, Unavailable};
 
 use super::Acquisition;
 use super::requests::run_judged_round;
@@ -46,6 +44,19 @@ struct SharedRequest<'a> {
     driver: &'a SessionDriver,
     ticket: u64,
     refusals: &'a mut LeaseRefusals,
+    machine: FenceMachine,
+}
+
+struct FileVerifier<'a>(&'a RemoteFile);
+
+impl GrantVerifier for FileVerifier<'_> {
+    fn is_valid_proposal(&self, proposal: &Arc<SignedProposal>) -> bool {
+        self.0.authenticate_proposal(proposal)
+    }
+
+    fn is_valid_ballot(&self, ballot: &SignedBallot) -> bool {
+        self.0.is_valid_ballot(ballot)
+    }
 }
 
 impl SharedRequest<'_> {
@@ -68,27 +79,27 @@ impl SharedRequest<'_> {
         result.map(|()| round)
     }
 
-    /// Asks for fences at `fence_version`. A share that knows a later change answers with its version.
-    async fn request_grant(
-        &mut self,
-        fence_version: Version,
-        straggler_timeout: Duration,
-    ) -> Result<(LeaseTerms, LeaseRound)> {
-        let terms =
-            LeaseTerms { fence_version, ..self.driver.begin_acquisition(LeaseMode::Shared) };
-        let request = LeaseRequest::Acquire(self.driver.build_claim(&terms, self.ticket)?);
-        Ok((terms, self.run_round(request, straggler_timeout).await?))
+    fn deliver_event(&mut self, event: FenceEvent) -> FenceStep {
+        self.machine.handle_event(event, &FileVerifier(&self.file.shared.remote))
     }
 
-    /// Asks for the first grant, and raises the fences that would block a proposal which may be decided.
-    async fn request_first_grant(&mut self) -> Result<(LeaseTerms, LeaseRound)> {
-        let (terms, round) = self.request_grant(Version(0), Duration::ZERO).await?;
-        let version = round.get_fence_version();
-        if round.count_lower_fences() == 0 || self.file.select_holders(&round, version).0.is_empty()
-        {
-            return Ok((terms, round));
+    /// Carries out `step` and its successors while they ask for grants. Returns the next step, and the terms
+    /// of the last grant if there was one.
+    async fn request_grants(
+        &mut self,
+        mut step: FenceStep,
+    ) -> Result<(FenceStep, Option<LeaseTerms>)> {
+        let mut last_terms = None;
+        while let FenceStep::RequestGrant { fence_version, awaits_stragglers } = step {
+            let terms =
+                LeaseTerms { fence_version, ..self.driver.begin_acquisition(LeaseMode::Shared) };
+            let request = LeaseRequest::Acquire(self.driver.build_claim(&terms, self.ticket)?);
+            let straggler_timeout =
+                if awaits_stragglers { STRAGGLER_TIMEOUT } else { Duration::ZERO };
+            let grants = self.run_round(request, straggler_timeout).await?;
+            (step, last_terms) = (self.deliver_event(FenceEvent::Replies(grants)), Some(terms));
         }
-        self.request_grant(version, Duration::ZERO).await
+        Ok((step, last_terms))
     }
 }
 
@@ -99,88 +110,75 @@ impl File {
         ticket: u64,
         refusals: &mut LeaseRefusals,
     ) -> Result<Acquisition> {
-        let mut request = SharedRequest { file: self, driver, ticket, refusals };
-        let ((mut terms, mut round), mut root) =
-            tokio::try_join!(biased; request.request_first_grant(), self.fetch_latest_root())?;
-        let deadline = self.get_deadline();
-        // A sync could spread such a proposal until no read excludes it, and its fences would block reads.
-        let open_version = root.version.get_next();
-        let (holders, is_fast) = self.select_holders(&round, open_version);
-        if is_fast
-            && holders.count_shares() > self.get_encoding().tolerated_liars()
-            && round.get_placement().quorums.is_write_quorum(round.get_answered_shares())
-            && round.get_fence_version() < open_version
-        {
-            (terms, round) = request.request_grant(open_version, STRAGGLER_TIMEOUT).await?;
-        }
-        // The previous holder may have committed between the read and the grant.
-        while root.version < round.get_fence_version() {
-            root = self.fetch_latest_root().await?;
-            if root.version >= round.get_fence_version() {
-                break;
-            }
-            if self.shared.remote.get_pool().is_past_deadline(deadline) {
-                return Err(build_fence_error(&round));
-            }
-            let open_version = root.version.get_next();
-            let (holders, _) = self.select_holders(&round, open_version);
-            if !holders.is_empty() {
-                if terms.fence_version < open_version && round.count_lower_fences() > 0 {
-                    (terms, round) = request.request_grant(open_version, Duration::ZERO).await?;
+        let (machine, step) = FenceMachine::start();
+        let mut request = SharedRequest { file: self, driver, ticket, refusals, machine };
+        // The step after the first grants is a read, which runs beside them.
+        let ((_, terms), mut root) =
+            tokio::try_join!(biased; request.request_grants(step), self.fetch_latest_root())?;
+        let (mut terms, deadline) =
+            (terms.expect("the first step is a grant"), self.get_deadline());
+        let build_root_event = |root: &SignedRoot| FenceEvent::Root {
+            version: root.version,
+            is_past_deadline: self.shared.remote.get_pool().is_past_deadline(deadline),
+        };
+        let mut event = build_root_event(&root);
+        loop {
+            let step = request.deliver_event(event);
+            let (step, new_terms) = request.request_grants(step).await?;
+            terms = new_terms.unwrap_or(terms);
+            event = match step {
+                FenceStep::RequestGrant { .. } => {
+                    unreachable!("`request_grants` carries out this step")
                 }
-                root = self.close_open_version(&round, holders, root).await?;
-                if root.version >= open_version {
-                    continue;
+                FenceStep::ReadRoot => {
+                    root = self.fetch_latest_root().await?;
+                    build_root_event(&root)
                 }
-            }
-            (terms, round) = request.request_grant(root.version, STRAGGLER_TIMEOUT).await?;
-            if root.version < round.get_fence_version() && round.excludes_fast_quorum(root.version)
-            {
-                // An extension lowers the fences of the proposal's holders, which then confirm nothing.
-                let claim = driver.build_claim(&terms, ticket)?;
-                let extension = LeaseRequest::Extend { claim, grant_count: 0 };
-                let replies = request.run_round(extension, Duration::ZERO).await?;
-                if replies.get_fence_version() <= root.version {
-                    break;
+                FenceStep::CloseVersion { holders, has_write_quorum } => {
+                    let placement = request.machine.get_grants().get_placement();
+                    root =
+                        self.close_open_version(placement, holders, has_write_quorum, root).await?;
+                    build_root_event(&root)
                 }
-            }
-            if root.version < round.get_fence_version() {
-                sleep(MAX_POLL_INTERVAL).await;
-            }
+                FenceStep::ExtendGrant => {
+                    let extension = LeaseRequest::Extend {
+                        claim: driver.build_claim(&terms, ticket)?,
+                        grant_count: 0,
+                    };
+                    FenceEvent::Replies(request.run_round(extension, Duration::ZERO).await?)
+                }
+                FenceStep::Pause => {
+                    sleep(MAX_POLL_INTERVAL).await;
+                    FenceEvent::Resumed
+                }
+                FenceStep::RecordSharedUse(ballot) => {
+                    let client_id = self.shared.identity.get_client_id();
+                    let record = LeaseRequest::RecordSharedUse { client_id, ballot };
+                    FenceEvent::Replies(request.run_round(record, Duration::ZERO).await?)
+                }
+                FenceStep::Succeed => {
+                    let terms = LeaseTerms { fence_version: root.version, ..terms };
+                    return Ok(Acquisition {
+                        root,
+                        terms,
+                        rivals: request.machine.get_grants().list_rivals(),
+                    });
+                }
+                FenceStep::Fail => return Err(build_fence_error(request.machine.get_grants())),
+            };
         }
-        let remote = &self.shared.remote;
-        if let Some(ballot) = round.find_unrecorded_rival(|it| remote.is_valid_ballot(it)).cloned()
-        {
-            let client_id = self.shared.identity.get_client_id();
-            request
-                .run_round(LeaseRequest::RecordSharedUse { client_id, ballot }, Duration::ZERO)
-                .await?;
-        }
-        let terms = LeaseTerms { fence_version: root.version, ..terms };
-        Ok(Acquisition { root, terms, rivals: round.list_rivals() })
-    }
-
-    /// Returns the shares of `round` that hold a change for `version`, and whether one of those is fast.
-    fn select_holders(&self, round: &LeaseRound, version: Version) -> (ShareSet, bool) {
-        let proposals: Vec<_> = (round.list_open_proposals(version))
-            .filter(|(_, proposal)| self.shared.remote.authenticate_proposal(proposal))
-            .collect();
-        let is_fast = proposals.iter().any(|(_, proposal)| proposal.body.is_fast());
-        (proposals.iter().map(|(index, _)| *index).collect(), is_fast)
     }
 
     /// Tries to give the version after `parent` a root, and returns the latest root. A holder of the key
     /// finishes the proposal of `holders` or replaces it. Any other asks them to recover it.
     async fn close_open_version(
         &self,
-        round: &LeaseRound,
+        placement: &Placement,
         holders: ShareSet,
+        has_write_quorum: bool,
         parent: Arc<SignedRoot>,
     ) -> Result<Arc<SignedRoot>> {
-        let placement = round.get_placement();
-        if self.get_write_key().is_ok()
-            && placement.quorums.is_write_quorum(round.get_answered_shares())
-        {
+        if self.get_write_key().is_ok() && has_write_quorum {
             let edit = Edit::new().if_version(parent.version).ignore_leases();
             let writer = self.get_writer()?;
             // Whatever its outcome, the next round shows whether the lease is safe.

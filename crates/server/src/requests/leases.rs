@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::sleep;
-use truckee_format::{Ballot, FileId, SignedBallot, SignedProposal, Version};
-use truckee_protocol::machine::share::ShareHost;
+use truckee_format::{Ballot, FileId, SignedBallot, SignedProposal};
+use truckee_protocol::machine::share::{Control, ShareHost};
 use truckee_protocol::{
     BootTime, ClientId, Epoch, LeaseCaller, LeaseClaim, LeaseRecord, LeaseRequest, LeaseTable,
-    Notice, Refusal, Reply, get_root_version,
+    Notice, Refusal, Reply,
 };
 use truckee_store::StoreError;
 use truckee_transport::{Caller, NoticeSender, Pool};
@@ -198,11 +198,7 @@ impl LockedShare<'_> {
         let vote = self.get_machine().check_vote(epoch);
         let (file_id, now) = (self.hosted.get_file_id(), self.server.leases.get_uptime());
         let holder = LeaseCaller { key: caller.key, is_writer: caller.is_writer };
-        let open_change = self.get_machine().get_open_change().cloned();
-        let known_version = open_change
-            .as_ref()
-            .map_or(get_root_version(self.store.get_latest_root()), |held| held.body.version);
-        let confirmed_version = self.get_machine().get_confirmed_version();
+        let bounds = self.get_machine().build_fence_bounds();
         let leases = &self.server.leases;
         let mut table = leases.table.lock();
         let notify_waiters = |table: &LeaseTable| {
@@ -234,21 +230,16 @@ impl LockedShare<'_> {
                     ((holder, caller.connection_id), *is_upgrade && caller.is_writer);
                 return Ok(table.record_wait(file_id, waiter, claim, is_upgrade, now).into());
             }
-            LeaseRequest::Acquire(claim) => {
-                vote.clone().and(check_claim(caller, claim))?;
-                let result = table.acquire_lease(file_id, holder, (claim, known_version), now);
-                result.map(|version| Some((claim.client_id, version)))
-            }
-            // So does a renewal, so that the lease is in place when the share starts to vote.
-            LeaseRequest::Renew(claim) => {
+            LeaseRequest::Acquire(claim)
+            | LeaseRequest::Renew(claim)
+            | LeaseRequest::Extend { claim, .. } => {
+                // So does a renewal, so that the lease is in place when the share starts to vote.
+                if let LeaseRequest::Acquire(_) = request {
+                    vote.clone()?;
+                }
                 check_claim(caller, claim)?;
-                let result = table.renew_lease(file_id, holder, (claim, known_version), now);
+                let result = bounds.grant_lease(&mut table, file_id, holder, &request, now);
                 result.map(|version| Some((claim.client_id, version)))
-            }
-            LeaseRequest::Extend { claim, grant_count } => {
-                check_claim(caller, claim)?;
-                let result = table.extend_lease(file_id, holder, (claim, *grant_count), now);
-                result.map(|version| Some((claim.client_id, version.max(confirmed_version))))
             }
             LeaseRequest::RecordSharedUse { client_id, ballot } => {
                 vote?;
@@ -268,7 +259,10 @@ impl LockedShare<'_> {
         drop(table);
         let logged = self.log_requested_leases();
         let reply = match vote.and(grant)? {
-            Some((client_id, version)) => self.build_grant_reply(client_id, version, open_change),
+            Some((client_id, version)) => {
+                let Control { promised, lease_control, .. } = self.get_control();
+                bounds.build_reply(client_id, version, promised.as_ref(), lease_control)
+            }
             None => Reply::Done,
         };
         logged.map(|()| Answer { position: self.state.lease_position, ..reply.into() })
@@ -284,26 +278,5 @@ impl LockedShare<'_> {
         // A later grant reports the ballot.
         self.state.lease_position = Some(self.store.get_root_log_position());
         Ok(self.answer_after_root_sync(Reply::Done))
-    }
-
-    fn build_grant_reply(
-        &self,
-        client_id: ClientId,
-        fence_version: Version,
-        open_change: Option<Arc<SignedProposal>>,
-    ) -> Reply {
-        let (promised, lease_control) =
-            (&self.get_control().promised, &self.get_control().lease_control);
-        Reply::LeaseUpdated {
-            latest_version: get_root_version(self.store.get_latest_root()),
-            fence_version,
-            rival_ballot: lease_control
-                .displaced_ballots
-                .find_rival(promised.as_ref(), client_id)
-                .cloned(),
-            shared_ballot: lease_control.shared_ballot.as_ref().map(|ballot| ballot.content),
-            // The others cannot affect the holder: they follow its fence, or it has none.
-            open_proposal: open_change.filter(|held| held.body.version == fence_version),
-        }
     }
 }

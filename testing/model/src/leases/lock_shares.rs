@@ -7,7 +7,7 @@ use truckee_format::{
     Ballot, Proposal, ProposalBody, ProposalKind, PublicKey, ShareIndex, SignedBallot,
     SignedProposal, Version,
 };
-use truckee_protocol::machine::share::LeaseControl;
+use truckee_protocol::machine::share::{FenceBounds, LeaseControl};
 use truckee_protocol::{
     ClientId, LeaseCaller, LeaseMode, LeaseRecord, LeaseRequest, LeaseTable, Refusal, Reply,
     Response, ShareSet, SignedPlacement,
@@ -149,28 +149,22 @@ impl Shares {
                 open_proposal: None,
             });
         };
-        let open_proposal = share.is_holder.then_some(proposal);
-        let known_version = match &open_proposal {
-            Some(held) if self.mutation != Some(LockMutation::FenceIgnoresProposal) => {
-                held.body.version
-            }
-            _ => self.version,
+        let is_extension = matches!(request, LeaseRequest::Extend { .. });
+        let open_change = share.is_holder.then_some(proposal);
+        let bounds = FenceBounds {
+            latest_version: self.version,
+            open_change: open_change.clone().filter(|_| {
+                is_extension || self.mutation != Some(LockMutation::FenceIgnoresProposal)
+            }),
+            is_confirmed: share.has_confirmed
+                && self.mutation != Some(LockMutation::FenceIgnoresConfirmation),
         };
-        let is_confirmed =
-            share.has_confirmed && self.mutation != Some(LockMutation::FenceIgnoresConfirmation);
-        let confirmed_version = if is_confirmed { self.version.get_next() } else { self.version };
         let table = &mut share.table;
         let (client_id, fence_version) = match &request {
-            LeaseRequest::Acquire(claim) => (
-                claim.client_id,
-                table.acquire_lease(FILE_ID, CALLER, (claim, known_version), now)?,
-            ),
-            LeaseRequest::Renew(claim) => {
-                (claim.client_id, table.renew_lease(FILE_ID, CALLER, (claim, known_version), now)?)
-            }
-            LeaseRequest::Extend { claim, grant_count } => {
-                let version = table.extend_lease(FILE_ID, CALLER, (claim, *grant_count), now)?;
-                (claim.client_id, version.max(confirmed_version))
+            LeaseRequest::Acquire(claim)
+            | LeaseRequest::Renew(claim)
+            | LeaseRequest::Extend { claim, .. } => {
+                (claim.client_id, bounds.grant_lease(table, FILE_ID, CALLER, &request, now)?)
             }
             LeaseRequest::Release { client_id, generation } => {
                 table.release_lease(FILE_ID, CALLER, *client_id, *generation);
@@ -187,20 +181,22 @@ impl Shares {
             other => unreachable!("no client of the model sends {other:?}"),
         };
         share.log_leases(now);
-        if matches!(&request, LeaseRequest::Acquire(claim) if claim.mode == LeaseMode::Exclusive) {
+        let is_promise =
+            matches!(&request, LeaseRequest::Acquire(claim) if claim.mode == LeaseMode::Exclusive);
+        if is_promise {
             share.promise_ballot(client_id.build_ballot(round_id as u64, 0))?;
         }
-        let Share { promised, lease_control, .. } = share;
-        Ok(Reply::LeaseUpdated {
-            latest_version: Version(0),
+        let mut reply = bounds.build_reply(
+            client_id,
             fence_version,
-            rival_ballot: lease_control
-                .displaced_ballots
-                .find_rival(promised.as_ref(), client_id)
-                .cloned(),
-            shared_ballot: lease_control.shared_ballot.as_ref().map(|ballot| ballot.content),
-            open_proposal,
-        })
+            share.promised.as_ref(),
+            &share.lease_control,
+        );
+        // This stands for the promise's report.
+        if is_promise && let Reply::LeaseUpdated { open_proposal, .. } = &mut reply {
+            *open_proposal = open_change;
+        }
+        Ok(reply)
     }
 
     /// Restarts the honest shares among `shares`. An idle one may have removed its expired leases.

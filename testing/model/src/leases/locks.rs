@@ -6,9 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use truckee_format::{Encoding, ShareIndex};
+use truckee_format::{Encoding, ShareIndex, SignedBallot, SignedProposal, Version};
 use truckee_protocol::machine::lease::{
-    LeaseAction, LeaseEvent, LeaseRound, LeaseSession, LeaseTerms, RenewalVerdict,
+    FenceEvent, FenceMachine, FenceStep, GrantVerifier, LeaseAction, LeaseEvent, LeaseRound,
+    LeaseSession, LeaseTerms, RenewalVerdict,
 };
 use truckee_protocol::{
     AcceptorReport, BootTime, ClientId, Credential, Epoch, KnownRivals, LeaseClaim, LeaseMode,
@@ -21,6 +22,8 @@ use crate::records::{replace_quorums, sign_record};
 
 const STEP_COUNT: usize = 1500;
 const CLIENT_COUNT: usize = 3;
+/// The reads after which the deadline of a shared acquisition has passed.
+const MAX_READ_COUNT: u32 = 4;
 /// k, N, f and W.
 const CONFIGURATIONS: [(u8, u8, u8, u8); 8] = [
     (1, 4, 1, 3),
@@ -99,11 +102,28 @@ struct OpenRound {
     terms: LeaseTerms,
     is_acquisition: bool,
     tally: LeaseRound,
-    /// The rivals of a shared grant, and the change count that its holder has read. This round then
-    /// records the shared use.
-    shared_grant: Option<(KnownRivals, u64)>,
-    /// The grants of an acquisition, if this round is the extension that fences a proposal's holders.
-    grant_tally: Option<LeaseRound>,
+    /// The shared acquisition to which the round belongs.
+    shared: Option<SharedAcquisition>,
+}
+
+struct SharedAcquisition {
+    machine: FenceMachine,
+    /// The version and the change count of the last read.
+    root: (Version, u64),
+    read_count: u32,
+}
+
+/// Liars report no records.
+struct TrustingVerifier;
+
+impl GrantVerifier for TrustingVerifier {
+    fn is_valid_proposal(&self, _: &Arc<SignedProposal>) -> bool {
+        true
+    }
+
+    fn is_valid_ballot(&self, _: &SignedBallot) -> bool {
+        true
+    }
 }
 
 #[derive(Default)]
@@ -164,17 +184,89 @@ impl Run {
             true => LeaseRequest::Acquire(claim),
             false => terms.build_renewal_request(claim),
         };
-        self.send_request(&request);
-        let tally = LeaseRound::new(self.placement.clone(), &request);
-        self.rounds.push(OpenRound {
-            id: self.last_round_id,
-            client,
-            terms,
-            is_acquisition,
-            tally,
-            shared_grant: None,
-            grant_tally: None,
-        });
+        self.open_round(client, terms, &request, is_acquisition, None);
+    }
+
+    fn open_round(
+        &mut self,
+        client: usize,
+        terms: LeaseTerms,
+        request: &LeaseRequest,
+        is_acquisition: bool,
+        shared: Option<SharedAcquisition>,
+    ) {
+        self.send_request(request);
+        let (id, tally) = (self.last_round_id, LeaseRound::new(self.placement.clone(), request));
+        self.rounds.push(OpenRound { id, client, terms, is_acquisition, tally, shared });
+    }
+
+    /// Carries out the steps of a shared acquisition until one starts a round or ends it. `terms` are those
+    /// of the last grant.
+    fn run_fence_steps(
+        &mut self,
+        client: usize,
+        terms: Option<LeaseTerms>,
+        mut shared: SharedAcquisition,
+        mut step: FenceStep,
+    ) {
+        let get_terms = || terms.clone().expect("the first step is a grant");
+        let (terms, request) = loop {
+            let event = match step {
+                FenceStep::RequestGrant { fence_version, .. } => {
+                    let Client { session, now, .. } = &mut self.clients[client];
+                    let terms = LeaseTerms {
+                        fence_version,
+                        ..session.begin_acquisition(LeaseMode::Shared, *now)
+                    };
+                    let request = LeaseRequest::Acquire(self.build_claim(client, &terms));
+                    break (terms, request);
+                }
+                FenceStep::ExtendGrant => {
+                    let claim = self.build_claim(client, &get_terms());
+                    break (get_terms(), LeaseRequest::Extend { claim, grant_count: 0 });
+                }
+                FenceStep::RecordSharedUse(ballot)
+                    if self.mutation != Some(LockMutation::SharedUseNotRecorded) =>
+                {
+                    let client_id = ClientId(client as u64 + 1);
+                    break (get_terms(), LeaseRequest::RecordSharedUse { client_id, ballot });
+                }
+                FenceStep::RecordSharedUse(_) | FenceStep::Succeed => {
+                    let (fence_version, change_count) = shared.root;
+                    let (terms, rivals) = (
+                        LeaseTerms { fence_version, ..get_terms() },
+                        shared.machine.get_grants().list_rivals(),
+                    );
+                    return self.finish_acquisition(client, terms, rivals, change_count);
+                }
+                FenceStep::Fail => {
+                    return self.apply_event(client, LeaseEvent::Left(LeaseMode::Shared));
+                }
+                FenceStep::Pause => FenceEvent::Resumed,
+                FenceStep::CloseVersion { has_write_quorum, .. } => {
+                    // The other clients have no key, and wait for `Step::Recover`.
+                    if has_write_quorum && client == 0 {
+                        self.shares.take_over_version();
+                    }
+                    self.read_root(&mut shared)
+                }
+                FenceStep::ReadRoot => self.read_root(&mut shared),
+            };
+            step = shared.machine.handle_event(event, &TrustingVerifier);
+        };
+        self.open_round(client, terms, &request, true, Some(shared));
+    }
+
+    /// The first read has happened when the acquisition began.
+    fn read_root(&self, shared: &mut SharedAcquisition) -> FenceEvent {
+        if shared.read_count > 0 {
+            shared.root = (self.shares.version, self.shares.change_count);
+        }
+        shared.read_count += 1;
+        FenceEvent::Root {
+            version: shared.root.0,
+            is_past_deadline: shared.read_count > MAX_READ_COUNT,
+        }
     }
 
     fn apply_event(&mut self, client: usize, event: LeaseEvent) {
@@ -223,11 +315,17 @@ impl Run {
         if state.session.get_granted_mode() >= Some(mode) {
             return state.held_modes.push(mode);
         }
-        let mut terms = state.session.begin_acquisition(mode, state.now);
-        // The driver's repeated requests name the version that it has read.
-        if mode == LeaseMode::Shared && self.last_round_id % 4 < 2 {
-            terms.fence_version = self.shares.version;
+        if mode == LeaseMode::Shared {
+            let ((machine, step), root) =
+                (FenceMachine::start(), (self.shares.version, self.shares.change_count));
+            return self.run_fence_steps(
+                client,
+                None,
+                SharedAcquisition { machine, root, read_count: 0 },
+                step,
+            );
         }
+        let terms = state.session.begin_acquisition(mode, state.now);
         self.start_round(client, terms, true);
     }
 
@@ -274,27 +372,15 @@ impl Run {
         }
         let OpenRound { client, terms, tally, .. } = &round;
         let is_late = session.get_granted_mode().is_some() && !session.is_valid(*now);
-        // The driver's read follows the round.
-        let is_extension = round.grant_tally.is_some();
-        let version = if is_extension { terms.fence_version } else { self.shares.version };
-        let has_open_change = tally.get_fence_version() > version;
         let event = if round.is_acquisition {
-            let needs_fence = terms.mode == LeaseMode::Shared && round.shared_grant.is_none();
-            // The driver renews a late shared lease before its upgrade counts, and retries for a fence.
-            if tally.has_quorum() && !is_late && !(needs_fence && has_open_change) {
-                return self.finish_acquisition(round);
-            }
-            if needs_fence
-                && tally.has_quorum()
-                && !is_late
-                && !is_extension
-                && terms.fence_version == version
-                && tally.excludes_fast_quorum(version)
-            {
-                return self.fence_holders(round);
+            // The driver renews a late shared lease before its upgrade counts.
+            if tally.has_quorum() && !is_late {
+                return self.continue_acquisition(round);
             }
             LeaseEvent::Left(terms.mode)
         } else if tally.has_quorum() {
+            // The driver's read follows the round.
+            let has_open_change = tally.get_fence_version() > self.shares.version;
             let has_missed_write = is_late
                 && terms.fence_version != LeaseClaim::NO_FENCE
                 && (has_open_change || *change_count != self.shares.change_count);
@@ -308,15 +394,6 @@ impl Run {
             LeaseEvent::RenewalFailed(*now)
         };
         self.apply_event(*client, event);
-    }
-
-    /// Continues the acquisition of `round` with an extension.
-    fn fence_holders(&mut self, round: OpenRound) {
-        let claim = self.build_claim(round.client, &round.terms);
-        let request = LeaseRequest::Extend { claim, grant_count: 0 };
-        self.send_request(&request);
-        let (id, tally) = (self.last_round_id, LeaseRound::new(self.placement.clone(), &request));
-        self.rounds.push(OpenRound { id, tally, grant_tally: Some(round.tally), ..round });
     }
 
     /// Commits an empty version if the promises in `tally` may hide a proposal.
@@ -336,39 +413,32 @@ impl Run {
         }
     }
 
-    fn finish_acquisition(&mut self, round: OpenRound) {
-        let OpenRound { id, client, mut terms, tally, shared_grant, grant_tally, .. } = round;
-        let tally = grant_tally.unwrap_or(tally);
-        let (client_id, mode) = (ClientId(client as u64 + 1), terms.mode);
-        let (rivals, change_count) = match shared_grant {
-            Some(grant) => grant,
-            None if mode == LeaseMode::Exclusive => {
-                self.fence_proposals(&tally);
-                terms.fence_version = LeaseClaim::NO_FENCE;
-                let ballot = client_id.build_ballot(id as u64, 0);
-                (KnownRivals::from_ballot(Some(ballot)), self.shares.change_count)
-            }
-            None => {
-                terms.fence_version = self.shares.version;
-                let grant = (tally.list_rivals(), self.shares.change_count);
-                if let Some(ballot) = tally.find_unrecorded_rival(|_| true).cloned()
-                    && self.mutation != Some(LockMutation::SharedUseNotRecorded)
-                {
-                    let request = LeaseRequest::RecordSharedUse { client_id, ballot };
-                    self.send_request(&request);
-                    return self.rounds.push(OpenRound {
-                        id: self.last_round_id,
-                        client,
-                        terms,
-                        is_acquisition: true,
-                        tally: LeaseRound::new(self.placement.clone(), &request),
-                        shared_grant: Some(grant),
-                        grant_tally: None,
-                    });
-                }
-                grant
-            }
-        };
+    /// Continues after `round` has reached its quorum.
+    fn continue_acquisition(&mut self, round: OpenRound) {
+        let OpenRound { id, client, terms, tally, shared, .. } = round;
+        if let Some(mut shared) = shared {
+            let step = shared.machine.handle_event(FenceEvent::Replies(tally), &TrustingVerifier);
+            return self.run_fence_steps(client, Some(terms), shared, step);
+        }
+        self.fence_proposals(&tally);
+        let terms = LeaseTerms { fence_version: LeaseClaim::NO_FENCE, ..terms };
+        let ballot = ClientId(client as u64 + 1).build_ballot(id as u64, 0);
+        self.finish_acquisition(
+            client,
+            terms,
+            KnownRivals::from_ballot(Some(ballot)),
+            self.shares.change_count,
+        );
+    }
+
+    fn finish_acquisition(
+        &mut self,
+        client: usize,
+        terms: LeaseTerms,
+        rivals: KnownRivals,
+        change_count: u64,
+    ) {
+        let mode = terms.mode;
         for state in &mut self.clients {
             // A rival's grant that is older than this request has been replaced.
             if state.grant_time.is_some_and(|time| time < terms.request_time) {

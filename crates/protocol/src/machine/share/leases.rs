@@ -1,10 +1,8 @@
 //! What shared and exclusive leases add to a share's votes and to its handover.
 
-use std::sync::Arc;
+use truckee_format::{ProposalKind, SignedBallot, SignedProposal};
 
-use truckee_format::{ProposalKind, SignedBallot, SignedProposal, Version};
-
-use super::{ShareHost, ShareMachine};
+use super::{FenceBounds, ShareHost, ShareMachine};
 use crate::{LeaseRecord, Refusal, changes_contents, get_root_version};
 
 impl<H: ShareHost> ShareMachine<'_, H> {
@@ -16,25 +14,18 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         )
     }
 
-    /// Returns the held proposal if it has no root and changes the contents.
-    pub fn get_open_change(&self) -> Option<&Arc<SignedProposal>> {
-        let acceptor = self.host.get_acceptor();
-        acceptor.accepted.filter(|held| {
-            held.body.version > get_root_version(acceptor.latest_root)
-                && self.changes_contents(held)
-        })
-    }
-
-    /// Returns the highest version that may be decided although X shares lack its proposal: that of the
-    /// latest root, or of an open change that is confirmed or legacy.
-    pub fn get_confirmed_version(&self) -> Version {
+    /// Returns the votes that bound the fence of a lease which the share grants now.
+    pub fn build_fence_bounds(&self) -> FenceBounds {
+        let open_change = self.host.get_open_proposal().filter(|held| self.changes_contents(held));
         let confirmation = self.host.get_control().fast_votes.confirmation.as_ref();
-        let confirmed = self.get_open_change().filter(|held| {
-            held.body.kind == ProposalKind::Legacy
-                || confirmation.is_some_and(|it| it.get_subject().version == held.body.version)
-        });
-        let root_version = get_root_version(self.host.get_acceptor().latest_root);
-        confirmed.map_or(root_version, |held| held.body.version)
+        FenceBounds {
+            latest_version: get_root_version(self.host.get_acceptor().latest_root),
+            open_change: open_change.cloned(),
+            is_confirmed: open_change.is_some_and(|held| {
+                held.body.kind == ProposalKind::Legacy
+                    || confirmation.is_some_and(|it| it.get_subject().version == held.body.version)
+            }),
+        }
     }
 
     /// Every acceptance and confirmation calls this: under any ballot, and also for a held proposal.

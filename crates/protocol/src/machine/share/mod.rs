@@ -6,6 +6,7 @@
 mod cache_leases;
 mod control;
 mod control_v1;
+mod fences;
 mod finality;
 mod leases;
 mod membership;
@@ -19,6 +20,7 @@ mod writer_votes;
 use std::sync::Arc;
 
 pub use control::{Control, LeaseControl};
+pub use fences::FenceBounds;
 pub use memory::MemoryShare;
 pub use reads::{ReadAccess, ReadGrant};
 use truckee_format::{Ballot, RetainedList, ShareIndex, SignedProposal, SignedRoot, Version};
