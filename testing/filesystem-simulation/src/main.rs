@@ -7,7 +7,10 @@ use std::sync::OnceLock;
 
 use clap::Parser;
 use tracing_subscriber::fmt::format::Writer;
-use truckee_filesystem_simulation::simulation::run_seeds;
+use truckee_filesystem_simulation::simulation::{
+    LargeFileScenario, check_seeds, run_large_file_seed, run_seeds,
+};
+use truckee_testkit::SeedFailure;
 
 /// Runs seeds of the file system simulation, and exits with 1 if any fails.
 ///
@@ -23,6 +26,9 @@ struct Arguments {
     /// The number of threads. The default is one for each core.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
+    /// Runs the programs that share large files, instead of the workload on a tree.
+    #[arg(long, value_name = "SCENARIO")]
+    large_files: Option<LargeFileScenario>,
     /// Logs one seed: `info` for calls and faults, `trace` for requests.
     #[arg(long, value_name = "LEVEL", conflicts_with = "count")]
     log: Option<tracing::Level>,
@@ -35,21 +41,27 @@ fn write_simulated_time(writer: &mut Writer<'_>) -> fmt::Result {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Arguments { first, count, threads, log } = Arguments::parse();
+    let Arguments { first, count, threads, large_files, log } = Arguments::parse();
     if let Some(level) = log {
         let timer: fn(&mut Writer<'_>) -> fmt::Result = write_simulated_time;
         let subscriber = tracing_subscriber::fmt().with_max_level(level).with_timer(timer);
         subscriber.with_target(false).with_ansi(false).init();
     }
     let thread_count = threads.map_or_else(std::thread::available_parallelism, Ok)?;
-    let summary = run_seeds(first..first.saturating_add(count), thread_count, |failure| {
-        println!("seed {} failed: {}", failure.seed, failure.message);
-    });
-    println!("{}faults: {:?}", summary.statistics, summary.fault_counts);
-    println!(
-        "{} forwarded changes, {} interrupted",
-        summary.forwarded_count, summary.forwarding_fault_count
-    );
-    println!("{count} seeds, {} failed", summary.failures.len());
-    Ok(if summary.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    let seeds = first..first.saturating_add(count);
+    let report_failure = |it: &SeedFailure| println!("seed {} failed: {}", it.seed, it.message);
+    let failures = if let Some(scenario) = large_files {
+        let check_seed = |seed| run_large_file_seed(scenario, seed).map(drop);
+        check_seeds(seeds, thread_count, check_seed, report_failure)
+    } else {
+        let summary = run_seeds(seeds, thread_count, report_failure);
+        println!("{}faults: {:?}", summary.statistics, summary.fault_counts);
+        println!(
+            "{} forwarded changes, {} interrupted",
+            summary.forwarded_count, summary.forwarding_fault_count
+        );
+        summary.failures
+    };
+    println!("{count} seeds, {} failed", failures.len());
+    Ok(if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -99,9 +99,11 @@ impl Ledger {
         let state = &mut *self.0.lock();
         if !is_one_version || oldest < min_generation {
             let (rule, byte_count) = (if is_one_version { "1 or 2" } else { "3" }, data.len());
-            state.violations.push(format!(
+            let violation = format!(
                 "rule {rule}: {category} of {target:?} has {byte_count} bytes of the generations {generations:?}; min_generation is {min_generation}"
-            ));
+            );
+            tracing::error!("{violation}");
+            state.violations.push(violation);
         }
         *state.check_counts.entry(category).or_default() += 1;
     }

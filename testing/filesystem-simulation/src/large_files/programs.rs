@@ -27,6 +27,8 @@ pub enum Role {
     AsynchronousReader,
     /// Like `Reader`, but only copies the asset.
     Copier,
+    /// Like `Copier`, but calls no `fstat` and skips no holes.
+    CopierWithoutStatus,
     /// Like `AsynchronousReader`, but only copies the asset.
     AsynchronousCopier,
 }
@@ -96,7 +98,9 @@ impl<C: DataCalls> Program<C> {
     /// Runs one step of `role`.
     pub async fn run_step(&mut self, role: Role) -> Result<()> {
         let method = self.random.choose_item(match role {
-            Role::Reader | Role::Copier => &[Method::Synchronous, Method::PageCache],
+            Role::Reader | Role::Copier | Role::CopierWithoutStatus => {
+                &[Method::Synchronous, Method::PageCache]
+            }
             Role::AsynchronousReader | Role::AsynchronousCopier => &[Method::Asynchronous],
             _ => Method::VARIANTS,
         });
@@ -105,7 +109,8 @@ impl<C: DataCalls> Program<C> {
             (Role::Updater, _) => Box::pin(self.update_record(method)).await,
             (Role::Saver, _) => self.save_asset(method).await,
             (Role::Reader | Role::AsynchronousReader, 0) => self.read_unlocked_record(method).await,
-            (_, index) => self.copy_asset(method, index == 1).await,
+            (Role::CopierWithoutStatus, _) => self.copy_asset(method, false, false).await,
+            (_, index) => self.copy_asset(method, true, index == 1).await,
         }
     }
 
@@ -200,9 +205,11 @@ impl<C: DataCalls> Program<C> {
     }
 
     /// Reads up to the end of the file, or with `skips_holes` the extents that it has listed first.
-    async fn copy_asset(&self, method: Method, skips_holes: bool) -> Result<()> {
+    async fn copy_asset(&self, method: Method, calls_fstat: bool, skips_holes: bool) -> Result<()> {
         let copy_file = async |file: &C::File| {
-            self.calls.get_size(file).await?;
+            if calls_fstat {
+                self.calls.get_size(file).await?;
+            }
             let extents =
                 if skips_holes { self.list_extents(file).await? } else { vec![[0, u64::MAX]] };
             let mut copy = Vec::new();

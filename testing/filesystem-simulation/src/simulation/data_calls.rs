@@ -29,19 +29,29 @@ pub(super) struct OpenFile {
 }
 
 impl SimulatedDataCalls {
-    /// Returns the reply to `request`. The thread may be preempted before and after it.
-    async fn wait_for_reply<T>(&self, request: impl Future<Output = T>) -> T {
-        self.superblock.kernel.preempt_thread().await;
+    /// Returns the reply to `request`, and logs it as `description`. The thread may be preempted before and after it.
+    async fn wait_for_reply<T>(
+        &self,
+        description: String,
+        request: impl Future<Output = std::result::Result<T, Failure>>,
+    ) -> std::result::Result<T, Failure> {
+        let (kernel, thread) = (&self.superblock.kernel, self.caller.0);
+        kernel.preempt_thread().await;
+        tracing::info!("thread {thread} sends {description}");
         let reply = Box::pin(request).await;
-        self.superblock.kernel.preempt_thread().await;
+        let error = reply.as_ref().err().map(|failure| failure.0);
+        tracing::info!(?error, "the mount answers thread {thread}");
+        kernel.preempt_thread().await;
+        tracing::info!("thread {thread} resumes");
         reply
     }
 
     async fn send_request<T>(
         &self,
+        description: String,
         request: impl Future<Output = std::result::Result<T, Failure>>,
     ) -> Result<T> {
-        self.wait_for_reply(request).await.map_err(convert_failure)
+        self.wait_for_reply(description, request).await.map_err(convert_failure)
     }
 
     fn lock_cache(&self) -> MutexGuard<'_, PageCache> {
@@ -55,7 +65,7 @@ impl SimulatedDataCalls {
     async fn fetch_size(&self, number: INodeNo) -> std::result::Result<u64, Failure> {
         let version = self.lock_cache().attribute_version;
         let request = self.superblock.volume.get_attributes(number, None, self.caller);
-        let size = self.wait_for_reply(request).await?.size;
+        let size = self.wait_for_reply(format!("getattr of {number}"), request).await?.size;
         self.lock_cache().adopt_size(number, size, version);
         Ok(size)
     }
@@ -70,13 +80,19 @@ impl SimulatedDataCalls {
             let (attributes, handle) = volume.create_open_file(&creation, flags).await?;
             return Ok(OpenFile { number: attributes.ino, handle, flags });
         }
-        let attributes =
-            self.wait_for_reply(volume.look_up_entry(parent, name.as_bytes(), caller)).await?;
+        let attributes = self
+            .wait_for_reply(
+                format!("lookup of {name}"),
+                volume.look_up_entry(parent, name.as_bytes(), caller),
+            )
+            .await?;
         let number = attributes.ino;
         self.lock_cache().adopt_size(number, attributes.size, version);
         // This is the permission check.
         self.fetch_size(number).await?;
-        let handle = self.wait_for_reply(volume.open_file(number, flags, caller)).await?;
+        let handle = self
+            .wait_for_reply(format!("open of {number}"), volume.open_file(number, flags, caller))
+            .await?;
         self.lock_cache().inodes.entry(number).or_default().drop_pages();
         Ok(OpenFile { number, handle, flags })
     }
@@ -92,17 +108,14 @@ impl SimulatedDataCalls {
             Some(window) => window,
             None => {
                 let read_pages = || {
-                    self.superblock.volume.read_pages(
-                        file.handle,
-                        start,
-                        READAHEAD_BYTES as u32,
-                        self.caller,
-                    )
+                    let (volume, length) = (&self.superblock.volume, READAHEAD_BYTES as u32);
+                    let request = volume.read_pages(file.handle, start, length, self.caller);
+                    self.send_request(format!("page read at {start}"), request)
                 };
                 // Linux ignores the error of a readahead, and requests the page again.
-                let mut data = Vec::from(match self.send_request(read_pages()).await {
+                let mut data = Vec::from(match read_pages().await {
                     Ok(data) => data,
-                    Err(_) => self.send_request(read_pages()).await?,
+                    Err(_) => read_pages().await?,
                 });
                 data.resize(READAHEAD_BYTES as usize, 0);
                 data.into()
@@ -126,7 +139,11 @@ impl DataCalls for SimulatedDataCalls {
     }
 
     async fn get_size(&self, file: &OpenFile) -> Result<u64> {
-        self.send_request(self.fetch_size(file.number)).await
+        let kernel = &self.superblock.kernel;
+        kernel.preempt_thread().await;
+        let result = self.fetch_size(file.number).await;
+        kernel.preempt_thread().await;
+        result.map_err(convert_failure)
     }
 
     async fn read_range(
@@ -146,12 +163,15 @@ impl DataCalls for SimulatedDataCalls {
                 Method::Asynchronous if is_past_end && data.is_empty() => break,
                 Method::PageCache => self.read_cached(file, offset).await,
                 _ => {
-                    self.send_request(self.superblock.volume.read_file(
-                        file.handle,
-                        offset,
-                        max_bytes as u32,
-                        self.caller,
-                    ))
+                    self.send_request(
+                        format!("read at {offset}"),
+                        self.superblock.volume.read_file(
+                            file.handle,
+                            offset,
+                            max_bytes as u32,
+                            self.caller,
+                        ),
+                    )
                     .await
                 }
             };
@@ -184,7 +204,7 @@ impl DataCalls for SimulatedDataCalls {
                 flags,
                 self.caller,
             );
-            match self.send_request(write).await {
+            match self.send_request(format!("write at {offset}"), write).await {
                 Err(_) if byte_count > 0 => break,
                 result => result?,
             }
@@ -199,7 +219,11 @@ impl DataCalls for SimulatedDataCalls {
 
     async fn seek_extent(&self, file: &OpenFile, offset: u64, is_data: bool) -> Result<u64> {
         let whence = if is_data { Whence::Data } else { Whence::Hole };
-        self.send_request(self.superblock.volume.seek_extent(file.handle, offset, whence)).await
+        self.send_request(
+            format!("seek of {whence:?} at {offset}"),
+            self.superblock.volume.seek_extent(file.handle, offset, whence),
+        )
+        .await
     }
 
     async fn lock_file(&self, file: &OpenFile) -> Result<()> {
@@ -209,18 +233,18 @@ impl DataCalls for SimulatedDataCalls {
             LockType::Write,
             self.caller.0,
         );
-        self.send_request(self.superblock.volume.set_lock(
-            file.handle,
-            lock,
-            true,
-            Default::default(),
-        ))
+        self.send_request(
+            "lock".into(),
+            self.superblock.volume.set_lock(file.handle, lock, true, Default::default()),
+        )
         .await
     }
 
     async fn close_file(&self, file: OpenFile) -> Result<()> {
         let (volume, owner) = (&self.superblock.volume, LockOwner(self.caller.0.into()));
-        let result = self.send_request(volume.flush_handle(file.handle, owner, self.caller)).await;
+        let result = self
+            .send_request("flush".into(), volume.flush_handle(file.handle, owner, self.caller))
+            .await;
         Box::pin(volume.release_file(file.handle)).await;
         result
     }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use fuser::INodeNo;
 use futures::FutureExt;
@@ -18,6 +20,8 @@ use crate::workload::Random;
 /// Exceeds each timer of the mount's read path.
 const MAX_STALL_MS: u64 = 8000;
 const MAX_PREEMPTION_MS: u64 = 40;
+const FREQUENT_STALL_PERCENT: u64 = 10;
+const MAX_FREQUENT_STALL_MS: u64 = 2000;
 
 /// A kernel whose processes are unrelated. By default each has one thread, which is never preempted.
 #[derive(Default)]
@@ -27,6 +31,8 @@ pub(super) struct SimulatedKernel {
     inode_locks: Mutex<BTreeMap<INodeNo, Arc<tokio::sync::Mutex<()>>>>,
     /// Generates the delays of [`Self::preempt_thread`].
     pub(super) preemption_random: Mutex<Option<Random>>,
+    /// Whether stalls of about a second are common, and delay the invalidations of pages too.
+    pub(super) has_frequent_stalls: AtomicBool,
     /// If it is set, all threads belong to this process.
     pub(super) shared_pid: OnceLock<u32>,
 }
@@ -35,6 +41,11 @@ impl SimulatedKernel {
     /// Delays a thread between two steps of a call, as an overloaded CPU does.
     pub(super) fn preempt_thread(&self) -> impl Future<Output = ()> + use<> {
         let delay = self.preemption_random.lock().as_mut().map(|random| {
+            if self.has_frequent_stalls.load(Ordering::Relaxed)
+                && random.generate_bool(FREQUENT_STALL_PERCENT)
+            {
+                return Duration::from_millis(random.generate_in(0..=MAX_FREQUENT_STALL_MS));
+            }
             let limit_ms = if random.generate_bool(1) { MAX_STALL_MS } else { MAX_PREEMPTION_MS };
             random.generate_delay(limit_ms)
         });
@@ -81,10 +92,18 @@ impl Kernel for SimulatedKernel {
     }
 
     fn invalidate_pages(&self, number: INodeNo) -> BoxFuture<'static, io::Result<()>> {
-        if let Some(inode) = self.page_cache.lock().invalidate_attributes(number) {
-            inode.drop_pages();
+        let cache = self.page_cache.clone();
+        let drop_pages = move || {
+            tracing::info!("the mount invalidates the pages of {number}");
+            if let Some(inode) = cache.lock().invalidate_attributes(number) {
+                inode.drop_pages();
+            }
+            Ok(())
+        };
+        match self.has_frequent_stalls.load(Ordering::Relaxed) {
+            true => self.preempt_thread().map(move |()| drop_pages()).boxed(),
+            false => ready(drop_pages()).boxed(),
         }
-        ready(Ok(())).boxed()
     }
 
     fn get_process_id(&self, ThreadId(pid): ThreadId) -> ProcessId {

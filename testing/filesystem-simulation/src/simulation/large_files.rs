@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result};
 use futures::future::{join, try_join_all};
@@ -23,13 +24,16 @@ const ROUND_COUNT: usize = 3;
 const STEPS_PER_ROUND: usize = 6;
 
 /// What a seed runs.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum LargeFileScenario {
     /// All programs, each in its own process.
     AllPrograms,
     /// Only the saves and copies of the asset, by threads that are preempted within their calls. A mount's
     /// threads share one process in every second pair of seeds.
     PreemptedCopies,
+    /// Like `PreemptedCopies`, but threads often stall for a second, and some copies call no `fstat`. The mounts
+    /// have `--pin` in every third group of four seeds.
+    StalledCopies,
 }
 
 impl LargeFileScenario {
@@ -40,6 +44,10 @@ impl LargeFileScenario {
             Self::PreemptedCopies => {
                 let copiers = [(Role::Copier, 2), (Role::AsynchronousCopier, 3)].repeat(3);
                 [vec![(Role::Saver, 0)], copiers].concat()
+            }
+            Self::StalledCopies => {
+                let copiers = [(Role::CopierWithoutStatus, 1), (Role::Copier, 2)].repeat(3);
+                [vec![(Role::Saver, 0), (Role::Copier, 1)], copiers].concat()
             }
         }
     }
@@ -59,12 +67,14 @@ async fn simulate_programs(
     let root = directories.create_root(Attributes::new(FileKind::Directory)).await?;
     let (recorder, recovery_directory) =
         (Recorder::default(), TempDir::with_prefix("truckee-recovery-")?);
+    let has_frequent_stalls = scenario == LargeFileScenario::StalledCopies;
     let start_machine = || {
-        Machine::start(
+        Machine::start_with_pins(
             &grid,
             &recorder,
             (ROOTS[0], root.get_capability()),
             recovery_directory.path(),
+            has_frequent_stalls && seed / 4 % 3 == 2,
         )
     };
     let create_program = |machine: &Machine| {
@@ -78,11 +88,10 @@ async fn simulate_programs(
     Box::pin(create_program(&machines[0]).create_files()).await?;
     let has_faults = seed % 2 == 1;
     for _ in 0..ROUND_COUNT {
-        for machine in
-            machines[1..].iter().filter(|_| scenario == LargeFileScenario::PreemptedCopies)
-        {
+        for machine in machines[1..].iter().filter(|_| scenario != LargeFileScenario::AllPrograms) {
             let kernel = &machine.superblock.kernel;
             *kernel.preemption_random.lock() = Some(grid.fork_generator());
+            kernel.has_frequent_stalls.store(has_frequent_stalls, Ordering::Relaxed);
             if seed % 4 >= 2 {
                 kernel.shared_pid.get_or_init(|| recorder.allocate_number());
             }
@@ -97,6 +106,7 @@ async fn simulate_programs(
                     (Role::Saver, LargeFileScenario::PreemptedCopies) => {
                         (16 * STEPS_PER_ROUND, 600)
                     }
+                    (Role::Saver, LargeFileScenario::StalledCopies) => (16 * STEPS_PER_ROUND, 6000),
                     _ => (4 * STEPS_PER_ROUND, 10),
                 };
                 for _ in 0..step_count {
@@ -106,7 +116,7 @@ async fn simulate_programs(
                         (Role::Reader, Err(Errno::STALE)) => {}
                         // A stall can also outlast the wait of an `fstat`, or the gap that a call's requests may have.
                         (
-                            Role::Copier | Role::AsynchronousCopier,
+                            Role::Copier | Role::CopierWithoutStatus | Role::AsynchronousCopier,
                             Err(Errno::STALE | Errno::INTR),
                         ) => {}
                         (_, step_result) => result = result.and(step_result),

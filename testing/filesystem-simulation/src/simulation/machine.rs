@@ -30,8 +30,19 @@ impl Machine {
     pub(super) async fn start(
         grid: &SimulatedGrid,
         recorder: &Recorder,
+        root: (Id, &Capability),
+        recovery_directory: &Path,
+    ) -> anyhow::Result<Self> {
+        Self::start_with_pins(grid, recorder, root, recovery_directory, false).await
+    }
+
+    /// Like [`Self::start`], with `--pin` if `pins_open_files`.
+    pub(super) async fn start_with_pins(
+        grid: &SimulatedGrid,
+        recorder: &Recorder,
         (root_id, capability): (Id, &Capability),
         recovery_directory: &Path,
+        pins_open_files: bool,
     ) -> anyhow::Result<Self> {
         let grid_client = grid.create_client();
         let clock = grid.get_wall_clock().clone();
@@ -41,7 +52,7 @@ impl Machine {
         let root = directories.open_root(capability).await?;
         let options = MountOptions {
             recovery_directory: recovery_directory.into(),
-            pins_open_files: false,
+            pins_open_files,
             is_read_only: false,
             allows_other_users: false,
             hides_versions: false,

@@ -17,7 +17,7 @@ mod system_calls;
 
 pub use forwarding::FIRST_FORWARDING_FAULT_SEED;
 pub use large_files::{LargeFileScenario, run_large_file_seed};
-pub use runner::{Report, Summary, run_seed, run_seeds};
+pub use runner::{Report, Summary, check_seeds, run_seed, run_seeds};
 pub use saves::run_save_seed;
 pub use snapshots::FIRST_SNAPSHOT_SEED;
 

@@ -41,7 +41,10 @@ impl PageCache {
 
     /// Follows a reply with `size`, to a request that was sent at `attribute_version`.
     pub(super) fn adopt_size(&mut self, number: INodeNo, size: u64, attribute_version: u64) {
-        if self.inodes.entry(number).or_default().attribute_version <= attribute_version
+        let is_adopted =
+            self.inodes.entry(number).or_default().attribute_version <= attribute_version;
+        tracing::info!(is_adopted, "a reply has the size {size} for {number}");
+        if is_adopted
             && let Some(inode) = self.invalidate_attributes(number)
             && std::mem::replace(&mut inode.size, size) != size
         {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::ops::Range;
-use std::panic::catch_unwind;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread;
 
 use anyhow::{Context, ensure};
@@ -95,42 +95,56 @@ pub fn run_seed(seed: u64) -> anyhow::Result<Report> {
     simulate_seed(seed).with_context(|| format!("{mix:?} {suffix}"))
 }
 
-/// Runs `seeds` on `thread_count` threads, and passes each failure to `report_failure` at once.
-pub fn run_seeds(
+/// Runs `check_seed` for `seeds` on `thread_count` threads, and passes each failure to `report_failure` at once.
+pub fn check_seeds(
     seeds: Range<u64>,
     thread_count: NonZeroUsize,
+    check_seed: impl Fn(u64) -> anyhow::Result<()> + Sync,
     report_failure: impl Fn(&SeedFailure) + Sync,
-) -> Summary {
-    let (seeds, summary) = (Mutex::new(seeds), Mutex::new(Summary::default()));
+) -> Vec<SeedFailure> {
+    let (seeds, failures) = (Mutex::new(seeds), Mutex::new(Vec::new()));
     let take_seed = || seeds.lock().next();
     let run_worker = || {
         while let Some(seed) = take_seed() {
-            let message = match catch_unwind(|| run_seed(seed)) {
-                Ok(Ok(Report {
-                    mut history,
-                    faults,
-                    snapshot_count,
-                    forwarded_count,
-                    forwarding_fault_count,
-                    ..
-                })) => {
-                    history.retain(|operation| operation.conditions != Conditions::Sequential);
-                    let mut summary = summary.lock();
-                    summary.statistics.add_history(&history);
-                    summary.snapshot_count += snapshot_count;
-                    summary.forwarded_count += forwarded_count;
-                    summary.forwarding_fault_count += forwarding_fault_count;
-                    faults.iter().for_each(|it| *summary.fault_counts.entry(it).or_default() += 1);
-                    continue;
-                }
+            let message = match catch_unwind(AssertUnwindSafe(|| check_seed(seed))) {
+                Ok(Ok(())) => continue,
                 Ok(Err(error)) => format!("{error:#}"),
                 Err(payload) => payload.downcast().map_or("panicked".into(), |text| *text),
             };
             let failure = SeedFailure { seed, message };
             report_failure(&failure);
-            summary.lock().failures.push(failure);
+            failures.lock().push(failure);
         }
     };
     thread::scope(|scope| (0..thread_count.get()).for_each(|_| drop(scope.spawn(run_worker))));
-    summary.into_inner()
+    failures.into_inner()
+}
+
+/// Like [`check_seeds`] with [`run_seed`], and sums the reports.
+pub fn run_seeds(
+    seeds: Range<u64>,
+    thread_count: NonZeroUsize,
+    report_failure: impl Fn(&SeedFailure) + Sync,
+) -> Summary {
+    let summary = Mutex::new(Summary::default());
+    let check_seed = |seed| {
+        let Report {
+            mut history,
+            faults,
+            snapshot_count,
+            forwarded_count,
+            forwarding_fault_count,
+            ..
+        } = run_seed(seed)?;
+        history.retain(|operation| operation.conditions != Conditions::Sequential);
+        let mut summary = summary.lock();
+        summary.statistics.add_history(&history);
+        summary.snapshot_count += snapshot_count;
+        summary.forwarded_count += forwarded_count;
+        summary.forwarding_fault_count += forwarding_fault_count;
+        faults.iter().for_each(|it| *summary.fault_counts.entry(it).or_default() += 1);
+        Ok(())
+    };
+    let failures = check_seeds(seeds, thread_count, check_seed, report_failure);
+    Summary { failures, ..summary.into_inner() }
 }
