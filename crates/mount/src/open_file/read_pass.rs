@@ -220,7 +220,8 @@ impl OpenFile {
     /// Fails if the latest version cannot answer either.
     fn end_pass_at_barrier(&self, pass: &Pass, reader: Option<ThreadId>) -> Result<bool> {
         let find_barrier = || {
-            self.session.find_barrier(pass.epoch, (self.base.process.pid, reader), pass.has_data)
+            let unread_version = (!pass.has_data).then_some(pass.view.get_status().version);
+            self.session.find_barrier(pass.epoch, (self.base.process.pid, reader), unread_version)
         };
         let Some(source) = pass.is_superseded.then(find_barrier).flatten() else {
             return Ok(false);
@@ -252,7 +253,7 @@ impl OpenFile {
             self.passes.last_status.lock().take_if(|_| has_older_start);
             self.passes.current.lock().take_if(|_| has_older_pass);
         } else if has_older_start || has_older_pass {
-            self.session.add_status_barrier(caller, self.base.process.pid);
+            self.session.add_status_barrier(caller, self.base.process.pid, version);
         }
     }
 
@@ -290,7 +291,7 @@ impl OpenFile {
             return Ok(());
         }
         // An `fstat` that may have used another descriptor does not count.
-        match self.session.find_barrier(epoch, (self.base.process.pid, reader), true) {
+        match self.session.find_barrier(epoch, (self.base.process.pid, reader), None) {
             Some(BarrierSource::Participant) => self.passes.end_pass(),
             // The locking process must get its pages through its own descriptor.
             Some(BarrierSource::Bystander) if reader.is_none() => {}

@@ -121,7 +121,7 @@ impl RunTracker {
         runs.retain(|run| !session.has_call_ended(thread, run.epoch));
         let may_keep_version = |run: &Run| {
             Some(arrival_time) < run.deadline
-                && session.find_barrier(run.epoch, (opener_pid, Some(thread)), true).is_none()
+                && session.find_barrier(run.epoch, (opener_pid, Some(thread)), None).is_none()
         };
         let read_latest = Box::pin(session.read_range(reader, bytes.clone()));
         let mut latest = match runs.iter().any(|run| run.is_superseded) {

@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use lru::LruCache;
 use parking_lot::Mutex;
+use truckee_client::Version;
 
 use super::Session;
 use crate::kernel::{ThreadId, list_ancestor_pids};
@@ -28,19 +29,21 @@ const MAX_TABLE_ENTRY_COUNT: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 pub(crate) struct Epoch(u64);
 
 /// The last barrier of each recent process or thread.
-struct EpochTable(LruCache<u32, Epoch>);
+struct EpochTable<T = ()>(LruCache<u32, (Epoch, T)>);
 
-impl Default for EpochTable {
+impl<T> Default for EpochTable<T> {
     fn default() -> Self {
         Self(LruCache::sparse(MAX_TABLE_ENTRY_COUNT))
     }
 }
 
-impl EpochTable {
-    /// Returns the IDs with a barrier after `epoch`, or `None` if one may have been evicted.
-    fn list_later_ids(&self, epoch: Epoch) -> Option<Vec<u32>> {
-        let ids = Vec::from_iter(self.0.iter().take_while(|it| *it.1 > epoch).map(|it| *it.0));
-        (ids.len() < MAX_TABLE_ENTRY_COUNT.get()).then_some(ids)
+impl<T> EpochTable<T> {
+    /// Returns the IDs with a barrier after `epoch` that `applies`, or `None` if one may have been evicted.
+    fn list_later_ids(&self, epoch: Epoch, applies: impl Fn(&T) -> bool) -> Option<Vec<u32>> {
+        let later = self.0.iter().take_while(|(_, barrier)| barrier.0 > epoch);
+        let is_complete = later.clone().count() < MAX_TABLE_ENTRY_COUNT.get();
+        is_complete
+            .then(|| later.filter(|(_, barrier)| applies(&barrier.1)).map(|it| *it.0).collect())
     }
 }
 
@@ -73,7 +76,8 @@ pub(super) struct FileBarriers {
     last_lock: Epoch,
     last_write: Epoch,
     writing_threads: EpochTable,
-    status_processes: EpochTable,
+    /// Each has the newest version that its process's barriers have shown.
+    status_processes: EpochTable<Version>,
 }
 
 /// Who has set a barrier.
@@ -91,25 +95,33 @@ impl Session {
         let (file, mount) = (&mut *self.barriers.lock(), &self.write_back.barriers);
         let processes = &mut mount.locking_processes.lock().0;
         file.last_lock = mount.advance_epoch();
-        mount.locking_threads.lock().0.put(caller.0, file.last_lock);
-        pids.into_iter().for_each(|pid| _ = processes.put(pid, file.last_lock));
+        mount.locking_threads.lock().0.put(caller.0, (file.last_lock, ()));
+        pids.into_iter().for_each(|pid| _ = processes.put(pid, (file.last_lock, ())));
     }
 
     /// Follows a change of the contents by `caller`.
     pub(crate) fn add_write_barrier(&self, caller: ThreadId) {
         let file = &mut *self.barriers.lock();
         file.last_write = self.write_back.barriers.advance_epoch();
-        file.writing_threads.0.put(caller.0, file.last_write);
+        file.writing_threads.0.put(caller.0, (file.last_write, ()));
     }
 
     /// Follows an `fstat` by `caller` that may have outdated a pass without data, in a descriptor of `opener_pid`.
-    pub(crate) fn add_status_barrier(&self, caller: ThreadId, opener_pid: u32) {
+    /// It has shown `version`, or else buffered changes.
+    pub(crate) fn add_status_barrier(
+        &self,
+        caller: ThreadId,
+        opener_pid: u32,
+        version: Option<Version>,
+    ) {
         // The caller may exit before the read, and then has no known ancestors.
         let kernel = &*self.write_back.kernel;
         let pid = kernel.get_process_id(caller).pid;
         let pid = list_ancestor_pids(kernel, pid).find(|it| *it == opener_pid).unwrap_or(pid);
-        let file = &mut *self.barriers.lock();
-        file.status_processes.0.put(pid, self.write_back.barriers.advance_epoch());
+        let version = version.unwrap_or_else(|| self.get_base().version.get_next());
+        let processes = &mut self.barriers.lock().status_processes.0;
+        let version = processes.peek(&pid).map_or(version, |it| it.1.max(version));
+        processes.put(pid, (self.write_back.barriers.advance_epoch(), version));
     }
 
     pub(crate) fn has_write_after(&self, epoch: Epoch) -> bool {
@@ -118,7 +130,7 @@ impl Session {
 
     /// Returns whether a barrier by `thread` itself shows that its read call of `epoch` has returned.
     pub(crate) fn has_call_ended(&self, thread: ThreadId, epoch: Epoch) -> bool {
-        let is_later = |table: &EpochTable| table.0.peek(&thread.0).is_some_and(|it| *it > epoch);
+        let is_later = |table: &EpochTable| table.0.peek(&thread.0).is_some_and(|it| it.0 > epoch);
         // All threads outside the mount's PID namespace share one ID.
         thread != ThreadId::UNMAPPED
             && (is_later(&self.barriers.lock().writing_threads)
@@ -126,17 +138,20 @@ impl Session {
     }
 
     /// Returns the source of any barrier after `epoch` that applies to a descriptor which process
-    /// `opener_pid` has opened and `reader` uses. `has_data` is whether its reads have returned any.
+    /// `opener_pid` has opened and `reader` uses. `unread_version` is that of its pass, if no read has returned data.
     pub(crate) fn find_barrier(
         &self,
         epoch: Epoch,
         (opener_pid, reader): (u32, Option<ThreadId>),
-        has_data: bool,
+        unread_version: Option<Version>,
     ) -> Option<BarrierSource> {
-        let lockers = self.write_back.barriers.locking_processes.lock().list_later_ids(epoch);
-        let observers = match has_data {
-            true => Some(Vec::new()),
-            false => self.barriers.lock().status_processes.list_later_ids(epoch),
+        let lockers =
+            self.write_back.barriers.locking_processes.lock().list_later_ids(epoch, |()| true);
+        let observers = match unread_version {
+            None => Some(Vec::new()),
+            Some(version) => {
+                self.barriers.lock().status_processes.list_later_ids(epoch, |it| *it > version)
+            }
         };
         let Some((lockers, observers)) =
             lockers.zip(observers).filter(|_| !self.has_write_after(epoch))
