@@ -82,6 +82,9 @@ impl Volume {
 
     pub(crate) fn build_file_attr(&self, node: &Node, snapshot: InodeAttributes) -> FileAttr {
         let (InodeAttributes { size, attributes, .. }, mut state) = (snapshot, node.state.lock());
+        // The kernel's size limits the reads of a pinned inode.
+        let size = state.pin.upgrade().map_or(size, |pin| pin.get_status().size);
+        let snapshot = InodeAttributes { size, ..snapshot };
         state.attributes = attributes;
         state.shown_versions = state.shown_versions.add_version(snapshot.version);
         state.record_size(size);
@@ -275,7 +278,6 @@ impl Volume {
         };
         let session = self.write_back.find_session(node.get_file_id());
         let size = session.map_or(snapshot.size, |it| it.get_kernel_size(number, snapshot.size));
-        let size = node.get_pin().map_or(size, |pin| pin.get_status().size);
         Ok(self.build_file_attr(&node, InodeAttributes { size, ..snapshot }))
     }
 

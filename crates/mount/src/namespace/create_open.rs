@@ -30,7 +30,18 @@ impl Volume {
         flags: OpenFlags,
     ) -> Result<(FileAttr, FileHandle)> {
         let change = Box::pin(self.create_or_open_file(creation, flags));
-        self.run_entry_change([creation.parent; 2], creation.caller, change).await
+        let (mut file_attr, handle) =
+            self.run_entry_change([creation.parent; 2], creation.caller, change).await?;
+        // The kernel adopts this size, and the pin may have a later version than the lookup.
+        if let Ok(node) = self.get_node(file_attr.ino)
+            && let Some(pin) = node.get_pin()
+        {
+            file_attr = FileAttr {
+                ino: node.number,
+                ..self.build_file_attr(&node, pin.get_status().into())
+            };
+        }
+        Ok((file_attr, handle))
     }
 
     async fn create_or_open_file(
@@ -104,7 +115,7 @@ impl Volume {
         let can_open = file_attr.kind == FileType::RegularFile
             && is_permitted(&file_attr, creation.owner.uid, flags);
         let result = match can_open {
-            true => self.open_file(file_attr.ino, flags, creation.caller).await,
+            true => self.open_inode(file_attr.ino, flags, creation.caller).await,
             false => Err(Errno::ESTALE.into()),
         };
         if has_flag(flags, OFlags::TRUNC) {

@@ -97,8 +97,28 @@ impl Volume {
         target.is_some_and(|target| self.nodes.lock().attach_node(&target))
     }
 
-    /// Opens the regular file `number`.
+    /// Opens the regular file `number`. If that pins a later version than its lookup has found, it corrects
+    /// the kernel's size, at which `sendfile` and asynchronous reads end.
     pub async fn open_file(
+        &self,
+        number: INodeNo,
+        flags: OpenFlags,
+        caller: ThreadId,
+    ) -> Result<FileHandle> {
+        let handle = self.open_inode(number, flags, caller).await?;
+        if let Ok(open_file) = self.open_files.get_handle(handle)
+            && let Some(size) = open_file.node.get_pin().map(|pin| pin.get_status().size)
+            && let Err(failure) =
+                Box::pin(open_file.session.verify_kernel_size(&open_file.node, || size)).await
+        {
+            Box::pin(self.release_file(handle)).await;
+            return Err(failure);
+        }
+        Ok(handle)
+    }
+
+    /// Like [`Self::open_file`], but starts no probe, so its caller may hold a directory's lock.
+    pub(crate) async fn open_inode(
         &self,
         number: INodeNo,
         flags: OpenFlags,

@@ -32,12 +32,15 @@ impl State {
 }
 
 impl Session {
-    /// Returns once the kernel has the size of the pages of `inode`.
+    /// Returns once the kernel's size of `inode` is the result of `get_size`.
     ///
     /// The probe that changes the size then waits for the page read that is being served. So a further one
     /// starts after each interval, and reports the result.
-    async fn probe_until_adopted(&self, inode: INodeNo) -> std::io::Result<()> {
-        let get_size = || self.get_kernel_size(inode, self.get_size());
+    async fn probe_until_adopted(
+        &self,
+        inode: INodeNo,
+        get_size: impl Fn() -> u64,
+    ) -> std::io::Result<()> {
         let (mut probes, mut interval) = (FuturesUnordered::new(), MIN_PROBE_INTERVAL);
         loop {
             let old_size = get_size();
@@ -64,33 +67,42 @@ impl Session {
             return Ok(());
         };
         let verify_size = async || {
-            let size = self.get_kernel_size(inode, self.get_size());
-            let is_unchanged =
-                self.inspect_state(|it| it.has_current_size(inode) && !it.has_stale_pages(inode));
-            let (is_only_size, is_last_size) = {
-                let state = node.state.lock();
-                let is_only_size =
-                    state.extended_size <= size && state.recent_sizes.iter().all(|it| *it == size);
-                (is_only_size, state.recent_sizes.front() == Some(&size))
-            };
-            if is_unchanged || is_only_size {
+            if self.inspect_state(|it| it.has_current_size(inode) && !it.has_stale_pages(inode)) {
                 return Ok(());
             }
-            let probes = Box::pin(self.probe_until_adopted(inode));
-            let error = match timeout(self.get_busy_timeout() + STALL_TIMEOUT, probes).await {
-                Ok(Ok(())) => return Ok(()),
-                // No probe succeeds after a lazy unmount.
-                Ok(Err(_)) if is_last_size => return Ok(()),
-                Ok(Err(error)) => error,
-                Err(elapsed) => elapsed.into(),
-            };
-            let path = &node.get_location().path;
-            tracing::error!(
-                "cannot read the pages of {path}: cannot set its size to {size}: {error}"
-            );
-            Err(Errno::ESTALE.into())
+            self.verify_kernel_size(node, || self.get_kernel_size(inode, self.get_size())).await
         };
         verification.get_or_try_init(verify_size).await.copied()
+    }
+
+    /// Returns once the kernel's size of `node` is the result of `get_size`, which probes must report.
+    /// Fails with `ESTALE` if the kernel may keep another size.
+    pub(crate) async fn verify_kernel_size(
+        &self,
+        node: &Node,
+        get_size: impl Fn() -> u64,
+    ) -> Result<()> {
+        let size = get_size();
+        let (is_only_size, is_last_size) = {
+            let state = node.state.lock();
+            let is_only_size =
+                state.extended_size <= size && state.recent_sizes.iter().all(|it| *it == size);
+            (is_only_size, state.recent_sizes.front() == Some(&size))
+        };
+        if is_only_size {
+            return Ok(());
+        }
+        let probes = Box::pin(self.probe_until_adopted(node.number, get_size));
+        let error = match timeout(self.get_busy_timeout() + STALL_TIMEOUT, probes).await {
+            Ok(Ok(())) => return Ok(()),
+            // No probe succeeds after a lazy unmount.
+            Ok(Err(_)) if is_last_size => return Ok(()),
+            Ok(Err(error)) => error,
+            Err(elapsed) => elapsed.into(),
+        };
+        let path = &node.get_location().path;
+        tracing::error!("cannot read the pages of {path}: cannot set its size to {size}: {error}");
+        Err(Errno::ESTALE.into())
     }
 
     /// Makes the next page read or lock of `inode` verify the kernel's size.
