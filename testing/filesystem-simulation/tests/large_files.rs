@@ -32,3 +32,8 @@ fn reads_of_large_files_have_one_fresh_version() {
 fn copies_by_preempted_threads_have_one_fresh_version() {
     assert_eq!(check_seeds(LargeFileScenario::PreemptedCopies, 12), 6);
 }
+
+#[test]
+fn copies_by_stalled_threads_have_one_fresh_version() {
+    assert_eq!(check_seeds(LargeFileScenario::StalledCopies, 12), 4);
+}

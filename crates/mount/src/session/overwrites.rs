@@ -50,6 +50,10 @@ impl Session {
     /// must cover the overwrites up to its sequence number.
     pub(super) async fn invalidate_range(&self, inode: INodeNo, bytes: Option<(Range<u64>, u64)>) {
         let kernel = &self.write_back.kernel;
+        let find_forgotten_version =
+            |state: &State| Some(state.forgotten_pages.get(&inode)?.version);
+        let dropped_version =
+            self.inspect_state(find_forgotten_version).filter(|_| bytes.is_none());
         let (sequence_number, invalidation) = match bytes {
             Some((bytes, number)) => (number, kernel.invalidate_range(inode, bytes)),
             None => {
@@ -60,7 +64,11 @@ impl Session {
         if let Err(error) = invalidation.await {
             tracing::debug!("cannot invalidate inode {inode}: {error}");
         }
-        self.state.lock().overwrites.remove_ranges(inode, sequence_number);
+        let state = &mut *self.state.lock();
+        state.overwrites.remove_ranges(inode, sequence_number);
+        if find_forgotten_version(state) == dropped_version {
+            state.forgotten_pages.remove(&inode);
+        }
     }
 
     /// Drops the pages that the writes so far have bypassed. It precedes the reply to each write.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, INodeNo};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use truckee_client::{Prefetcher, VersionView};
 
 use super::Session;
@@ -24,6 +24,8 @@ const MAX_FIRST_READ_COUNT: usize = 4;
 /// How long an invalidation of the attributes waits for short reads.
 const MAX_SHORT_READ_WAIT: Duration = Duration::from_secs(5);
 const SHORT_READ_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// How long a `getattr` waits for a probe. Its caller may hold the lock of the root, which the probe needs.
+const MAX_PROBE_WAIT: Duration = Duration::from_secs(1);
 
 impl Session {
     /// Reads `bytes` into the page cache of the inode of `handle`, and returns them with the
@@ -137,6 +139,9 @@ impl Session {
         for (stale_inode, old_size) in stale_inodes {
             if old_size < size {
                 self.raise_kernel_size(stale_inode, size).await?;
+            } else if old_size > size && !self.has_pages(stale_inode) {
+                // The invalidation discards the reply. After a failure, the next page read corrects the size.
+                _ = timeout(MAX_PROBE_WAIT, kernel.refresh_size(stale_inode)).await;
             }
             self.invalidate_inodes([stale_inode]).await;
         }

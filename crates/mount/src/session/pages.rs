@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo};
 use tokio::sync::OnceCell;
-use tokio::time::Instant;
 use truckee_client::{ContentId, FileStatus, Prefetcher, ReadSource, VersionView};
 use truckee_directory::Attributes;
 
@@ -28,8 +27,6 @@ use crate::inode::contents::Contents;
 use crate::kernel::{ProcessId, ThreadId};
 use crate::lock::contention::RELEASE_DELAY;
 
-/// How long a reply may stay in flight to its thread, and then displace a newer one.
-const MAX_REPLY_DELAY: Duration = Duration::from_secs(1);
 /// How long after an `open` the first `fstat` of its thread counts as a part of it.
 const MAX_FIRST_STATUS_DELAY: Duration = Duration::from_secs(5);
 
@@ -189,7 +186,7 @@ impl State {
     fn forget_pages(&mut self, inode: INodeNo, process: Option<ProcessId>) {
         let is_rewritten =
             self.find_page_view(inode).is_some_and(|view| self.is_rewritten(view.get_status()));
-        self.pages.remove(&inode);
+        self.forgotten_pages.extend(self.pages.remove(&inode).map(|pages| (inode, pages.revision)));
         if !is_rewritten {
             return;
         }
@@ -494,10 +491,6 @@ impl State {
         {
             self.open_times.remove(&handle);
         }
-        self.size_replies
-            .retain(|(thread, time)| *thread != caller && time.elapsed() < MAX_REPLY_DELAY);
-        self.size_replies.truncate(1);
-        self.size_replies.insert(0, (caller, Instant::now()));
         for it in self.descriptors.values_mut().filter(|it| it.thread == caller) {
             it.has_lost_pages = false;
             it.may_mix_pages &= follows_lookup || it.inode != target;
@@ -505,7 +498,6 @@ impl State {
         let mut old_sizes = Vec::new();
         let stale_inodes = self.pages.keys().copied().filter(|inode| self.has_stale_pages(*inode));
         for inode in Vec::from_iter(stale_inodes) {
-            let old_size = self.pages[&inode].revision.size;
             if inode == target && self.needs_latest_pages(request) {
                 let process = self.write_back.kernel.get_process_id(caller);
                 self.forget_pages(inode, Some(process));
@@ -518,14 +510,17 @@ impl State {
                         && !it.can_write
                         && it.page_reader.is_none();
                 }
-                // A notification would discard the reply, whose new size makes the kernel drop the pages.
-                if old_size == size || self.size_replies.len() > 1 {
-                    old_sizes.push((inode, old_size));
-                }
             } else if follows_lookup && self.is_only_page_reader(inode, caller, false) {
                 self.pages.entry(inode).and_modify(|it| it.revalidating_thread = Some(caller));
-                old_sizes.push((inode, old_size));
+                old_sizes.push((inode, self.pages[&inode].revision.size));
             }
+        }
+        // A reply with another size would drop the pages too, but the kernel may ignore any reply.
+        if let Some(revision) = self.forgotten_pages.get(&target) {
+            old_sizes.push((
+                target,
+                if self.pages.contains_key(&target) { size } else { revision.size },
+            ));
         }
         old_sizes
     }

@@ -66,6 +66,8 @@ pub(crate) struct State {
     /// Whether the lease under `locks` was lost. It is cleared with the last of them.
     pub(super) are_locks_lost: bool,
     pub(super) pages: BTreeMap<INodeNo, CachedPages>,
+    /// What was last removed from `pages` for each inode, until an invalidation has dropped those pages.
+    pub(super) forgotten_pages: BTreeMap<INodeNo, Revision>,
     /// The descriptors whose pages must be current until the last of `locks` is removed.
     pub(super) lock_followers: BTreeSet<FileHandle>,
     /// When each descriptor was opened, until its thread's first `fstat`.
@@ -75,8 +77,6 @@ pub(crate) struct State {
     /// For each inode whose size in the kernel has been current, `last_foreign_change` at that time.
     pub(super) size_versions: BTreeMap<INodeNo, Version>,
     pub(super) overwrites: Overwrites,
-    /// The last replies with attributes to two different threads, the newest first.
-    pub(super) size_replies: Vec<(ThreadId, Instant)>,
     /// The events for which [`Self::must_defer`] held.
     deferred_events: Vec<Event>,
     /// The jobs that the current event has started.
@@ -111,12 +111,12 @@ impl State {
             locks: LockTable::default(),
             are_locks_lost: false,
             pages: BTreeMap::new(),
+            forgotten_pages: BTreeMap::new(),
             lock_followers: BTreeSet::new(),
             open_times: BTreeMap::new(),
             redirected_opens: BTreeMap::new(),
             size_versions: BTreeMap::new(),
             overwrites: Overwrites::default(),
-            size_replies: Vec::new(),
             deferred_events: Vec::new(),
             jobs: Vec::new(),
             has_timer: false,
@@ -312,6 +312,7 @@ impl State {
         // The kernel drops the pages at the next open.
         if self.list_descriptors(inode).next().is_none() {
             self.pages.remove(&inode);
+            self.forgotten_pages.remove(&inode);
             self.overwrites.remove_ranges(inode, u64::MAX);
             self.size_versions.remove(&inode);
         }

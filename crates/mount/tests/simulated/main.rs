@@ -29,6 +29,7 @@ mod sequential_reads;
 mod split_calls;
 mod stale_descriptors;
 mod stale_saves;
+mod status_calls;
 mod support;
 mod unchecked_saves;
 mod unfinished_rewrites;

@@ -1,0 +1,63 @@
+//! What an `fstat` after another client's save does to cached pages, and to the passes of other descriptors.
+
+use std::sync::atomic::Ordering;
+
+use fuser::Whence;
+use libc::{O_CREAT, O_RDONLY, O_TRUNC, O_WRONLY};
+use tokio::time::{Instant, sleep};
+
+use crate::page_cache::{INVALIDATION_DURATION, run_with_page_cache};
+use crate::process::{Process, run_on_two_mounts};
+
+const MIB: u64 = 1 << 20;
+
+/// Linux may ignore the reply, and then keeps the pages although the size differs.
+#[test]
+fn fstat_that_moves_the_pages_invalidates_them() {
+    for contents in ["longer", "s", "new"] {
+        run_with_page_cache(async |mounts| {
+            let file = Process::new(&mounts.local, 1).open_file("file", O_RDONLY).await.unwrap();
+            file.read_pages(0, 4096).await.unwrap();
+            Process::new(&mounts.remote, 2).write_file("file", contents).await.unwrap();
+            assert_eq!(file.get_size().await, Ok(contents.len() as u64));
+            assert_eq!(mounts.pages.invalidation_count.load(Ordering::Relaxed), 1, "{contents}");
+        });
+    }
+}
+
+#[test]
+fn fstat_returns_only_after_the_invalidation_that_another_has_started() {
+    run_with_page_cache(async |mounts| {
+        let file = Process::new(&mounts.local, 1).open_file("file", O_RDONLY).await.unwrap();
+        file.read_pages(0, 4096).await.unwrap();
+        Process::new(&mounts.remote, 2).write_file("file", "new").await.unwrap();
+        let measure_second_call = async {
+            while mounts.pages.invalidation_count.load(Ordering::Relaxed) == 0 {
+                sleep(INVALIDATION_DURATION / 10).await;
+            }
+            let start_time = Instant::now();
+            file.to_inherited(3).get_size().await.map(|_| start_time.elapsed())
+        };
+        let (size, duration) = tokio::join!(biased; file.get_size(), measure_second_call);
+        assert_eq!(size, Ok(3));
+        assert!(duration.unwrap() >= INVALIDATION_DURATION * 9 / 10, "the call took {duration:?}");
+    });
+}
+
+#[test]
+fn sparse_copy_starts_in_the_version_of_its_fstat_beside_an_older_pass() {
+    run_on_two_mounts(async |local, remote| {
+        let save_file =
+            async |offset| remote.write_at("f", O_WRONLY | O_CREAT | O_TRUNC, offset, "x").await;
+        save_file(MIB).await.unwrap();
+        let older = local.open_file("f", O_RDONLY).await.unwrap();
+        let file = Process::new(local.volume, 3).open_file("f", O_RDONLY).await.unwrap();
+        // These requests stand for the permission checks of the opens.
+        older.get_size().await.and(file.get_size().await).unwrap();
+        assert_eq!(older.seek_extent(0, Whence::Data).await, Ok(MIB));
+        save_file(2 * MIB).await.unwrap();
+        assert_eq!(file.get_size().await, Ok(2 * MIB + 1));
+        save_file(3 * MIB).await.unwrap();
+        assert_eq!(file.seek_extent(0, Whence::Data).await, Ok(2 * MIB));
+    });
+}
