@@ -110,7 +110,7 @@ pub(crate) struct Descriptor {
     pub(super) may_share_pages: bool,
     /// Whether another process's `fstat` has replaced those, so that it must not continue in the new ones.
     pub(super) has_lost_pages: bool,
-    /// Whether any call of another process has replaced them with those of another client's rewrite.
+    /// Whether a call that did not use it has replaced them with those of another client's rewrite.
     pub(super) may_mix_pages: bool,
 }
 

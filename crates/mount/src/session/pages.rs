@@ -24,7 +24,7 @@ use super::state::State;
 use crate::errno::Result;
 use crate::inode::attributes::InodeAttributes;
 use crate::inode::contents::Contents;
-use crate::kernel::{ProcessId, ThreadId};
+use crate::kernel::ThreadId;
 use crate::lock::contention::RELEASE_DELAY;
 
 /// How long after an `open` the first `fstat` of its thread counts as a part of it.
@@ -181,9 +181,9 @@ impl State {
         inodes
     }
 
-    /// Forgets the pages of `inode`, at a call of `process` if that is known. If another client has rewritten
-    /// their version, it marks the descriptors through which other processes may be copying them.
-    fn forget_pages(&mut self, inode: INodeNo, process: Option<ProcessId>) {
+    /// Forgets the pages of `inode`, at a call of `caller` if that is known. If another client has rewritten
+    /// their version, it marks the descriptors through which others may be copying them.
+    fn forget_pages(&mut self, inode: INodeNo, caller: Option<ThreadId>) {
         let is_rewritten =
             self.find_page_view(inode).is_some_and(|view| self.is_rewritten(view.get_status()));
         self.forgotten_pages.extend(self.pages.remove(&inode).map(|pages| (inode, pages.revision)));
@@ -191,9 +191,15 @@ impl State {
             return;
         }
         let writers = self.descriptors.values().filter(|it| it.can_write).map(|it| it.process);
-        let participants = BTreeSet::from_iter(writers.chain(process));
+        // A thread that has opened none may be using any descriptor of its process.
+        let borrower =
+            caller.filter(|caller| self.list_descriptors(inode).all(|it| it.thread != *caller));
+        let borrower = borrower.map(|thread| self.write_back.kernel.get_process_id(thread));
+        let participants = BTreeSet::from_iter(writers.chain(borrower));
         for it in self.descriptors.values_mut().filter(|it| it.inode == inode) {
-            it.may_mix_pages |= it.may_share_pages && !participants.contains(&it.process);
+            it.may_mix_pages |= it.may_share_pages
+                && Some(it.thread) != caller
+                && !participants.contains(&it.process);
         }
     }
 
@@ -226,7 +232,7 @@ impl State {
     fn finish_revalidation(&mut self, inode: INodeNo, caller: ThreadId) {
         let pages = self.pages.get_mut(&inode);
         if pages.and_then(|pages| pages.revalidating_thread.take()) == Some(caller) {
-            self.forget_pages(inode, Some(self.write_back.kernel.get_process_id(caller)));
+            self.forget_pages(inode, Some(caller));
         }
     }
 
@@ -500,7 +506,7 @@ impl State {
         for inode in Vec::from_iter(stale_inodes) {
             if inode == target && self.needs_latest_pages(request) {
                 let process = self.write_back.kernel.get_process_id(caller);
-                self.forget_pages(inode, Some(process));
+                self.forget_pages(inode, Some(caller));
                 for it in self
                     .descriptors
                     .values_mut()

@@ -2,12 +2,13 @@
 
 use std::sync::atomic::Ordering;
 
-use fuser::Whence;
+use fuser::{Errno, Whence};
 use libc::{O_CREAT, O_RDONLY, O_TRUNC, O_WRONLY};
 use tokio::time::{Instant, sleep};
 
 use crate::page_cache::{INVALIDATION_DURATION, run_with_page_cache};
 use crate::process::{Process, run_on_two_mounts};
+use crate::support::THREAD_ID_OFFSET;
 
 const MIB: u64 = 1 << 20;
 
@@ -60,4 +61,33 @@ fn sparse_copy_starts_in_the_version_of_its_fstat_beside_an_older_pass() {
         save_file(3 * MIB).await.unwrap();
         assert_eq!(file.seek_extent(0, Whence::Data).await, Ok(2 * MIB));
     });
+}
+
+#[test]
+fn close_fails_after_the_fstat_of_another_thread_has_moved_the_pages() {
+    for has_own_descriptor in [true, false] {
+        run_on_two_mounts(async |local, remote| {
+            let get_thread_id = |index| local.caller.0 + index * THREAD_ID_OFFSET;
+            let open_file = async |index| {
+                Process::new(local.volume, get_thread_id(index))
+                    .open_file("f", O_RDONLY)
+                    .await
+                    .unwrap()
+            };
+            remote.write_file("f", "old").await.unwrap();
+            let (copied, fetched) = (open_file(0).await, open_file(1).await);
+            let observed = if has_own_descriptor {
+                open_file(2).await
+            } else {
+                copied.to_inherited(get_thread_id(2))
+            };
+            // This request stands for the permission check of the `open`.
+            observed.get_size().await.unwrap();
+            fetched.read_pages(0, 4096).await.and(fetched.close_file().await).unwrap();
+            remote.write_file("f", "new").await.unwrap();
+            observed.get_size().await.unwrap();
+            let expected = if has_own_descriptor { Err(Errno::ESTALE) } else { Ok(()) };
+            assert_eq!(copied.close_file().await, expected);
+        });
+    }
 }

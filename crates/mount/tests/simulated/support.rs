@@ -19,9 +19,11 @@ use truckee_testkit::{GridOptions, Latency, SimulatedClient, SimulatedGrid};
 pub const ROUND_TRIP: Duration = Duration::from_millis(20);
 /// In [`EmptyKernel`], a PID above this is a child of the PID that is lower by this.
 pub const CHILD_PID_OFFSET: u32 = 1_000_000;
+/// In [`EmptyKernel`], thread IDs that differ by a multiple of this belong to one process.
+pub const THREAD_ID_OFFSET: u32 = 100_000_000;
 const CALLER: ThreadId = ThreadId(1);
 
-/// A kernel that has no caches, and whose processes have one thread each.
+/// A kernel that has no caches.
 pub struct EmptyKernel;
 
 impl Kernel for EmptyKernel {
@@ -45,8 +47,8 @@ impl Kernel for EmptyKernel {
         pid.checked_sub(CHILD_PID_OFFSET)
     }
 
-    fn get_process_id(&self, ThreadId(pid): ThreadId) -> ProcessId {
-        ProcessId { pid, generation: 0 }
+    fn get_process_id(&self, ThreadId(id): ThreadId) -> ProcessId {
+        ProcessId { pid: id % THREAD_ID_OFFSET, generation: 0 }
     }
 }
 
