@@ -19,6 +19,6 @@ The revert restores the old schedules, so it may hide their causes. None is diag
 
 | Test | Failure |
 |---|---|
-| `copies_by_preempted_threads_have_one_fresh_version` | Seed 4: a copy through the page cache mixed the generations 197 and 215 |
+| `copies_by_preempted_threads_have_one_fresh_version` | Seed 4: a copy through the page cache mixed the generations 197 and 215. [Fixed](bugs/new-copy-continues-from-undropped-pages.md) |
 | `unused_extended_turn_neither_fails_a_write_nor_hides_an_outage` | An outage was reported after 47 s |
 | `old_disks_break_no_promise_within_their_bound_and_raise_the_fork_alarm_past_it` | Two fork alarms in place of three, and no violation |
