@@ -180,3 +180,17 @@ fn copy_beside_older_pages_has_the_size_of_its_version() {
     assert_ne!(copy, [2; 500], "the copy ends at the size of the cached pages");
     assert_eq!(copy, [2; 900]);
 }
+
+/// A known bug: Linux sends no request for an asynchronous read at its cached size.
+#[test]
+#[should_panic(expected = "the read ends at the old size")]
+fn read_at_the_old_size_returns_another_machines_growth() {
+    let (grid, root) = start_grid();
+    let [saver, reader] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    fs::write(saver.get_path("f"), [1; 100]).unwrap();
+    let (input, mut buffer) = (File::open(reader.get_path("f")).unwrap(), [0; 100]);
+    fs::write(saver.get_path("f"), [2; 200]).unwrap();
+    let byte_count = AioContext::new().read_at(&input, &mut buffer, 100).unwrap();
+    assert_ne!(byte_count, 0, "the read ends at the old size");
+    assert_eq!(buffer, [2; 100]);
+}

@@ -249,3 +249,46 @@ fn copy_of_cached_pages_does_not_continue_after_their_rewrite_is_dropped() {
         }
     }
 }
+
+/// Like [`COPY_SCRIPT`], but it prints only the distinct bytes, and ignores the result of `close`.
+const UNCHECKED_COPY_SCRIPT: &str = "import os, sys
+output, file = os.memfd_create('copy'), os.open(sys.argv[1], os.O_RDONLY)
+os.sendfile(output, file, None, 4096)
+input('.')
+os.sendfile(output, file, None, 1 << 20)
+print(sorted(set(os.pread(output, 1 << 20, 0))))";
+
+/// Returns the output of a copy during which another mount saves the file and an unrelated process locks it.
+/// That process opens the file before the save if `is_opened_early`.
+fn copy_across_lock(is_opened_early: bool) -> String {
+    let (grid, root) = start_grid();
+    let saver = Mount::start(&grid, &root, &[]);
+    let copier = Mount::start_in_shared_namespace(&grid, &root);
+    let (opening, prompt) = ("file = open(sys.argv[1])", "input('.')");
+    let [first, second] = if is_opened_early { [opening, prompt] } else { [prompt, opening] };
+    let script = format!("import fcntl, sys\n{first}\n{second}\nfcntl.flock(file, fcntl.LOCK_SH)");
+    fs::write(saver.get_path("f"), vec![1; MIB]).unwrap();
+    let locker = start_python(&script, &copier.get_path("f"));
+    let copy_process = start_python(UNCHECKED_COPY_SCRIPT, &copier.get_path("f"));
+    fs::write(saver.get_path("f"), vec![2; MIB]).unwrap();
+    assert_eq!(finish_python(locker), "");
+    finish_python(copy_process)
+}
+
+/// A known bug: the lock must move the pages that both processes share, and only `close` reports that.
+#[test]
+#[should_panic(expected = "the copy is mixed")]
+fn copy_has_one_version_if_another_user_of_its_pages_takes_a_lock() {
+    let values = copy_across_lock(true);
+    assert_ne!(values, "[1, 2]\n", "the copy is mixed");
+    assert_eq!(values, "[1]\n");
+}
+
+/// A known bug: the mount cannot tell a copy in progress from a process that relies on another's lock.
+#[test]
+#[should_panic(expected = "the old pages have outlasted the lock")]
+fn sendfile_returns_the_latest_version_after_an_unrelated_lock() {
+    let values = copy_across_lock(false);
+    assert_ne!(values, "[1]\n", "the old pages have outlasted the lock");
+    assert_eq!(values, "[1, 2]\n");
+}

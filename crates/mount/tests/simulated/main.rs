@@ -15,6 +15,7 @@ mod lock_reservations;
 mod locks;
 mod lost_locks;
 mod mapped_pages;
+mod missing_versions;
 mod moved_directories;
 mod overtaken_lookups;
 mod page_cache;
