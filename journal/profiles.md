@@ -44,8 +44,10 @@ A file's encoding shows whether it is finished, so resuming needs no record.
 | Retained versions | Leaving them with the old file: the named ones would end with the trash | Each is written in order, as its differences from the previous one |
 | Retaining a copied version | The next version's edit: an append retains nothing, and whole replacements have a lower limit | A separate edit of one byte |
 | The old file | Deleting it, which frees the space at once. An undiscovered link or capability would break without a way back | The trash |
-| A `sync` tag | Copying it: its version number belongs to the old file | It is dropped, so the next `sync` compares the contents |
+| A `sync` tag | Dropping it: `sync --delete` then removed a file that someone had edited | A new tag with the same meaning |
 | An alias of the file | Rewriting it: a kill between the steps leaves it stale | The file is refused |
+
+[A tester's finds](bugs/new-recode-forgets-the-old-file.md) changed several of these.
 
 ## Fault tests
 

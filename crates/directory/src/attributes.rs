@@ -212,10 +212,12 @@ pub fn check_modifiable(metadata: &[u8]) -> Result<(), Error> {
     Err(Error::Rejected { reason })
 }
 
-/// Returns the metadata for a copy of a file, without the fields that refer to that file's versions.
+/// Returns the metadata for a copy of a file, with the current change time and without the fields that refer
+/// to that file's versions.
 pub fn copy_metadata(metadata: &[u8]) -> Vec<u8> {
     let body = FileState::split_metadata(metadata).0;
-    Attributes::parse_metadata(body).map_or(body.into(), |(attributes, _)| attributes.to_metadata())
+    let Some((attributes, _)) = Attributes::parse_metadata(body) else { return body.into() };
+    Attributes { change_time: SystemTime::now(), ..attributes }.to_metadata()
 }
 
 /// Returns `metadata` with the current modification time. Another application's is unchanged.

@@ -5,6 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -57,7 +58,7 @@ impl Slot {
 fn get_grid_attributes(source: &Description) -> Attributes {
     match source.version {
         NodeVersion::Local(_) => Attributes { user_id: None, group_id: None, ..source.attributes },
-        NodeVersion::Grid(..) => source.attributes,
+        NodeVersion::Grid(..) => Attributes { change_time: SystemTime::now(), ..source.attributes },
     }
 }
 

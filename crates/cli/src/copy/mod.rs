@@ -9,6 +9,7 @@ mod extended_attributes;
 mod node;
 mod omissions;
 mod open_file;
+mod predecessors;
 pub mod recode;
 pub mod restore;
 pub mod sync;

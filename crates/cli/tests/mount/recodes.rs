@@ -203,3 +203,110 @@ fn concurrent_write_is_carried_over_or_refused() {
         }
     }
 }
+
+#[test]
+fn automatic_versions_outlast_a_short_trash_retention() {
+    let fixture = Fixture::start();
+    fixture.run_line("put large main:f").expect_text();
+    fixture.run_line("put large main:f --trash-retention 30d").expect_text();
+    let versions = read_versions(&fixture, "main:f");
+    fixture.run_line("recode main:f --profile archive --trash-retention 0s").expect_text();
+    assert_eq!((versions.len(), read_versions(&fixture, "main:f")), (1, versions));
+    let listing = fixture.run_line("version list main:f").expect_text();
+    let parse_time = |text| humantime::parse_rfc3339(text).ok();
+    let times = Vec::from_iter(listing.split_whitespace().filter_map(parse_time));
+    assert_eq!(times[1].duration_since(times[0]).unwrap().as_secs(), 30 * 86400, "{listing}");
+}
+
+#[test]
+fn restore_of_an_earlier_snapshot_keeps_the_copies_that_links_lead_to() {
+    let fixture = Fixture::start();
+    let names = ["edited", "removed", "renamed", "single", "swapped", "unchanged"];
+    fixture.run_line("mkdir main:show").expect_text();
+    for name in names {
+        fixture.run_line(&format!("put large main:show/{name}")).expect_text();
+        fixture.run_line(&format!("ln main:show/{name} main:{name}")).expect_text();
+    }
+    fixture.run_lines(&["ln main:show/edited main:show/link", "snapshot create before"]);
+    let tree = fixture.run_script(DESCRIBE_TREE);
+    for profile in ["archive", "default", "archive"] {
+        fixture.run_line(&format!("recode -r main:show --profile {profile}")).expect_text();
+    }
+    fixture.run_lines(&[
+        "put small main:show/edited",
+        "put small main:show/single",
+        "rm main:show/removed",
+        "mv main:show/swapped main:show/other",
+        "mv main:show/renamed main:show/swapped",
+        "snapshot restore before main:show/single",
+        "snapshot restore before main:show",
+    ]);
+    assert_eq!(fixture.run_line("snapshot restore before main:show").expect_text(), "");
+    assert_eq!(fixture.run_script(DESCRIBE_TREE), tree);
+    assert_eq!(read_versions(&fixture, "main:edited")[0].1, blake3::hash(b"small"));
+    for name in names {
+        fixture.assert_encodings(&format!("show/{name}"), ARCHIVE_ENCODING);
+        fixture.run_line(&format!("put small main:show/{name}")).expect_text();
+        fixture.grid.assert_contents(&format!("main:{name}"), b"small");
+    }
+    fixture.grid.assert_contents("main:show/link", b"small");
+}
+
+#[test]
+fn sync_still_knows_which_copies_someone_else_has_changed() {
+    let fixture = Fixture::start();
+    fixture.run_lines(&[
+        "mkdir main:source",
+        "put large main:source/edited",
+        "put large main:source/kept",
+    ]);
+    fixture.run_lines(&[
+        "sync main:source main:show",
+        "version keep main:show/kept --name first",
+        "put large main:show/edited",
+        RECODE_TREE,
+        "rm main:source/edited",
+        "put small main:source/kept",
+    ]);
+    let errors = fixture
+        .run_line("sync --delete main:source main:show")
+        .expect_failure(1, "failed entries: 1");
+    assert!(errors.contains("'edited': conflict"), "{errors}");
+    fixture.grid.assert_contents("main:show/edited", &fixture.data);
+    fixture.grid.assert_contents("main:show/kept", b"small");
+}
+
+#[test]
+fn link_in_a_linked_directory_follows_the_copy() {
+    let fixture = Fixture::start();
+    let shared = fixture.run_line("mkdir").expect_text();
+    fixture.run_lines(&[
+        "mkdir main:show",
+        "put large main:show/f",
+        &format!("ln {shared} main:shared"),
+        &format!("ln --read-only {shared} main:a"),
+        &format!("ln --read-only {shared} main:z"),
+        "ln main:show main:shared/cycle",
+        "ln main:show/f main:shared/f",
+        RECODE_TREE,
+        "put small main:show/f",
+    ]);
+    fixture.grid.assert_contents("main:shared/f", b"small");
+}
+
+#[test]
+fn log_of_a_copy_has_the_time_of_the_copy() {
+    let fixture = Fixture::start();
+    let list_times = |target: &str| {
+        let log: Value = fixture.run_line(&format!("log {target} --all --json")).expect_json();
+        let get_time = |save: &Value| save["time"].as_str().unwrap().to_string();
+        Vec::from_iter(log["saves"].as_array().unwrap().iter().map(get_time))
+    };
+    fixture.run_lines(&["mkdir main:show", "put large main:show/f"]);
+    let save_time = list_times("main:show/f").remove(0);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    fixture.run_lines(&["cp main:show/f main:copy", "sync main:show main:synced", RECODE_TREE]);
+    for target in ["main:copy", "main:synced/f", "main:show/f"] {
+        assert!(list_times(target).iter().min().unwrap() > &save_time, "{target}");
+    }
+}

@@ -6,13 +6,14 @@ use anyhow::Result;
 use truckee_client::{
     Edit, Encoding, Error, File, RetainedVersion, Retention, TreeLevel, VersionView,
 };
-use truckee_directory::{Directory, Entry, Precondition, copy_metadata};
+use truckee_directory::{Attributes, Directory, Entry, Precondition, SyncTag, copy_metadata};
 
 use super::Recoder;
 use crate::copy::differences::list_differences;
 use crate::copy::node::{Description, NodeVersion};
 use crate::copy::open_file::{Data, OpenFile};
-use crate::copy::sync::is_race;
+use crate::copy::predecessors::build_first_metadata;
+use crate::copy::sync::{build_tag_for_copy, is_race};
 use crate::copy::{Node, spawn_visit};
 use crate::exit::find_cause;
 use crate::profile::resolve_profile;
@@ -84,7 +85,9 @@ impl Recoder {
             .begin_creation_with_encoding(&entry.name, entry.kind, precondition, encoding)
             .await?;
         creation.get_file().set_scratch(file.is_scratch());
-        if let Err(error) = self.write_history(creation.get_file(), latest, &versions).await {
+        self.raise_version_retention(parent, &versions);
+        let slot = (parent, &entry.name[..]);
+        if let Err(error) = self.write_history(slot, creation.get_file(), latest, &versions).await {
             creation.discard_file().await;
             return Err(error);
         }
@@ -93,20 +96,32 @@ impl Recoder {
         Ok(())
     }
 
-    /// Commits the retained `versions` to `copy`, oldest first, and then `latest`.
+    /// Makes the automatic versions of all later copies last at least as long as each of `versions`.
+    fn raise_version_retention(&self, parent: &Directory, versions: &[RetainedVersion]) {
+        let compute_retention =
+            |it: &RetainedVersion| it.expiry_time?.duration_since(it.replaced_time).ok();
+        let mut retention = self.version_retention.lock();
+        *retention = versions.iter().filter_map(compute_retention).fold(*retention, Ord::max);
+        parent.get_directories().get_client().set_version_retention(*retention);
+    }
+
+    /// Commits the retained `versions` to `copy`, oldest first, and then `latest`, whose entry is at `slot`.
     async fn write_history(
         &self,
+        slot: (&Directory, &[u8]),
         copy: &File,
         latest: &OpenFile,
         versions: &[RetainedVersion],
     ) -> Result<()> {
-        let (file, mut previous) = (get_grid_version(&latest.description).0, None);
+        let ((file, view), mut previous) = (get_grid_version(&latest.description), None);
+        let metadata = build_first_metadata(file, latest.description.attributes).await;
+        let mut copy_version = copy.commit(Edit::new().set_metadata(metadata)).await?.version;
         for RetainedVersion { version, name, .. } in versions.iter().rev() {
             let reader = file.open_version(*version).await?;
             let description = Description::from_view(file.clone(), reader.to_view()).await?;
             let first_byte = reader.read(0, 1).await?;
             let source = OpenFile { description, data: Data::Pinned(reader.into()) };
-            let level = match self.write_version(copy, &source, previous).await? {
+            let level = match self.write_version(copy, &source, previous, None).await? {
                 Some(level) => level,
                 None => get_grid_version(&source.description).1.fetch_tree_level(None).await?,
             };
@@ -117,9 +132,12 @@ impl Recoder {
                 Some(name) => _ = copy.keep_version(name).await?,
                 None => _ = copy.commit(retaining_edit).await?,
             }
+            copy_version = copy.get_status().await?.version;
             previous = Some((source, level));
         }
-        self.write_version(copy, latest, previous).await.map(drop)
+        let tag =
+            build_tag_for_copy(slot, (file, view.get_status()), copy_version.get_next()).await?;
+        self.write_version(copy, latest, previous, tag).await.map(drop)
     }
 
     /// Commits `source` to `copy`. If that equals `previous`, it writes only the differences, and returns
@@ -129,9 +147,14 @@ impl Recoder {
         copy: &File,
         source: &OpenFile,
         previous: Option<(OpenFile, TreeLevel)>,
+        tag: Option<SyncTag>,
     ) -> Result<Option<TreeLevel>> {
         let (view, size) = (get_grid_version(&source.description).1, source.description.size);
-        let mut settings = Edit::new().set_metadata(copy_metadata(&view.get_status().metadata));
+        let mut metadata = copy_metadata(&view.get_status().metadata);
+        if let Some(tag) = tag {
+            metadata = tag.replace_in_metadata(Attributes::from_metadata(&metadata), &metadata);
+        }
+        let mut settings = Edit::new().set_metadata(metadata);
         let attributes = source.description.extended_attributes.clone();
         let previous_attributes = previous.as_ref().map(|it| &it.0.description.extended_attributes);
         if previous_attributes.map_or(!attributes.is_empty(), |previous| *previous != attributes) {

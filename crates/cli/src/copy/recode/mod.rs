@@ -10,9 +10,11 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
+use parking_lot::Mutex;
 use truckee_directory::{Directories, Directory, Entry, FileKind, Profile};
 
 pub use self::search::SearchOptions;
@@ -31,6 +33,8 @@ struct Recoder {
     engine: Engine,
     profile: Profile,
     references: References,
+    /// The longest retention of any automatic version so far, which the client gives the copied ones.
+    version_retention: Mutex<Duration>,
     recoded_count: AtomicU64,
     failure_count: AtomicU64,
     steps: AppliedSteps,
@@ -84,9 +88,16 @@ pub async fn recode_target(
     let references =
         search.find_references(target, (directory_path, directory.clone()), directories).await?;
     let engine = Engine::new(Progress::start("Recoding", None), Omissions::default(), None);
-    let (recoded_count, failure_count, steps) = Default::default();
-    let recoder =
-        Arc::new(Recoder { engine, profile, references, recoded_count, failure_count, steps });
+    let (version_retention, recoded_count, failure_count, steps) = Default::default();
+    let recoder = Arc::new(Recoder {
+        engine,
+        profile,
+        references,
+        version_retention,
+        recoded_count,
+        failure_count,
+        steps,
+    });
     let result = match &entry {
         Some(entry) => recoder.recode_file(&path, &directory, entry).await,
         None => recoder.recode_directory(&path, &directory, &Ancestors::default()).await,

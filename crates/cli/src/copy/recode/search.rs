@@ -1,6 +1,6 @@
 //! Finds the links and aliases that lead to files. No file records its links, so this walks trees.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
@@ -11,7 +11,7 @@ use truckee_directory::{Directories, Directory, Entry, Error, FileKind};
 
 use super::join_name;
 use crate::aliases::{AliasStore, is_alias_name};
-use crate::copy::restore::{is_owned_directory, list_entries};
+use crate::copy::restore::list_entries;
 use crate::copy::{Ancestors, Node, Walk};
 use crate::directories::check_directory;
 use crate::exit::{find_cause, ignore_deleted};
@@ -81,31 +81,57 @@ impl SearchOptions {
             roots.extend(root.map(|root| (path, root)));
         }
         roots.push(directory);
-        // A directory below two roots is searched through the first.
-        roots.sort_by_key(|(_, root)| !root.is_writable());
-        let search = Search { references, walk: Walk::default(), visited_ids: Mutex::default() };
-        for (path, root) in &roots {
-            let result = search.visit_directory(path, root, &Ancestors::default()).await;
+        let search = Search { references, pending_roots: roots.into(), ..Search::default() };
+        loop {
+            let Some((path, root)) = search.pending_roots.lock().pop() else {
+                return Ok(search.references);
+            };
+            let result = search.visit_directory(&path, &root, &Ancestors::default()).await;
             result.context("the search for links has failed; narrow it with --search")?;
         }
-        Ok(search.references)
     }
 }
 
+#[derive(Default)]
 struct Search {
     references: References,
     walk: Walk,
-    visited_ids: Mutex<HashSet<FileId>>,
+    /// The directories to start from, which include those that links lead to.
+    pending_roots: Mutex<Vec<(PathBuf, Directory)>>,
+    /// Whether each visited directory was writable. A read-only one is visited again through a write capability.
+    visited_directories: Mutex<HashMap<FileId, bool>>,
 }
 
 impl Search {
+    /// Records a visit of `directory`, and returns whether it can find anything new.
+    fn record_visit(&self, directory: &Directory) -> bool {
+        let (mut visited, file_id) = (self.visited_directories.lock(), directory.get_file_id());
+        let is_new = visited
+            .get(&file_id)
+            .is_none_or(|was_writable| !was_writable && directory.is_writable());
+        if is_new {
+            visited.insert(file_id, directory.is_writable());
+        }
+        is_new
+    }
+
+    fn record_link(&self, link: FoundLink) {
+        let mut links = self.references.links.lock();
+        let links = links.entry(link.entry.file_id).or_default();
+        let has_same_entry = |it: &FoundLink| {
+            it.parent.get_file_id() == link.parent.get_file_id() && it.entry.name == link.entry.name
+        };
+        links.retain(|it| !has_same_entry(it));
+        links.push(link);
+    }
+
     async fn visit_directory(
         &self,
         path: &Path,
         directory: &Directory,
         ancestors: &Ancestors,
     ) -> Result<()> {
-        if !self.visited_ids.lock().insert(directory.get_file_id()) {
+        if !self.record_visit(directory) {
             return Ok(());
         }
         let ancestors = ancestors.enter_directory(&Node::from_directory(directory))?;
@@ -113,18 +139,27 @@ impl Search {
             .with_context(|| format!("cannot list '{}'", escape_path(path)))?;
         let mut subdirectories = Vec::new();
         for (name, entry) in entries.into_iter().flatten() {
-            if is_owned_directory(&entry) {
+            if entry.kind == FileKind::Directory {
                 subdirectories.push(entry);
             } else if entry.is_link() && entry.kind == FileKind::File {
-                let link =
-                    FoundLink { path: join_name(path, &name), parent: directory.clone(), entry };
-                self.references.links.lock().entry(link.entry.file_id).or_default().push(link);
+                self.record_link(FoundLink {
+                    path: join_name(path, &name),
+                    parent: directory.clone(),
+                    entry,
+                });
             }
         }
         let visit_child = async |entry: Entry| {
+            let path = join_name(path, &entry.name);
             let open_child = async { Ok(directory.open_directory(&entry).await?) };
-            let Some(child) = ignore_deleted(open_child.await)? else { return Ok(()) };
-            Box::pin(self.visit_directory(&join_name(path, &entry.name), &child, &ancestors)).await
+            let child = ignore_deleted(open_child.await)
+                .with_context(|| format!("cannot open '{}'", escape_path(&path)))?;
+            match child {
+                Some(child) if entry.is_link() => self.pending_roots.lock().push((path, child)),
+                Some(child) => Box::pin(self.visit_directory(&path, &child, &ancestors)).await?,
+                None => {}
+            }
+            Ok(())
         };
         self.walk.visit_directories(subdirectories, visit_child).await
     }

@@ -84,7 +84,8 @@ impl Restorer {
         let description = &source.description;
         let custom_encoding = find_custom_encoding(&node, description);
         let encoding = self.engine.choose_encoding(parent, path, size, custom_encoding).await?;
-        let settings = Edit::new().set_metadata(description.attributes.to_metadata());
+        let attributes = Attributes { change_time: SystemTime::now(), ..description.attributes };
+        let settings = Edit::new().set_metadata(attributes.to_metadata());
         let settings = add_extended_attributes(settings, description.extended_attributes.clone());
         let slot = (*parent, &pair.source.name[..], Precondition::Absent);
         // A file in a snapshot is no scratch file, whatever its directory is.

@@ -61,7 +61,9 @@ impl Restorer {
         let Some(entry) = &pair.existing else { return Ok(()) };
         if !entry.is_link()
             && let Some(mut location) = self.locations.lock_location(entry.file_id).await
-            && (entry.kind == FileKind::Directory || self.is_in_snapshot(entry).await?)
+            && (entry.kind == FileKind::Directory
+                || self.is_in_snapshot(entry).await?
+                || self.successors.has_copy(entry.file_id))
         {
             if location.is_at(pair.parent, &entry.name) {
                 location.displace_entry(entry.file_id).await?;
@@ -72,7 +74,7 @@ impl Restorer {
     }
 
     /// Returns whether the name of `pair` now owns the source's file. That may have been deleted.
-    async fn reuse_source(&self, pair: &Pair<'_>) -> Result<bool> {
+    pub(super) async fn reuse_source(&self, pair: &Pair<'_>) -> Result<bool> {
         if self.find_restored_entry(pair).is_some() {
             return Ok(true);
         }
@@ -124,7 +126,9 @@ impl Restorer {
             let file = (parent.get_directories(), parent.open_file(entry).await?);
             Box::pin(self.revert_file(path, &description, file)).await
         };
-        if self.reuse_source(pair).await? {
+        if let Some(entry) = Box::pin(self.reuse_successor(pair)).await? {
+            return revert_entry(&entry).await;
+        } else if self.reuse_source(pair).await? {
             match ignore_deleted(revert_entry(source).await)? {
                 Some(()) => return Ok(()),
                 None => self.remove_entry(path, parent, source).await?,

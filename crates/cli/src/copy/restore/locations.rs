@@ -129,13 +129,20 @@ impl Restorer {
             self.locations.record_trash(directory, |_| true)
         )?;
         let old_entries: BTreeMap<_, _> = old_entries.unwrap_or_default();
+        let mut recorded_entries = children.clone();
         for entry in entries.into_values().filter(|entry| !entry.is_link()) {
             let old_entry = old_entries.get(&entry.name);
             if old_entry.is_none_or(|old| old.file_id != entry.file_id || old.is_link()) {
                 self.locations.record_entry(directory, &entry, None);
+                recorded_entries.push(entry.clone());
             }
             children.push(entry);
         }
+        let record_successor = async |entry: Entry| {
+            self.successors.record_entry(directory, &entry).await;
+            Ok(())
+        };
+        self.engine.walk.visit_files(recorded_entries, record_successor).await?;
         children.retain(is_owned_directory);
         let scan_child = async |entry: Entry| {
             let path = path.join(OsStr::from_bytes(&entry.name));

@@ -5,6 +5,7 @@
 mod contents;
 mod entries;
 mod locations;
+mod successors;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ffi::OsStr;
@@ -19,6 +20,7 @@ use truckee_client::{Capability, FileId};
 use truckee_directory::{Attributes, Directories, Directory, Entry, FileKind};
 
 use self::locations::Locations;
+use self::successors::Successors;
 use super::{Ancestors, Engine, Node, Omissions};
 use crate::exit::{AppliedSteps, describe_error, is_outage};
 use crate::output::{escape_path, print_line, print_message};
@@ -49,6 +51,7 @@ struct Restorer {
     snapshot: Directories,
     keeps_new_entries: bool,
     locations: Locations,
+    successors: Successors,
     /// The copy of each file of the snapshot that could not be reused.
     copies: Mutex<HashMap<FileId, Capability>>,
     failed_paths: Mutex<BTreeSet<PathBuf>>,
@@ -77,6 +80,7 @@ pub async fn restore_target(
         snapshot,
         keeps_new_entries,
         locations: Locations::default(),
+        successors: Successors::default(),
         copies: Mutex::default(),
         failed_paths: Mutex::default(),
         steps: AppliedSteps::default(),
@@ -119,7 +123,13 @@ impl Restorer {
         let path = PathBuf::from(OsStr::from_bytes(name));
         let pair = Pair { path, source, parent: &parent, existing };
         // An entry with another name in `parent` is outside the target.
-        self.locations.record_trash(&parent, |entry| entry.file_id == pair.source.file_id).await?;
+        let may_be_source =
+            |entry: &Entry| entry.file_id == pair.source.file_id || entry.name == *name;
+        for entry in
+            self.locations.record_trash(&parent, may_be_source).await?.iter().chain(&pair.existing)
+        {
+            self.successors.record_entry(&parent, entry).await;
+        }
         match pair.source.kind {
             _ if pair.source.is_link() => self.restore_link(&pair).await,
             FileKind::Directory => {

@@ -11,11 +11,11 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use tempfile::{NamedTempFile, TempPath};
 use tokio::task::spawn_blocking;
-use truckee_client::FileStatus;
-use truckee_directory::{Attributes, Directories, Directory, Error, SourceFingerprint, SyncTag};
+use truckee_directory::{Directories, Directory, Error, SourceFingerprint, SyncTag};
 
 use super::content_digest::{ContentDigest, compute_content_digest};
 use super::file::compute_local_fingerprint;
+use super::grid_records::{compute_entry_digest, fetch_grid_history};
 use super::local_records::LocalRecords;
 use crate::copy::directory::{prepare_local_directory, restrict_grid_directory};
 use crate::copy::node::{
@@ -310,9 +310,7 @@ impl DestinationDirectory {
 
     /// Returns the value that binds a [`SyncTag`] to the entry `name`.
     pub fn compute_entry_digest(&self, name: &OsStr) -> u32 {
-        let file_id = self.get_grid_directory().map(Directory::get_file_id);
-        let digest = super::file::compute_digest(&(file_id, name.as_bytes()));
-        u32::from_le_bytes(*digest.first_chunk().expect("a digest has 12 bytes"))
+        compute_entry_digest(self.get_grid_directory(), name.as_bytes())
     }
 
     /// Returns the history of the file `name`, whose current state is `description`.
@@ -324,25 +322,7 @@ impl DestinationDirectory {
             }
             (NodeVersion::Local(_), _) => return Ok(History::Unrecorded),
         };
-        let Some(tag) = SyncTag::from_metadata(&status.metadata) else {
-            return Ok(History::Unrecorded);
-        };
-        // Naming a version and a fence make versions that change nothing.
-        let tagged_status = match tag.get_version(status, self.compute_entry_digest(name)) {
-            version if version == status.version => return Ok(History::Unmodified(tag.source)),
-            version
-                if status.version.0 - version.0 >= truckee_format::HISTORY_LENGTH
-                    || version.0 == 0 =>
-            {
-                return Ok(History::Modified);
-            }
-            version => Box::pin(file.fetch_past_status(version)).await?,
-        };
-        let get_state = |it: &FileStatus| (it.content_id, Attributes::from_metadata(&it.metadata));
-        Ok(match get_state(&tagged_status) == get_state(status) {
-            true => History::Unmodified(tag.source),
-            false => History::Modified,
-        })
+        fetch_grid_history(file, status, self.compute_entry_digest(name)).await
     }
 
     /// Makes the entries of a local directory durable, and the entry of the root.

@@ -6,6 +6,7 @@ mod content_digest;
 mod destination;
 mod extra_links;
 mod file;
+mod grid_records;
 mod level_cache;
 mod links;
 mod local_records;
@@ -23,6 +24,7 @@ use truckee_directory::{Directories, Profile};
 
 use self::destination::DestinationDirectory;
 pub(super) use self::file::is_race;
+pub(super) use self::grid_records::build_tag_for_copy;
 use self::level_cache::LevelCache;
 use self::links::Links;
 use self::report::{Action, Report};

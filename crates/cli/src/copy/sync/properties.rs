@@ -94,8 +94,12 @@ impl Properties {
         tag: SyncTag,
         is_rewrite: bool,
     ) -> Edit {
-        let attributes =
-            Attributes { rewrite_time: is_rewrite.then(SystemTime::now), ..self.attributes };
+        let change_time = SystemTime::now();
+        let attributes = Attributes {
+            change_time,
+            rewrite_time: is_rewrite.then_some(change_time),
+            ..self.attributes
+        };
         let edit =
             Edit::new().update_metadata(move |it| Ok(tag.replace_in_metadata(attributes, it)));
         let expected = self.extended_attributes.clone();
