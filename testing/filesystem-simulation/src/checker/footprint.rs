@@ -4,7 +4,7 @@
 
 use super::model::Model;
 use super::refusals::get_locations;
-use super::{Call, Id, Kind, Name, Operation, Outcome};
+use super::{Call, Id, Kind, Name, Operation, Outcome, Refusal};
 
 /// These names stand for a directory's trash and for its owner.
 const TRASH: Name = Name('~', 0);
@@ -21,6 +21,12 @@ impl Footprint {
         let uses_objects = !call.is_read_only() || matches!(call, Call::CheckBase(..));
         for location in source.into_iter().chain(target) {
             parts.push((model.resolve_descriptor(location.0), Some(location.1)));
+            // The lookup of a link fails once its file, or a directory above that, is purged.
+            if operation.outcome == Outcome::Refused(Refusal::Stale)
+                && let Some(entry) = model.find_entry(location)
+            {
+                parts.extend(model.list_ancestors(entry.object).map(|id| (id, Some(OWNER))));
+            }
             if let Some(entry) = model.find_entry(location).filter(|_| uses_objects) {
                 parts.push((entry.object, None));
                 uses_ancestors |= model.objects[&entry.object].kind == Kind::Directory;

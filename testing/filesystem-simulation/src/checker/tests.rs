@@ -230,6 +230,21 @@ fn lookup_of_a_link_fails_only_once_its_file_is_freed() {
 }
 
 #[test]
+fn purge_with_an_unknown_outcome_explains_a_stale_link() {
+    let (mut history, file) = History::create_with_file(Conditions::Faulty);
+    history.add_call(1, Link(file, OTHER_FILE), Done);
+    history.add_call(1, Remove(FILE, Removal::File), Done);
+    history.add_slow_call(1, Purge(file, ROOT), Unknown);
+    history.conditions = Conditions::Sequential;
+    history.assert_outcomes(
+        2,
+        LookUp(OTHER_FILE),
+        Refused(Refusal::Stale),
+        Refused(Refusal::NotFound),
+    );
+}
+
+#[test]
 fn save_and_append_exclude_each_other() {
     let (mut history, file) = History::create_with_file(Conditions::Concurrent);
     history.add_call(1, ReadBase(file), Blocks(vec![]));
