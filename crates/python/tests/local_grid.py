@@ -15,7 +15,11 @@ class LocalGrid:
         self.config_path = directory / "client.toml"
 
     def run_command(self, *arguments: str, data: bytes = b"") -> bytes:
-        environment = {**os.environ, "TRUCKEE_CONFIG": str(self.config_path)}
+        environment = {
+            **os.environ,
+            "TRUCKEE_CONFIG": str(self.config_path),
+            "TRUCKEE_GRID": str(self.directory),
+        }
         result = subprocess.run(
             ["truckee", *arguments], input=data, env=environment, capture_output=True
         )
