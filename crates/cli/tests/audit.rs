@@ -77,7 +77,9 @@ fn audit_attributes_reads_and_writes_with_two_racks_down() {
     }
     let rows = run_audit(&grid, &[root, ".", "--credential", "cy\u{1b}"]);
     assert_eq!((rows.len(), rows[0]["logs"].as_array().unwrap().len()), (1, 1));
+    std::os::unix::fs::symlink("servers", grid.get_path("linked")).unwrap();
     let outcome = grid.run(&["audit", root, "."]);
+    assert!(outcome.stderr.contains("skipped the link ./linked"));
     assert!(outcome.stderr.contains("skipped 1 malformed lines"));
     assert!(!outcome.expect_text().contains('\u{1b}'));
     grid.run(&["audit", root, "missing"]).expect_failure(1, "cannot read missing");

@@ -84,6 +84,12 @@ fn collect_log_files(path: &Path, files: &mut BTreeSet<PathBuf>) -> Result<()> {
             || kind.is_file() && child.extension().is_some_and(|it| it == LOG_EXTENSION)
         {
             collect_log_files(&child, files)?;
+        } else if kind.is_symlink() {
+            // A link in one server's logs must not add another source.
+            let name = escape_path(&child);
+            print_message(format_args!(
+                "warning: skipped the link {name}; pass it as LOGS to read it"
+            ));
         }
     }
     Ok(())
