@@ -49,8 +49,32 @@ pub const UNCOMMITTED_CAPABILITY_PATH: &str = "files/uncommitted.write";
 pub const RECOVERED_CAPABILITY_PATH: &str = "files/recovered.write";
 /// Since format 4. It has `NOTES_TEXT`, and a client held its exclusive lease when the grid was killed.
 pub const LEASED_CAPABILITY_PATH: &str = "files/leased.write";
-/// Since format 4. A mount has replaced its `TRASHED_TEXT` with `NOTES_TEXT`.
+/// Since format 4. A mount has replaced its `TRASHED_TEXT` with `NOTES_TEXT`. Format 4 has the former in
+/// the trash, and format 5 in a retained version.
 pub const SAVED_TARGET: &str = "saves:saved.txt";
+/// Since format 5. Its version `VERSION_NAME` has the first of `HISTORY_WRITES` and the first of
+/// `ATTRIBUTE_VALUES`. Each of `SNAPSHOT_NAMES` follows one more write. Only the logs have the second.
+pub const HISTORY_TARGET: &str = "history:scene";
+pub const HISTORY_WRITES: [Write; 4] = [
+    Write { offset: 0, length: 5000, seed: 10 },
+    Write { offset: 100, length: 100, seed: 11 },
+    Write { offset: 4500, length: 100, seed: 12 },
+    Write { offset: 150, length: 100, seed: 13 },
+];
+pub const VERSION_NAME: &str = "approved";
+pub const SNAPSHOT_NAMES: [&str; 2] = ["checkpointed", "logged"];
+pub const ATTRIBUTE_NAME: &[u8] = b"user.take";
+pub const ATTRIBUTE_VALUES: [&[u8]; 2] = [b"one", b"two"];
+/// Since format 5. It had `TRASHED_TEXT`, and only the first snapshot keeps it.
+pub const PURGED_TARGET: &str = "history:purged.txt";
+/// Since format 5. Racing writers have submitted `BUSY_ENTRY_COUNT` links to a committer, so it has receipts.
+pub const BUSY_CAPABILITY_PATH: &str = "files/busy.write";
+pub const BUSY_ENTRY_COUNT: usize = 15;
+/// Since format 5. `sync` has copied the local `SYNC_SOURCE_PATH`, which has `NOTES_TEXT`, to it.
+pub const SYNC_TARGET: &str = "history:synced.txt";
+pub const SYNC_SOURCE_PATH: &str = "files/synced.txt";
+/// Since format 5. It expires in 2999.
+pub const EXPIRING_CONFIG_PATH: &str = "credentials/freelancer/client.toml";
 pub const COMMITTED_WRITE: Write = Write { offset: 0, length: 4096, seed: 7 };
 pub const UNCOMMITTED_WRITE: Write = Write { seed: 8, ..COMMITTED_WRITE };
 

@@ -3,15 +3,17 @@
 use std::fs;
 use std::time::Duration;
 
+use futures::future::join_all;
 use rustix::process::Signal;
-use truckee_client::{Error, LeaseMode};
+use truckee_client::{Edit, Error, ExtendedAttributes, LeaseMode};
+use truckee_directory::{Directories, FileKind, NewEntry, Precondition};
 use truckee_server::ServerOptions;
 
 use crate::common::Grid;
 use crate::contents::*;
-use crate::{move_share, run_script, start_empty_grid, wait_until_verified};
+use crate::{fetch_capability, move_share, run_script, start_empty_grid, wait_until_verified};
 
-const MAX_ARCHIVE_BYTES: u64 = 800_000;
+const MAX_ARCHIVE_BYTES: u64 = 1_600_000;
 /// Above the duration of a checkpoint round.
 const CHECKPOINT_MARGIN: Duration = Duration::from_secs(10);
 
@@ -20,6 +22,7 @@ const ARCHIVE_SCRIPT: &str = r#"
     for log in servers/*/data/log; do fallocate --dig-holes "$log"; done
     rm -f manager.address manager.log manager.pid manager.repair-delay servers/*/server.log \
         servers/*/server.pid
+    rm -rf user-cache
     mkdir -p "$(dirname "$1")"
     XZ_OPT=-9e tar --create --xz --sparse --sort=name --owner=0 --group=0 --numeric-owner --file "$1" *
 "#;
@@ -88,6 +91,67 @@ fn create_saved_file(grid: &Grid) {
     run_script(grid, SAVE_SCRIPT, env!("CARGO_BIN_EXE_truckee"));
 }
 
+fn set_attribute(grid: &Grid, value: &'static [u8]) {
+    let capability = fetch_capability(grid, HISTORY_TARGET);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = grid.connect_client();
+        let update = |attributes: &mut ExtendedAttributes| {
+            attributes.insert(ATTRIBUTE_NAME.into(), value.into());
+            Ok(())
+        };
+        let file = client.open_file(&capability).await.unwrap();
+        file.commit(Edit::new().update_extended_attributes(update)).await.unwrap();
+        client.flush_requests().await;
+    });
+}
+
+fn create_snapshot(grid: &Grid, name: &str) {
+    grid.run(&["--config", "manager.toml", "snapshot", "create", name]).expect_text();
+}
+
+/// Creates the first snapshot, and everything that precedes it.
+fn create_history(grid: &Grid) {
+    fs::write(grid.get_path(SYNC_SOURCE_PATH), NOTES_TEXT).unwrap();
+    run_commands(
+        grid,
+        &[
+            &["alias", "create", "history"],
+            &["create", HISTORY_TARGET],
+            &["sync", SYNC_SOURCE_PATH, "history:"],
+            &["admin", "credential", "issue", "freelancer", "--expires", "2999-01-01"],
+        ],
+    );
+    grid.run_with_input(&["put", "-", PURGED_TARGET], TRASHED_TEXT).expect_text();
+    HISTORY_WRITES[0].apply(grid, HISTORY_TARGET);
+    set_attribute(grid, ATTRIBUTE_VALUES[0]);
+    grid.run(&["version", "keep", HISTORY_TARGET, "--name", VERSION_NAME]).expect_text();
+    set_attribute(grid, ATTRIBUTE_VALUES[1]);
+    HISTORY_WRITES[1].apply(grid, HISTORY_TARGET);
+    create_snapshot(grid, SNAPSHOT_NAMES[0]);
+    let purged = fetch_capability(grid, PURGED_TARGET).expose_text();
+    run_commands(grid, &[&["rm", PURGED_TARGET, "--trash-retention=0s"], &["ls", "history:"]]);
+    drop(grid.run_until(&["stat", &purged], 1, "deleted"));
+}
+
+fn create_busy_directory(grid: &Grid) {
+    save_output(grid, BUSY_CAPABILITY_PATH, &["mkdir"]);
+    let root = fetch_capability(grid, &format!("@{BUSY_CAPABILITY_PATH}"));
+    let capability = fetch_capability(grid, "main:shots/notes.txt");
+    let link = NewEntry { kind: FileKind::File, capability, is_owner: false };
+    let writer_count = 3;
+    let insert_links = async |first_index| {
+        let client = grid.connect_client();
+        let directories = Directories::new(client.clone(), Default::default());
+        let directory = directories.open_root(&root).await.unwrap();
+        for index in (first_index..BUSY_ENTRY_COUNT).step_by(writer_count) {
+            let name = format!("{index:02}");
+            directory.insert_entry(name.as_bytes(), &link, Precondition::Absent).await.unwrap();
+        }
+        client.flush_requests().await;
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(join_all((0..writer_count).map(insert_links)));
+}
+
 #[test]
 #[ignore = "writes an archive to the absolute path in TRUCKEE_ARCHIVE_PATH"]
 fn generate_archive() {
@@ -129,10 +193,17 @@ fn generate_archive() {
     );
     create_saved_file(&grid);
     create_certified_root(&grid);
+    create_busy_directory(&grid);
+    create_history(&grid);
     std::thread::sleep(ServerOptions::default().store.checkpoint_interval + CHECKPOINT_MARGIN);
 
     // With the default retention, a later `ls` would purge the entry.
     grid.run(&["rm", "main:trashed.txt", "--trash-retention=100years"]).expect_text();
+    run_script(&grid, "grep -rq '\"submit\"' servers/*/access-log", "");
+    HISTORY_WRITES[2].apply(&grid, HISTORY_TARGET);
+    create_snapshot(&grid, SNAPSHOT_NAMES[1]);
+    HISTORY_WRITES[3].apply(&grid, HISTORY_TARGET);
+    wait_until_verified(&grid, HISTORY_TARGET);
     logged_files.iter().for_each(|file| create_file(&grid, file));
     for file in &FILES {
         for write in file.logged_writes {

@@ -33,6 +33,10 @@ fn wait_until_verified(grid: &Grid, target: &str) {
     });
 }
 
+fn fetch_capability(grid: &Grid, target: &str) -> Capability {
+    grid.run(&["cap", target, "--write"]).expect_text().parse().unwrap()
+}
+
 fn list_holder_names(grid: &Grid, target: &str) -> Vec<String> {
     grid.list_share_servers(target).into_iter().map(|server| server.id).collect()
 }
@@ -75,6 +79,10 @@ fn start_archived_grid(format: u8) -> Grid {
     let revoked_path = grid.get_path(REVOKED_CONFIG_PATH).with_file_name("roster.toml");
     for path in server_paths.chain([layout.get_roster_path(), revoked_path]) {
         save_roster(&path, &roster).unwrap();
+    }
+    let expiring_path = grid.get_path(EXPIRING_CONFIG_PATH).with_file_name("roster.toml");
+    if expiring_path.exists() {
+        save_roster(&expiring_path, &roster).unwrap();
     }
     grid.run(&["local", "up", ".", "--no-manager"]).expect_text();
     grid
@@ -191,11 +199,90 @@ fn format_4_grid_is_readable_and_writable() {
     grid.run(&["mv", SAVED_TARGET, "saves:current.txt"]).expect_text();
     grid.run(&["trash", "restore", SAVED_TARGET]).expect_text();
     grid.assert_contents(SAVED_TARGET, TRASHED_TEXT);
+    check_leased_file(&grid);
+}
 
+fn check_leased_file(grid: &Grid) {
     let leased_target = format!("@{LEASED_CAPABILITY_PATH}");
     grid.assert_contents(&leased_target, NOTES_TEXT);
     wait_until("the stored lease has expired", || {
         grid.run_with_input(&["put", "-", &leased_target], TRASHED_TEXT).exit_code == Some(0)
     });
     grid.assert_contents(&leased_target, TRASHED_TEXT);
+}
+
+/// Asserts that `HISTORY_TARGET`, read with `option`, has the first `write_count` of `HISTORY_WRITES`.
+fn assert_history_contents(grid: &Grid, option: &[&str], write_count: usize) {
+    let actual = grid.run(&[&["get", HISTORY_TARGET, "-"], option].concat()).expect_bytes();
+    let offsets = HISTORY_WRITES[0].get_range();
+    let expected = offsets.map(|offset| compute_byte(&HISTORY_WRITES[..write_count], offset));
+    assert!(actual.into_iter().eq(expected), "the contents differ with {option:?}");
+}
+
+fn assert_attribute(grid: &Grid, expected: &[u8]) {
+    let capability = fetch_capability(grid, HISTORY_TARGET);
+    let attributes = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let file = grid.connect_client().open_file(&capability).await.unwrap();
+        file.read_extended_attributes().await.unwrap()
+    });
+    assert_eq!(attributes, [(ATTRIBUTE_NAME.into(), expected.into())].into());
+}
+
+/// Returns the number of the retained version of `target` whose `key` is `value`.
+fn find_version(grid: &Grid, target: &str, key: &str, value: Value) -> String {
+    let listing: Value = grid.run(&["version", "list", target, "--json"]).expect_json();
+    let version = listing["versions"].as_array().unwrap().iter().find(|it| it[key] == value);
+    version.unwrap_or_else(|| panic!("no {key} is {value} in {listing}"))["version"].to_string()
+}
+
+fn check_history(grid: &Grid) {
+    let version = &find_version(grid, HISTORY_TARGET, "name", VERSION_NAME.into());
+    let assert_earlier_contents = || {
+        wait_until_verified(grid, HISTORY_TARGET);
+        assert_history_contents(grid, &["--at-version", version], 1);
+        assert_history_contents(grid, &["--snapshot", SNAPSHOT_NAMES[0]], 2);
+        assert_history_contents(grid, &["--snapshot", SNAPSHOT_NAMES[1]], 3);
+    };
+    assert_earlier_contents();
+    assert_history_contents(grid, &[], 4);
+    assert_attribute(grid, ATTRIBUTE_VALUES[1]);
+    let read_purged = |name| grid.run(&["get", PURGED_TARGET, "-", "--snapshot", name]);
+    assert_eq!(read_purged(SNAPSHOT_NAMES[0]).expect_bytes(), TRASHED_TEXT);
+    read_purged(SNAPSHOT_NAMES[1]).expect_failure(1, "purged.txt");
+
+    grid.run(&["version", "restore", HISTORY_TARGET, version]).expect_text();
+    assert_history_contents(grid, &[], 1);
+    assert_attribute(grid, ATTRIBUTE_VALUES[0]);
+    grid.run(&["--config", "manager.toml", "snapshot", "create", "later"]).expect_text();
+    assert_history_contents(grid, &["--snapshot", "later"], 1);
+    assert_earlier_contents();
+}
+
+fn check_busy_directory(grid: &Grid) {
+    let root = grid.run(&["cap", &format!("@{BUSY_CAPABILITY_PATH}"), "--write"]).expect_text();
+    grid.run(&["mkdir", &format!("{root}/new")]).expect_text();
+    let names = Vec::from_iter((0..BUSY_ENTRY_COUNT).map(|index| format!("{index:02}")));
+    assert_eq!(grid.run(&["ls", &root]).expect_text(), names.join("\n") + "\nnew");
+    names.iter().for_each(|name| grid.assert_contents(&format!("{root}/{name}"), NOTES_TEXT));
+    let report = grid.run(&["audit", &root, "servers", "--access", "submit"]).expect_text();
+    assert!(report.contains("submit"), "{report}");
+}
+
+#[test]
+fn format_5_grid_is_readable_and_writable() {
+    let grid = check_grid_with_certified_root(5);
+    grid.assert_contents(SAVED_TARGET, NOTES_TEXT);
+    let version = find_version(&grid, SAVED_TARGET, "size", TRASHED_TEXT.len().into());
+    grid.run(&["version", "restore", SAVED_TARGET, &version]).expect_text();
+    grid.assert_contents(SAVED_TARGET, TRASHED_TEXT);
+    check_leased_file(&grid);
+    check_history(&grid);
+    check_busy_directory(&grid);
+
+    // Without its tag, `sync` would refuse to replace the copy.
+    let read_copy = || grid.run(&["--config", EXPIRING_CONFIG_PATH, "get", SYNC_TARGET, "-"]);
+    assert_eq!(read_copy().expect_bytes(), NOTES_TEXT);
+    fs::write(grid.get_path(SYNC_SOURCE_PATH), b"take three\n").unwrap();
+    grid.run(&["sync", SYNC_SOURCE_PATH, "history:"]).expect_text();
+    assert_eq!(read_copy().expect_bytes(), b"take three\n");
 }
