@@ -44,6 +44,7 @@ macro_rules! define_tests {
 define_tests! {
     server_frames: 2000,
     client_frames: 2000,
+    released_frames: 2000,
     messages: 10_000,
     requests: 100,
     replies: 80,

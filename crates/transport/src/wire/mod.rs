@@ -7,6 +7,8 @@ mod delta;
 mod frame;
 mod proof;
 mod reader;
+#[cfg(test)]
+mod released_frames;
 mod writer;
 
 pub(crate) use channel::Channel;

@@ -1,10 +1,11 @@
 //! Both ends of a connection, from the hello on. The corpus is recorded from the real peer.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use data_encoding::HEXLOWER;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all, ready};
 use parking_lot::Mutex;
@@ -169,4 +170,41 @@ pub(super) fn receive_stream(bytes: &[u8]) -> Verdict {
         });
         run_caller(stream, 1, &FILES.exchanges[..REQUESTS_PER_STREAM]).await.into()
     })
+}
+
+/// Returns a frame of each variant. A delta follows the proposal that it needs as a reference.
+pub(super) fn build_released_frames() -> Vec<Vec<u8>> {
+    let parse_line = |line: &'static str| {
+        let (hexadecimal, text) = line.split_once('\t').unwrap();
+        (HEXLOWER.decode(hexadecimal.as_bytes()).unwrap(), text)
+    };
+    let lines = include_str!("../../../../crates/transport/tests/wire_7.txt").lines();
+    let frames = Vec::from_iter(lines.map(parse_line));
+    let (proposal, _) = frames.iter().find(|(_, text)| text.contains(" Propose {")).unwrap();
+    let build_input = |(bytes, text): &(Vec<u8>, &str)| match text.starts_with("RequestDelta") {
+        true => [&proposal[..], bytes].concat(),
+        false => bytes.clone(),
+    };
+    frames.iter().map(build_input).collect()
+}
+
+/// Returns the length of the first frame in `bytes`, if it has a length prefix.
+fn get_frame_length(bytes: &[u8]) -> Option<usize> {
+    bytes.first_chunk().map(|prefix| prefix.len() + u32::from_le_bytes(*prefix) as usize)
+}
+
+/// A caller's hello and a server's welcome. The first call must be outside a simulation.
+static GREETINGS: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
+    let streams = record_streams(&FILES.exchanges[..REQUESTS_PER_STREAM], &[(1, 1)]).remove(0);
+    streams.map(|stream| stream[..get_frame_length(&stream).unwrap()].to_vec())
+});
+
+/// Sends `frames` to both ends of an open connection. Accepted if its length prefixes add up.
+pub(super) fn send_to_both_ends(mut frames: &[u8]) -> Verdict {
+    serve_stream(&[&GREETINGS[0], frames].concat());
+    receive_stream(&[&GREETINGS[1], frames].concat());
+    while let Some(rest) = get_frame_length(frames).and_then(|length| frames.get(length..)) {
+        frames = rest;
+    }
+    frames.is_empty().into()
 }

@@ -43,6 +43,7 @@ const fn define_target(
 pub const TARGETS: &[Target] = &[
     define_target("server_frames", Corpus(frames::build_client_streams), frames::serve_stream, CONNECTION_MIB),
     define_target("client_frames", Corpus(frames::build_server_streams), frames::receive_stream, CONNECTION_MIB),
+    define_target("released_frames", Corpus(frames::build_released_frames), frames::send_to_both_ends, CONNECTION_MIB),
     define_target("messages", Corpus(messages::build_corpus), messages::decode_message, PARSER_MIB),
     define_target("requests", Script, requests::send_requests, GRID_MIB),
     define_target("replies", Script, replies::mutate_replies, GRID_MIB),
