@@ -54,5 +54,5 @@ The [manual](../docs/directory-internals.md#cost) has the rates on an idle machi
 The file system simulation's five clients forwarded changes only by chance, and nothing counted that. Its seeds from 2000000000 on wait for a submission in each round. Within 12 ms they
 kill, pause or cut off the last committer or the submitter. A test requires that such changes and faults occur. The model has no forwarding, since a committer is an ordinary conditional writer.
 
-Three of the first such seeds failed, and the checker was wrong each time. In two, a purge's claim was indeterminate after an outage, and the history recorded it as done.
-In one, the search did not try a killed client's purge to explain a stale link. All three passed after those corrections, on the same schedules.
+Four of the first 400 such seeds failed, with 10,195 forwarded changes and 348 aimed faults among the others. The checker was wrong each time. In three, a purge's claim was indeterminate after an outage, and the history recorded it as done.
+In one, the search did not try a killed client's purge to explain a stale link. All four passed after those corrections, on the same schedules, and so did 200 new seeds.
