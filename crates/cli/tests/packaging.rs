@@ -40,3 +40,16 @@ fn drop_ins_apply_to_exactly_the_packaged_units() {
         }
     }
 }
+
+/// `packaging/build-deb` fails on a link to a file that the package's documentation directory lacks.
+#[test]
+fn packaged_documents_link_only_to_each_other() {
+    let (checkout, directory) =
+        (concat!(env!("CARGO_MANIFEST_DIR"), "/../.."), TempDir::new().unwrap());
+    let script =
+        r#"cp -r README.md CHANGELOG.md LICENSE-* docs journal "$0" && scripts/check-links "$0""#;
+    let mut command = std::process::Command::new("sh");
+    let output =
+        command.args(["-c", script]).arg(directory.path()).current_dir(checkout).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
