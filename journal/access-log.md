@@ -27,6 +27,9 @@ I had guessed 100 ns. It is not profiled; SipHash, the lock and the allocation a
 Three kinds avoid wrong attributions. A takeover repeats another writer's body, a committer writes other clients' directory changes
 (`submit`), and a cached read transfers nothing (`stat`).
 
+The first end-to-end test of `denied` found no line: a reader of history is refused at its request for hashes, which was not logged.
+That request and a writer's promise are now logged when they are refused.
+
 ## Sharing a disk with the store
 
 The default directory is usually on the data disk. The first version wrote until `ENOSPC`, so it could take the headroom that a full

@@ -77,6 +77,7 @@ and leaves the seeds of the first unchanged. Each target below ran for 80 s on t
 | `history_files` | Its store, and the snapshot catalog's file | 1,200 | 5.0 / 64 |
 | `change_sets` | The plaintext that a writer submits to a directory's committer | 2,200 | 2.9 / 64 |
 | `caches` | A site cache's requests and replies, and the files of both caches | 4,300 | 6.5 / 64 |
+| `released_frames` | A [frame of each variant](wire-fixture.md), at both ends of a connection (90 s on two threads) | 273,000 | 4.1 / 8 |
 | `reports` | Access logs, a published status, and `sync`'s tag and tree level | 863,000 | 0.1 / 3 |
 
 `messages`, `config` and `bench` gained the new messages, `cache.toml`, an expiring credential and the farm's loads. They, and the targets of

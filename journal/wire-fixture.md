@@ -5,7 +5,7 @@ variant or field still compiles, and both ends of every test agree on it.
 
 | Option | Verdict |
 |---|---|
-| Hand-written values | Not built. There are over 90 variants of requests and replies, with nested ones, and nothing would show an omission |
+| Hand-written values | Not built. There are about 90 variants of requests and replies, with nested ones, and nothing would show an omission |
 | Record a workload | It is what the fuzz corpus does. It lacks most refusals and the rare requests |
 | Let the decoder drive a random search | Chosen. Each read of the decoder gets a small random value, and a failure backtracks |
 
