@@ -1,6 +1,6 @@
 # Open progress failures of the long model check
 
-None is a wrong answer or a loss. None is diagnosed, so each may be a fault of the protocol, or an intended wait that the check does not know.
+None is a wrong answer or a loss. Only one is diagnosed, so each other may be a fault of the protocol, or an intended wait that the check does not know.
 The last column describes the final state. `truckee-model random FAMILY --first-seed SEED --seed-count 1` replays one on 1416adfe.
 
 | Family, seed | Property | Grid and faults | Final state |
@@ -12,4 +12,4 @@ The last column describes the final state. `truckee-model random FAMILY --first-
 | `rollbacks` 5846 | Move | 3-of-10 on five racks, two liars, a silent server | Joiners of a second move lack the data, and an open proposal follows it |
 | `10-racks` 33174 | Move | 3-of-10, two liars | The same, for one joiner |
 
-The last two resemble [a second move that outruns the data](new-second-move-outran-the-data.md). All six also fail on 70859017, before the model ran `PlacementMachine`.
+Seed 5846 is the known [second move that outruns the data](new-second-move-outran-the-data.md), and 33174 resembles it. All six also fail on 70859017, before the model ran `PlacementMachine`.

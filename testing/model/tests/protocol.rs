@@ -284,6 +284,13 @@ fn second_move_finishes_before_the_first_has_copied_the_data() {
     replay_seed("rollbacks", 5846);
 }
 
+/// Open: journal/bugs/new-denial-after-a-rollback-hides-a-write.md.
+#[test]
+#[should_panic(expected = "Freshness is violated")]
+fn holder_that_is_rolled_back_after_its_report_hides_no_write() {
+    replay_seed("rollbacks", 58_855);
+}
+
 /// With 2-of-7, two racks leave exactly T members.
 #[test]
 fn restart_without_two_of_seven_racks_needs_one_of_them_for_a_proposal_with_one_holder() {
