@@ -222,6 +222,8 @@ have replaced it. [The manual](../README.md#documentation) describes the current
 | [release-comparison](release-comparison.md) | 0.1.0 against one-round writes and storage format 2, on one machine |
 | [forty-servers](forty-servers.md) | The same changes on 40 servers |
 | [measured-floor](measured-floor.md) | One machine against a program that does only the unavoidable work |
+| [figures-of-0.3.0](figures-of-0.3.0.md) | Each run of the release beside two earlier builds and Ceph |
+| [earlier-figures](earlier-figures.md) | The figures that those replaced, with round trips of whole programs |
 | [peers](peers.md) | Every run against Ceph, and why the targets were missed |
 | [cost-of-correctness-fixes](cost-of-correctness-fixes.md) | What the fixes of losses and wrong answers cost |
 | [cost-of-the-pacer-and-disk-cache](cost-of-the-pacer-and-disk-cache.md) | What faster repair and the default disk cache cost |

@@ -73,7 +73,7 @@ under load.
 
 ## Three replicas beside 8b17cf5
 
-The target was twice Ceph's rate for the mix through NBD, and it is missed. [Performance](../docs/performance.md#against-ceph) has the method. Ceph came from Debian sid.
+The target was twice Ceph's rate for the mix through NBD, and it is missed. [Another entry](earlier-figures.md#against-ceph) has the method. Ceph came from Debian sid.
 
 | Operations a second | Ceph | Truckee |
 |---|---|---|

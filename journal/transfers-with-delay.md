@@ -1,7 +1,7 @@
 # Transfers and bursts across a network
 
 [The first attempt](mount-transfers.md) timed only loopback and few programs. This one added a delaying proxy, since the kernel had no netem, and more programs.
-That found five limits which no earlier job had shown. [The manual](../docs/mount-performance.md) has the final runs and the floors.
+That found five limits which no earlier job had shown. [Another entry](earlier-figures.md#transfers) has the final runs and the floors.
 
 Unless marked *busy*, figures are single runs on an idle 32-core virtual machine, with 512 MiB (256 at 2 ms before). "After" includes other changes to the
 servers and the transport, except in the first row. The final rates precede the 32-fold growth, and their NBD uploads began directly after the export had started.
