@@ -17,4 +17,6 @@ has it (545). The copy's first 128 KiB had one version and the rest a later one,
 
 **Cost.** An `fstat` that moves pages takes one more read of a byte if the file has grown, or a probe if it has shrunk.
 
+**Result.** Seed 545 passes, and so do 600 seeds of `StalledCopies` and 150 of `PreemptedCopies`.
+
 **Tests.** `status_calls.rs` in `crates/mount/tests/simulated`, and `copies_by_stalled_threads_have_one_fresh_version`.

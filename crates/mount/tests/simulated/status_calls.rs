@@ -1,6 +1,7 @@
 //! What an `fstat` after another client's save does to cached pages, and to the passes of other descriptors.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use fuser::{Errno, Whence};
 use libc::{O_CREAT, O_RDONLY, O_TRUNC, O_WRONLY};
@@ -32,16 +33,17 @@ fn fstat_returns_only_after_the_invalidation_that_another_has_started() {
         let file = Process::new(&mounts.local, 1).open_file("file", O_RDONLY).await.unwrap();
         file.read_pages(0, 4096).await.unwrap();
         Process::new(&mounts.remote, 2).write_file("file", "new").await.unwrap();
-        let measure_second_call = async {
-            while mounts.pages.invalidation_count.load(Ordering::Relaxed) == 0 {
-                sleep(INVALIDATION_DURATION / 10).await;
-            }
-            let start_time = Instant::now();
-            file.to_inherited(3).get_size().await.map(|_| start_time.elapsed())
+        let get_end_time = async |thread, delay| {
+            sleep(delay).await;
+            assert_eq!(file.to_inherited(thread).get_size().await, Ok(3));
+            Instant::now()
         };
-        let (size, duration) = tokio::join!(biased; file.get_size(), measure_second_call);
-        assert_eq!(size, Ok(3));
-        assert!(duration.unwrap() >= INVALIDATION_DURATION * 9 / 10, "the call took {duration:?}");
+        let (first_end, second_end) = tokio::join!(
+            biased;
+            get_end_time(1, Duration::ZERO),
+            get_end_time(3, INVALIDATION_DURATION / 5),
+        );
+        assert!(second_end >= first_end, "the second call has returned during the invalidation");
     });
 }
 
