@@ -112,7 +112,7 @@ have replaced it. [The manual](../README.md#documentation) describes the current
 | [busy-directories](busy-directories.md) | One client commits the waiting clients' changes |
 | [file-creation](file-creation.md) | Fewer round trips for a new file, and a bound on the inodes that a mount keeps |
 | [tree-sync](tree-sync.md) | A tag in the copy's metadata records the sync, and hash trees find the differences |
-| [rekey](rekey.md) | Taking access back, or changing an encoding, copies each file with its versions |
+| [rekey](rekey.md) | Taking access back would copy each file with its versions under new keys. Not built |
 
 ## The mount
 
@@ -171,7 +171,7 @@ have replaced it. [The manual](../README.md#documentation) describes the current
 | Entry | Decision |
 |---|---|
 | [transport](transport.md) | Our own frames over TLS, with one task for each connection |
-| [transport-buffers](transport-buffers.md) | Spare buffers for each thread, and TLS keys from `rustls::kernel` |
+| [transport-buffers](transport-buffers.md) | Spare buffers for each thread, our own TLS records with rustls's keys, and a new connection in place of a key update |
 | [flow-control](flow-control.md) | Servers pace each caller and say that they are busy, so overload differs from an outage |
 | [threading-model](threading-model.md) | A server runs on one event loop |
 | [further-event-loops](further-event-loops.md) | A saturated server can move connections to further loops. It is off by default |
@@ -208,6 +208,8 @@ have replaced it. [The manual](../README.md#documentation) describes the current
 | [fault-test-strictness](fault-test-strictness.md) | Each fault test that had become looser was restored or justified |
 | [mount-test-strictness](mount-test-strictness.md) | The same for the mount's tests |
 | [mount-tests-under-stalls](mount-tests-under-stalls.md) | Mount tests depend on no duration that a stall can exceed |
+| [wire-fixture](wire-fixture.md) | The decoder drives a random search for every variant, and those frames are frozen |
+| [stress-checks](stress-checks.md) | Verified load on real processes: saturation, slow servers, full and doubled grids, and a soak |
 | [release-checks](release-checks.md) | The upgrade, the old manual and the package, checked before 0.2.0 |
 | [unmerged-work](unmerged-work.md) | Attempts that are not in the product, and their state |
 

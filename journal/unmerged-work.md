@@ -2,23 +2,22 @@
 
 ## Attempts
 
-None of this code is in the product. Only the last row's commit is in the history; the others were on local branches.
+None of this code is in the product or in its history.
 
 | Last commit | Content | State |
 |---|---|---|
-| None | Accounts and quotas | A draft |
+| None | [Accounts and quotas](quotas.md) | A draft |
 | 6adfe073 | [`rekey`](rekey.md) | It compiles, and has never run. It deletes the old files |
-| 3e3b943a | Catch-up at CPU saturation, which does not converge today; repair's floor of 7 MiB/s; the pacer's test bounds; stress scripts | The whole suite has not run |
 | 3e4c03c5 | The limits of the mount's mix and large reads | Trials |
-| 2a707b16 | A new server waits until witnesses have saved its first position, with a model | Reverted: its test failed 17 of 90 runs, because `local up` confirms new disks and so skips the wait |
 
-## Failures while that wait was in the build
+## Failures under other schedules
 
-The wait shifted every simulated schedule, and until 2a707b16 made them vary between runs. These tests failed once on 901eb6a7.
-The revert restores the old schedules, so it may hide their causes. None is diagnosed.
+A first attempt at the [wait for witnesses](bugs/83-server-starts-without-its-disk.md), 2a707b16, was reverted: its test failed 17 of 90 runs, because `local up` confirmed new disks and so skipped the wait.
+It had shifted every simulated schedule, and these tests failed once on 901eb6a7. The revert hid the failures, and two were real.
 
-| Test | Failure |
-|---|---|
-| `copies_by_preempted_threads_have_one_fresh_version` | Seed 4: a copy through the page cache mixed the generations 197 and 215. [Fixed](bugs/new-copy-continues-from-undropped-pages.md) |
-| `unused_extended_turn_neither_fails_a_write_nor_hides_an_outage` | An outage was reported after 47 s |
-| `old_disks_break_no_promise_within_their_bound_and_raise_the_fork_alarm_past_it` | Two fork alarms in place of three, and no violation |
+| Test | Failure | Outcome |
+|---|---|---|
+| `copies_by_preempted_threads_have_one_fresh_version` | A copy through the page cache mixed two generations | [Fixed](bugs/new-copy-continues-from-undropped-pages.md) |
+| `unused_extended_turn_neither_fails_a_write_nor_hides_an_outage` | An outage was reported after 47 s | [Fixed](bugs/31-distant-writer.md) |
+| `a_removal_that_crashes_at_any_point_is_purged_without_a_walk` | A file that had still been listed was deleted | [The check was wrong](bugs/new-crashed-removal-finishes-late.md) |
+| `old_disks_break_no_promise_within_their_bound_and_raise_the_fork_alarm_past_it` | Two fork alarms in place of three, and no violation | [The count was chance](old-disks-past-the-bound.md) |
