@@ -11,3 +11,6 @@ and two racks are a tenth of the grid. Only 0.1.0 has run on 600.
 The smallest setup that answers it has 600 servers. They get two cores, because one-core machines [stall at their CPU cap](first-release-at-scale.md#what-limits-the-latency) and the other runs had two.
 150 four-core machines offer 500 operations a second each, and two run managers. The run is one fixed sequence of about seven minutes, rehearsed in network namespaces on one machine,
 and submitted together with the collection of its results and the machines' release.
+
+We asked for 751 machines, and at most 500 were available. The question needs 600 servers, but not a machine for each, which the runs on 40 have covered.
+So the four racks that lose power keep a two-core machine for each server, and the other 540 servers run three to a four-core machine of their rack. With one manager, that is 391 machines and 1,444 cores.
