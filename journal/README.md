@@ -4,6 +4,7 @@ Each entry records one design decision: the problem, the options with their numb
 have replaced it. [The manual](../README.md#documentation) describes the current product.
 
 [bugs/](bugs) has a file for each bug, with its symptom, cause, fix and test. [Known issues](../docs/known-issues.md) lists the open ones.
+Every tester and reviewer that the journal mentions is a model.
 
 ## Format and encoding
 

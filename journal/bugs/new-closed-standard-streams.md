@@ -1,6 +1,6 @@
 # A closed standard input emptied the target of `put`
 
-**Found by.** A model helper that probed the commands' inputs.
+**Found by.** A model tester that probed the commands' inputs.
 
 **Symptom.** `truckee put - TARGET <&-` replaced the file with an empty version and exited with 0. The same mistake was on the other side: with `>&-`, `get`
 and `read` succeeded without an output, and `put` and `alias remove` discarded the only copy of a capability.
