@@ -14,3 +14,11 @@ and submitted together with the collection of its results and the machines' rele
 
 We asked for 751 machines, and at most 500 were available. The question needs 600 servers, but not a machine for each, which the runs on 40 have covered.
 So the four racks that lose power keep a two-core machine for each server, and the other 540 servers run three to a four-core machine of their rack. With one manager, that is 391 machines and 1,444 cores.
+
+## Result
+
+**The run has not been made.** The smaller layout was prepared and checked with 12 servers on one host, but its machines were never started, so the question is open.
+
+The planned sequence was: bare TCP; 40 s healthy; two racks cut off and without power beside two liars, with `manage -- --repair-window 0s`; bare TCP again; a brief power loss of two other racks;
+the farm's load through their second loss; and a pass over every byte. A tenth of the client machines use a mount, and a tenth NBD. Each prepares `1x1GiB 19x128MiB`.
+`timeline` and `scripts/plot-lines` draw the tail through the failure.
