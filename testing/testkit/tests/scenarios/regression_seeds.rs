@@ -1,6 +1,6 @@
 //! Simulation seeds that exposed product faults.
 
-use truckee_testkit::run_seed;
+use truckee_testkit::{run_managed_seed, run_seed};
 
 /// Direct writes fail on a full disk after a checkpoint's snapshot, and their records fill the overlay.
 #[test]
@@ -12,4 +12,10 @@ fn failed_direct_write_schedules_a_checkpoint() {
 #[test]
 fn deadline_during_the_wait_for_a_lease_release_reports_the_lease() {
     run_seed(3_323_334).unwrap();
+}
+
+/// A share moves away while its sync catches up to the parent of a proposal.
+#[test]
+fn retired_share_ends_its_adoption_of_a_proposal() {
+    run_managed_seed(3_071_001_701).unwrap();
 }
