@@ -134,7 +134,7 @@ impl Transition<'_> {
         Some(())
     }
 
-    /// A share without the blocks denies them, and shows its root. A server without its share does not.
+    /// A share without the blocks denies them, and shows its root. One that is wiped or unsynced does not.
     pub(crate) fn fail_fetch(&mut self, task_index: usize, denier: Option<usize>) -> Option<()> {
         let (model, state, mut root) = (self.model, &*self.state, None);
         if let Some(server) = denier
@@ -158,6 +158,10 @@ impl Transition<'_> {
                 mutation => {
                     let share = find_denier(server)?;
                     require(!node.was_wiped && !share.control.is_released)?;
+                    require(
+                        share.can_deny_proposal()
+                            || mutation == Some(Mutation::UnsyncedHolderDenies),
+                    )?;
                     let shows_root = mutation != Some(Mutation::AppliedHolderDenies);
                     root = share.latest_root.clone().filter(|_| shows_root);
                 }

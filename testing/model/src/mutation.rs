@@ -31,6 +31,8 @@ pub enum Mutation {
     AppliedHolderDenies,
     /// A holder that has since lost its disk counts as a non-holder.
     WipedHolderDenies,
+    /// A holder that has since been rolled back counts as a non-holder.
+    UnsyncedHolderDenies,
     /// A denial by the next epoch's holder of a share index counts against the previous holder.
     SuccessorDenies,
     /// A preempted writer reports a conflict.

@@ -284,9 +284,7 @@ fn second_move_finishes_before_the_first_has_copied_the_data() {
     replay_seed("rollbacks", 5846);
 }
 
-/// Open: journal/bugs/new-denial-after-a-rollback-hides-a-write.md.
 #[test]
-#[should_panic(expected = "Freshness is violated")]
 fn holder_that_is_rolled_back_after_its_report_hides_no_write() {
     replay_seed("rollbacks", 58_855);
 }

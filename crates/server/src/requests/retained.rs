@@ -50,6 +50,10 @@ impl LockedShare<'_> {
                 self.report_retained_damage(version, [node]);
                 Refusal::Damaged
             }
+            (View::Accepted(_), error) => match self.handle_store_error(error) {
+                Refusal::ViewUnavailable(_) if !self.can_deny_proposal() => Refusal::Syncing,
+                refusal => refusal,
+            },
             (_, error) => self.handle_store_error(error),
         }
     }

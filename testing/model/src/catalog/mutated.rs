@@ -99,6 +99,9 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
         ),
         WitnessedPeerCountsAsRestarted => random::build_restart_scenario(0),
         RolledBackShareCounts => add_rollbacks(2, add_creator(1, build_grid(2, 5, 1))),
+        UnsyncedHolderDenies => {
+            Scenario { rollback_count: 2, ..add_creator(1, add_fast_bodies(build_grid(1, 5, 0))) }
+        }
         SyncSkipsBallot | SyncSkipsProposal => {
             add_rollbacks(1, add_creator_and_rival(add_fast_bodies(majority)))
         }

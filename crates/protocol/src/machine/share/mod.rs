@@ -117,6 +117,12 @@ pub trait ShareHost: Sized {
         self.get_control().synced_boot_id == self.get_boot_id()
     }
 
+    /// Returns whether the share may state that it lacks a proposal. The caller counts that against the
+    /// share's earlier report, which a rollback may have followed.
+    fn can_deny_proposal(&self) -> bool {
+        self.is_synced()
+    }
+
     /// Returns the share's relation to its placement.
     fn get_membership_state(&self) -> MembershipState {
         let (server, index) = self.get_identity();
