@@ -294,3 +294,9 @@ fn holder_that_is_rolled_back_after_its_report_hides_no_write() {
 fn restart_without_two_of_seven_racks_needs_one_of_them_for_a_proposal_with_one_holder() {
     replay_seed("power-losses", 3_000_478);
 }
+
+/// Two peers hold the share's body under a higher ballot, and three members are silent.
+#[test]
+fn restarted_holder_adopts_a_higher_ballot_without_a_fetch() {
+    replay_seed("restarts", 32_219);
+}

@@ -37,8 +37,9 @@ impl SyncAdoption {
         for (proposal, denying_shares) in &self.attempted_proposals {
             round.reject_candidate(proposal.clone(), *denying_shares);
         }
-        // An old disk may hold the proposal and have lost its confirmation.
-        if let Some(held) = host.get_open_proposal().cloned() {
+        // An old disk may hold the body, and have lost its confirmation or a higher ballot. Those need
+        // no fetch, and so no k holders.
+        if let Some(held) = host.get_open_proposal().map(|held| round.find_highest_proposal(held)) {
             let votes = round.collect_votes(&held);
             host.get_machine().adopt_proposal(&held, &votes, None)?;
         }
