@@ -18,7 +18,7 @@ use crate::records::PlacementId;
 use crate::run::Run;
 use crate::state::Task;
 use crate::step::{ServerStep, Step, TaskStep};
-use crate::transition::Transition;
+use crate::transition::{Transition, require};
 use crate::{Availability, Bodies, Milestone, Property};
 
 const WRITER_TASK: usize = 0;
@@ -126,27 +126,28 @@ impl Run<'_> {
             })
     }
 
-    /// Returns a silent server if restarted shares must wait for one: only T answer, and k - 1 members
-    /// hold an open proposal. Old disks and an acknowledged write give the same answers.
+    /// Returns a silent server if restarted shares must wait for one: only T members of a placement have
+    /// a share and answer, and k - 1 hold an open proposal. Old disks and an acknowledged write give the
+    /// same answers.
     fn find_awaited_server(&self) -> Option<usize> {
-        let is_ambiguous = self.state.history.placements.iter().any(|id| {
-            let members = self.model.placements[*id].members.iter();
-            let proposals = members.filter_map(|it| self.state.get_share(*it)?.get_open_proposal());
-            proposals.clone().any(|held| {
+        let (model, state) = (self.model, &self.state);
+        let must_wait = |id: &PlacementId| {
+            let (placement, encoding) = (&model.placements[*id], &model.encoding);
+            let members = placement.members.iter();
+            let proposals = members.filter_map(|it| state.get_share(*it)?.get_open_proposal());
+            let is_ambiguous = proposals.clone().any(|held| {
                 proposals.clone().filter(|other| other.body == held.body).count() + 1
-                    == self.model.encoding.needed_shares()
-            })
-        });
-        // The scenario draws their order at random, so any of them may be the first.
-        let (silent_servers, encoding) =
-            (&self.model.scenario.silent_servers, &self.model.encoding);
-        let restart_quorum = self.model.placements[0].quorums.get_restart_quorum(encoding);
-        let has_bare_quorum = silent_servers.len() + restart_quorum == encoding.total_shares();
-        let must_wait = is_ambiguous && has_bare_quorum && self.state.power_loss_count > 0;
-        // A liar may stay silent for good.
-        let mut honest_servers =
-            silent_servers.iter().filter(|it| !self.model.servers[**it].is_liar);
-        honest_servers.next().copied().filter(|_| must_wait)
+                    == encoding.needed_shares()
+            });
+            let reporters = self.select_available(*id, |server| state.get_share(server).is_some());
+            is_ambiguous
+                && reporters.count_shares() == placement.quorums.get_restart_quorum(encoding)
+        };
+        require(state.power_loss_count > 0 && state.history.placements.iter().any(must_wait))?;
+        // The scenario draws their order at random, so any of them may be the first. A liar may stay
+        // silent for good, and a wiped or lost server has no report.
+        let mut silent_servers = model.scenario.silent_servers.iter().copied();
+        silent_servers.find(|server| state.nodes[*server].offline_share.is_some())
     }
 
     fn find_promised_availability(&self, id: PlacementId) -> Option<Availability> {

@@ -300,3 +300,11 @@ fn restart_without_two_of_seven_racks_needs_one_of_them_for_a_proposal_with_one_
 fn restarted_holder_adopts_a_higher_ballot_without_a_fetch() {
     replay_seed("restarts", 32_219);
 }
+
+/// The same wait, when one of the two absent members is lost or wiped.
+#[test]
+fn restart_awaits_a_silent_server_beside_a_lost_or_wiped_one() {
+    for (family, seed) in [("audits", 12_451), ("audits", 3667), ("rollbacks", 37_882)] {
+        replay_seed(family, seed);
+    }
+}
