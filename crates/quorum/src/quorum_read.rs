@@ -305,7 +305,9 @@ impl<'a> QuorumRead<'a> {
         if self.file.get_placement().epoch > self.answers.epoch {
             return Ok(());
         }
-        self.check_snapshot_answers()?;
+        if quorums.is_read_quorum(self.machine.get_answered_shares()) {
+            self.check_snapshot_answers()?;
+        }
         let (operation, needed_count) = match self.machine.get_pending_version() {
             Some(_) => ("deciding an unfinished write", quorums.write),
             None => ("reading the latest version", quorums.read),
@@ -324,7 +326,8 @@ impl<'a> QuorumRead<'a> {
             0 => Ok(()),
             missing_count => Err(self.round.build_error(
                 Unavailable::SNAPSHOT_WRITE_OPERATION,
-                answered.count_shares() + missing_count,
+                (answered.count_shares() + missing_count)
+                    .min(self.round.get_placement().members.len()),
                 answered,
             )),
         }

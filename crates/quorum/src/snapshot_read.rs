@@ -20,8 +20,17 @@ impl RemoteFile {
         let read = |deadline| self.run_freshness_round(None, ReadGoal::Snapshot(serial), deadline);
         let latest = match self.run_in_window(None, first_deadline, read).await {
             Err(cause) if cause.has_undecided_snapshot_write() => Err(cause),
-            // Too few servers may remain to recover a write that was never acknowledged.
-            Err(_) => self.read_latest(None, deadline).await,
+            // Shares that cannot vote answer this round too. It ignores stale proposals, so only a root
+            // that ends the snapshot's versions may be returned.
+            Err(cause) => self.read_latest(None, deadline).await.and_then(|latest| {
+                match latest.root.as_ref().is_some_and(|root| root.is_final_in_snapshot(serial)) {
+                    true => Ok(latest),
+                    false => Err(Unavailable {
+                        operation: Unavailable::SNAPSHOT_WRITE_OPERATION,
+                        ..cause
+                    }),
+                }
+            }),
             result => result,
         };
         match latest {

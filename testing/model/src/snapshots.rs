@@ -234,7 +234,7 @@ impl Transition<'_> {
     }
 
     /// Records a snapshot read that has found `root`, if silent members, holders and liars number at most f.
-    /// Without a liar it suffices that at most f are silent, and that the read `has_enough_answers`.
+    /// Without a liar it suffices that the read `has_enough_answers`.
     pub(crate) fn record_snapshot_read(
         &mut self,
         task_index: usize,
@@ -249,18 +249,8 @@ impl Transition<'_> {
                 || !matches!(link.last_response.as_ref().map(|it| it.get_content()), Some(Ok(Reply::Head(head)))
                     if head.report.accepted.iter().all(|held| held.body.version <= version))
         });
-        let silent_members = model.select_members(round.placement, |server| {
-            let link = &round.links[model.servers[server].index.as_usize()];
-            !matches!(
-                link.last_response.as_ref().map(|it| it.get_content()),
-                Some(Ok(Reply::Head(_)))
-            )
-        });
         let liar_count = model.encoding.tolerated_liars();
-        let has_bounded_holders = has_enough_answers
-            && root.is_some()
-            && model.scenario.liars.is_empty()
-            && silent_members.count_shares() <= liar_count;
+        let has_bounded_holders = has_enough_answers && model.scenario.liars.is_empty();
         if (has_bounded_holders || possible_holders.count_shares() <= liar_count)
             && root.is_none_or(|root| !root.is_final_in_snapshot(model.get_snapshot_serial()))
         {

@@ -308,3 +308,9 @@ fn restart_awaits_a_silent_server_beside_a_lost_or_wiped_one() {
         replay_seed(family, seed);
     }
 }
+
+/// Joiners answer reads before their handover adopts a stale classic proposal.
+#[test]
+fn joiner_answers_no_snapshot_read() {
+    replay_seed("snapshots", 68_262);
+}

@@ -40,7 +40,7 @@ impl LockedShare<'_> {
 
     /// Needs no sync: a root or a proposal that a crash takes back is still authentic evidence.
     fn read_head(&mut self, request: &HeadRequest, grants_cache_lease: bool) -> Answered {
-        let access = self.get_machine().check_read(request.epoch)?;
+        let access = self.get_machine().check_head_request(request)?;
         if request.needs_durable_catalog && !self.server.is_catalog_durable() {
             return Err(Refusal::Syncing);
         }

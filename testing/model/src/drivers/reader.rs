@@ -206,7 +206,11 @@ impl ReaderDriver {
         // A long poll is a request that the share answers later.
         if !asked_shares.is_empty() {
             let epoch = context.model.get_placement(self.placement).epoch;
-            let request = FileRequest::ReadHead(HeadRequest { epoch, ..HeadRequest::default() });
+            let request = FileRequest::ReadHead(HeadRequest {
+                epoch,
+                needs_durable_catalog: self.reads_snapshot,
+                ..HeadRequest::default()
+            });
             context.send_request(Channel::Main, asked_shares, request);
         }
     }

@@ -145,7 +145,7 @@ impl Model {
                 share.get_machine().record_finality(finality).map(|()| Reply::Done)
             }
             FileRequest::ReadHead(request) => {
-                let access = share.get_machine().check_read(request.epoch)?;
+                let access = share.get_machine().check_head_request(request)?;
                 let mut report = share.build_acceptor_report();
                 // No reader uses these, so they would only multiply the states.
                 (report.promised, report.fast_votes.acceptance, report.applied_version) =

@@ -40,26 +40,25 @@ impl Reader {
         stale_proposal.cloned()
     }
 
-    /// Returns how many more members must answer before the snapshot with `serial` may show the head.
+    /// Returns how many more members must answer without a stale proposal before the snapshot with
+    /// `serial` may show the head.
     ///
-    /// It is positive if some answers hold a proposal that the snapshot would show, and the other members
-    /// could raise its holders to f + 1 or to k, which a recovery needs.
+    /// Each member that has not answered may hold one, even if no answer shows it. A recovery needs
+    /// f + 1 holders, and a takeover, a sync or a handover needs k.
     pub fn count_missing_answers(&self, serial: Stamp) -> usize {
         let (placement, answered) = (&self.plan.placement, self.get_answered_shares());
-        let Some(head) = self.head.as_ref().filter(|it| !it.is_final_in_snapshot(serial)) else {
+        if self.head.as_ref().is_some_and(|head| head.is_final_in_snapshot(serial)) {
             return 0;
-        };
-        let unanswered_count = placement.members.len() - answered.count_shares();
-        let thresholds =
-            [placement.encoding.tolerated_liars() + 1, placement.encoding.needed_shares()];
-        let evidence = Evidence::new(placement, &self.reports, head.version.get_next());
+        }
+        let version = get_root_version(self.head.as_ref()).get_next();
+        let evidence = Evidence::new(placement, &self.reports, version);
         let proposals = evidence.list_signed_proposals().filter(|it| it.body.stamp < serial);
-        let counts = proposals.flat_map(|proposal| {
-            let holder_count = evidence.select_holders(&proposal.body).count_shares();
-            let unreached = thresholds.into_iter().filter(move |it| holder_count < *it);
-            unreached.map(move |it| (holder_count + unanswered_count + 1).saturating_sub(it))
-        });
-        counts.max().unwrap_or(0)
+        let holder_count =
+            proposals.map(|it| evidence.select_holders(&it.body).count_shares()).max().unwrap_or(0);
+        let unanswered_count = placement.members.len() - answered.count_shares();
+        let max_holder_count =
+            placement.encoding.tolerated_liars().min(placement.encoding.needed_shares() - 1);
+        (holder_count + unanswered_count).saturating_sub(max_holder_count)
     }
 
     /// Returns whether the round must wait for more members. Up to f get only a hedge delay, unless
@@ -74,8 +73,8 @@ impl Reader {
         if !silent.intersection(self.awaited).is_empty() && self.pending_version.is_none() {
             return true;
         }
-        let must_wait = unanswered.count_shares() > placement.encoding.tolerated_liars()
-            || self.get_open_snapshot().is_some_and(|it| self.count_missing_answers(it) > 0);
+        let must_wait =
+            self.get_open_snapshot().is_some_and(|it| self.count_missing_answers(it) > 0);
         if must_wait && !std::mem::replace(&mut self.member_wait.has_started, true) {
             actions.push(ReaderAction::SetTimer(Timer::SnapshotStraggler));
         }

@@ -1,7 +1,7 @@
 //! Which shares may answer a read or a commit.
 
 use super::{ShareHost, ShareMachine};
-use crate::{Epoch, Refusal};
+use crate::{Epoch, HeadRequest, Refusal};
 
 /// What a share's answers to reads and commits count for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -35,6 +35,15 @@ impl<H: ShareHost> ShareMachine<'_, H> {
             }
             (result, _) => result.map(|()| ReadAccess::Full),
         }
+    }
+
+    /// Fails unless the share may answer `request`. A share that cannot vote yet may still adopt a stale
+    /// proposal, so it answers no snapshot read.
+    pub fn check_head_request(&mut self, request: &HeadRequest) -> Result<ReadAccess, Refusal> {
+        if request.needs_durable_catalog {
+            self.check_vote(request.epoch)?;
+        }
+        self.check_read(request.epoch)
     }
 
     /// Fails unless the share may count in `epoch` as one of the W holders of its latest root.

@@ -147,9 +147,7 @@ fn unfinished_write_on_stopped_servers_does_not_change_a_snapshot_that_has_been_
     }
 }
 
-/// Open: journal/bugs/new-snapshot-changes-after-a-read.md.
 #[test]
-#[should_panic(expected = "the snapshot has changed")]
 fn snapshot_does_not_change_if_all_holders_of_a_write_were_stopped() {
     run_simulation(async {
         let writer = RawWriter::start().await;
