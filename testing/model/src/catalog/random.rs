@@ -12,11 +12,17 @@ use crate::{Availability, Bodies, Move, Rollbacks, Scenario};
 pub type ScenarioBuilder = fn(u64) -> Scenario;
 
 /// The named families of random scenarios.
-pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 22] = [
+pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 25] = [
     ("small-grids", build_small_scenario),
     ("4-racks", |seed| build_default_scenario(4, seed)),
     ("5-racks", |seed| build_default_scenario(5, seed)),
     ("10-racks", |seed| build_default_scenario(10, seed)),
+    ("small-defaults", build_small_default_scenario),
+    ("small-default-restarts", |seed| Scenario {
+        power_loss_count: 2 + (seed / 2 % 19) as u8,
+        ..build_small_default_scenario(seed)
+    }),
+    ("unfinished-snapshot-writes", build_unfinished_snapshot_scenario),
     ("power-losses", build_power_loss_scenario),
     ("rollbacks", build_rollback_scenario),
     ("witnessed-old-disks", build_witnessed_scenario),
@@ -57,6 +63,13 @@ fn draw_servers(
 pub fn build_default_scenario(rack_count: u8, seed: u64) -> Scenario {
     let racks = (0..10).map(|index| index % rack_count).collect();
     draw_scenario(Scenario { racks, ..build_grid(3, 10, 2) }, seed)
+}
+
+/// Returns the default encoding of ten servers in five racks, or of eight in four. Both have k <= f.
+fn build_small_default_scenario(seed: u64) -> Scenario {
+    let (needed_shares, rack_count) = [(2, 5), (1, 4)][seed as usize % 2];
+    let racks = (0..2 * rack_count).map(|index| index % rack_count).collect();
+    draw_scenario(Scenario { racks, ..build_grid(needed_shares, 2 * rack_count, 2) }, seed)
 }
 
 /// Returns a grid of four to eight shares, with processes and faults drawn from `seed`.
@@ -338,4 +351,27 @@ fn build_snapshot_scenario(seed: u64) -> Scenario {
         scenario.expected_availability = Some(Availability::Readable);
     }
     add_catalogs(generator.random_range(1..=3), scenario)
+}
+
+/// A snapshot is read beside an unfinished write, which a restart, a recovery, a rival or a move may finish.
+fn build_unfinished_snapshot_scenario(seed: u64) -> Scenario {
+    let mut generator = Xoshiro256PlusPlus::seed_from_u64(!seed);
+    let grids = [(3, 10, 10, 2), (2, 10, 5, 2), (1, 8, 4, 2), (2, 7, 7, 1), (1, 7, 7, 1)];
+    let (needed_shares, share_count, rack_count, liar_count) = grids[seed as usize % grids.len()];
+    let grid = build_grid(needed_shares, share_count, liar_count);
+    let mut planned = build_move(1, &[0, 1][..generator.random_range(1..=2)]);
+    planned.targets.iter_mut().for_each(|(index, rack)| *rack = *index);
+    let scenario = Scenario {
+        racks: (0..share_count).map(|index| index % rack_count).collect(),
+        liars: grid.liars[..generator.random_range(0..=liar_count.into())].to_vec(),
+        writers: [(2, 0), (1, 2)][..generator.random_range(1..=2)].to_vec(),
+        has_creator: true,
+        bodies: [Bodies::Fast, Bodies::Classic][generator.random_range(0..2)],
+        recovery_count: 3,
+        power_loss_count: generator.random_range(0..=1) * 8,
+        moves: Vec::from_iter(generator.random_bool(0.5).then_some(planned)),
+        manager_ballot_count: 3,
+        ..grid
+    };
+    add_catalogs(1, scenario)
 }
