@@ -85,6 +85,11 @@ pub trait Kernel: Send + Sync {
     /// afterwards, if any. It ignores the reply if another has overtaken it.
     fn refresh_size(&self, number: INodeNo) -> BoxFuture<'static, io::Result<Option<u64>>>;
 
+    /// Returns the smallest size that an unfinished [`Self::refresh_size`] of inode `number` has got.
+    fn find_min_probed_size(&self, _number: INodeNo) -> Option<u64> {
+        None
+    }
+
     /// Takes the lock of inode `number`, which each `write` call and truncation holds from its first
     /// request to its last. Waiters get it in the order of their arrival.
     fn lock_inode(&self, _number: INodeNo) -> BoxFuture<'static, io::Result<InodeGuard>> {

@@ -155,9 +155,13 @@ impl Mount {
             if options.is_read_only { MountOption::RO } else { MountOption::RW },
         ];
         let size_probe = Arc::new(SizeProbe::new(mount_point.clone()));
-        let kernel =
-            Arc::new(LinuxKernel { notifier: OnceLock::new(), size_probe: size_probe.clone() });
+        let kernel = Arc::new(LinuxKernel {
+            notifier: OnceLock::new(),
+            volume: OnceLock::new(),
+            size_probe: size_probe.clone(),
+        });
         let volume = Arc::new(Volume::new(root, mount_point.clone(), options, kernel.clone()));
+        kernel.volume.get_or_init(|| Arc::downgrade(&volume));
         let (runner, _runtime_guard) = RequestRunner::new();
         let dispatcher = Dispatcher::new(volume.clone(), size_probe.clone(), runner);
         let mut session = Session::new(dispatcher, &mount_point, &config).map_err(to_error)?;

@@ -150,6 +150,7 @@ impl Volume {
             open_file.record_flags(flags);
             if has_flag(flags, OFlags::TRUNC) {
                 open_file.begin_rewrite(caller).await?;
+                node.set_kernel_size(0);
             }
             Ok(open_file.handle)
         };

@@ -234,8 +234,13 @@ impl Filesystem for Dispatcher {
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let caller = get_caller(request);
         if let Some(number) = self.size_probe.find_target(caller) {
+            let size_probe = self.size_probe.clone();
             return self.run_request(async move |volume| {
-                send_entry(reply, volume.look_up_node(parent, number))
+                let result = volume.look_up_node(parent, number);
+                if let Some(file_attr) = result.as_ref().ok().filter(|it| it.ino == number) {
+                    size_probe.record_size(caller, file_attr.size);
+                }
+                send_entry(reply, result)
             });
         }
         let name = name.as_bytes().to_vec();

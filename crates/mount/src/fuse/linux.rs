@@ -2,7 +2,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
 use fuser::{INodeNo, Notifier};
 use futures::FutureExt;
@@ -12,10 +12,12 @@ use tokio::task::spawn_blocking;
 use crate::caller;
 use crate::fuse::size_probe::SizeProbe;
 use crate::kernel::{CloseCause, InodeGuard, Kernel, ProcessId, ThreadId};
+use crate::volume::Volume;
 
 pub(crate) struct LinuxKernel {
     /// It is set before the first request is read.
     pub(crate) notifier: OnceLock<Notifier>,
+    pub(crate) volume: OnceLock<Weak<Volume>>,
     pub(crate) size_probe: Arc<SizeProbe>,
 }
 
@@ -37,7 +39,17 @@ impl Kernel for LinuxKernel {
     }
 
     fn refresh_size(&self, number: INodeNo) -> BoxFuture<'static, io::Result<Option<u64>>> {
-        self.size_probe.clone().refresh_size(number).map(|size| size.map(Some)).boxed()
+        let volume = self.volume.wait().clone();
+        let record_size = move |size| {
+            let node = volume.upgrade().and_then(|volume| volume.get_node(number).ok());
+            node.inspect(|node| node.set_kernel_size(size));
+            Some(size)
+        };
+        self.size_probe.clone().refresh_size(number).map(|size| size.map(record_size)).boxed()
+    }
+
+    fn find_min_probed_size(&self, number: INodeNo) -> Option<u64> {
+        self.size_probe.find_min_size(number)
     }
 
     fn lock_inode(&self, number: INodeNo) -> BoxFuture<'static, io::Result<InodeGuard>> {

@@ -46,6 +46,8 @@ struct Probe {
     /// Concurrent probes of `target` use different names, because Linux serializes the first lookups of one.
     name_index: usize,
     guard_sender: Option<oneshot::Sender<InodeGuard>>,
+    /// The smallest size in its replies, to which its thread may truncate the page cache until it ends.
+    min_size: Option<u64>,
 }
 
 pub(crate) struct SizeProbe {
@@ -97,6 +99,18 @@ impl SizeProbe {
         Some(self.probes.lock().get(&caller.0)?.target)
     }
 
+    /// Precedes the reply with `size` to the probing thread `caller`.
+    pub(crate) fn record_size(&self, caller: ThreadId, size: u64) {
+        if let Some(probe) = self.probes.lock().get_mut(&caller.0) {
+            probe.min_size = Some(probe.min_size.map_or(size, |it| it.min(size)));
+        }
+    }
+
+    pub(crate) fn find_min_size(&self, number: INodeNo) -> Option<u64> {
+        let probes = self.probes.lock();
+        probes.values().filter(|it| it.target == number).filter_map(|it| it.min_size).min()
+    }
+
     /// Starts a thread that runs `call` on the path of the target of `probe`.
     fn run_probe<T: Send + 'static>(
         self: Arc<Self>,
@@ -136,7 +150,8 @@ impl SizeProbe {
     /// Returns once no call holds the lock of inode `number`, and holds it instead.
     pub(crate) async fn lock_inode(self: Arc<Self>, number: INodeNo) -> io::Result<InodeGuard> {
         let (sender, receiver) = oneshot::channel();
-        let probe = Probe { target: number, name_index: 0, guard_sender: Some(sender) };
+        let probe =
+            Probe { target: number, name_index: 0, guard_sender: Some(sender), min_size: None };
         let removal = self.run_probe(probe, |path| lremovexattr(path, ATTRIBUTE_NAME));
         match receiver.await {
             Ok(guard) => Ok(guard),
@@ -163,7 +178,11 @@ impl SizeProbe {
             let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
             Ok(statx(CWD, path, flags, StatxFlags::SIZE)?.stx_size)
         };
-        self.run_probe(Probe { target: number, name_index: 0, guard_sender: None }, get_size).await
+        self.run_probe(
+            Probe { target: number, name_index: 0, guard_sender: None, min_size: None },
+            get_size,
+        )
+        .await
     }
 }
 
@@ -253,8 +272,12 @@ mod tests {
         let waker = Waker::from(Arc::new(DescriptorWaker { writer, result_sender }));
         let mut context = Context::from_waker(&waker);
         let (guard_sender, guard_receiver) = oneshot::channel();
-        let probe =
-            Probe { target: INodeNo::ROOT, name_index: 0, guard_sender: Some(guard_sender) };
+        let probe = Probe {
+            target: INodeNo::ROOT,
+            name_index: 0,
+            guard_sender: Some(guard_sender),
+            min_size: None,
+        };
         let mut completion =
             pin!(Arc::new(SizeProbe::new(PathBuf::new())).run_probe(probe, |_| {
                 POLL_BARRIER.wait();

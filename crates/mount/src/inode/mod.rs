@@ -112,6 +112,8 @@ pub(crate) struct NodeState {
     pub(crate) recent_sizes: VecDeque<u64>,
     /// The largest size to which a write or a notification has raised the kernel's.
     pub(crate) extended_size: u64,
+    /// The size that the kernel has. A reply to a program's thread must not change it.
+    pub(crate) kernel_size: Option<u64>,
     pub(crate) shown_versions: ShownVersions,
     /// Whether the kernel has read a page of a pinned version.
     pub(crate) has_pinned_pages: bool,

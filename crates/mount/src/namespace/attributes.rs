@@ -88,6 +88,7 @@ impl Volume {
         state.attributes = attributes;
         state.shown_versions = state.shown_versions.add_version(snapshot.version);
         state.record_size(size);
+        state.kernel_size.get_or_insert(size);
         // An older count could make a dense file look sparse, which `cp` reads in several steps.
         let data_bytes = snapshot.version.and_then(|version| node.file.get_data_bytes(version));
         let file_attr = FileAttr {
@@ -182,9 +183,6 @@ impl Volume {
         }
         if let Some(session) = session {
             let had_pages = session.has_pages(number);
-            if handle.is_some() && node.get_pin().is_none() && !had_pages {
-                Box::pin(node.report_growth(&session, file_attr.size)).await?;
-            }
             let size = file_attr.size;
             let is_sparse_status = !follows_lookup && file_attr.blocks < size / 512;
             let own_handles = session.inspect_state(|it| it.list_thread_handles(number, caller));
@@ -210,11 +208,15 @@ impl Volume {
                 }
             }
             let request = SizeRequest { has_waited, ..build_request(size) };
-            Box::pin(session.prepare_size_reply(&node, request)).await?;
+            let may_resize =
+                request.is_seek || had_pages || self.find_pass_size(&node) <= Some(size);
+            Box::pin(session.prepare_size_reply(&node, request, may_resize)).await?;
             session.record_known_size(request, handle);
             if !(request.is_seek || had_pages) {
                 self.protect_pass_size(&node, size)?;
             }
+        } else {
+            Box::pin(node.prepare_reply(&*self.kernel, file_attr.size, !follows_lookup)).await?;
         }
         Ok(file_attr)
     }
@@ -278,6 +280,7 @@ impl Volume {
         };
         let session = self.write_back.find_session(node.get_file_id());
         let size = session.map_or(snapshot.size, |it| it.get_kernel_size(number, snapshot.size));
+        node.set_kernel_size(size);
         Ok(self.build_file_attr(&node, InodeAttributes { size, ..snapshot }))
     }
 

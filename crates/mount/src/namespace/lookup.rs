@@ -218,6 +218,11 @@ impl Volume {
         }
         let (node, file_attr) = self.register_node((&parent, name), fetched_entry, may_alias);
         self.protect_pass_size(&node, file_attr.size)?;
+        // A later version or a local write may have overtaken the lookup.
+        let session = self.write_back.find_session(node.get_file_id());
+        let may_resize = self.find_pass_size(&node) <= Some(file_attr.size)
+            && session.is_none_or(|session| node.has_other_size(session.get_size()));
+        Box::pin(node.prepare_reply(&*self.kernel, file_attr.size, may_resize)).await?;
         node.record_lease_outcome();
         node.state.lock().is_lookup_cached = is_cached;
         self.recent_paths.lock().record_lookup(caller, parent.number, node.number);

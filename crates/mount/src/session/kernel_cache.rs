@@ -8,16 +8,68 @@
 //! updated or invalidated the attributes since the request was sent. So an invalidation discards
 //! the replies in flight to other threads, and can leave the old size in place.
 
-use super::Session;
+use tokio::time::timeout;
+use truckee_directory::FileKind;
+
+use super::page_reads::MAX_PROBE_WAIT;
 use crate::errno::Result;
 use crate::inode::Node;
 use crate::kernel::Kernel;
+
+/// The probes for one reply, each of which another thread's reply can overtake.
+const MAX_RESIZE_ATTEMPT_COUNT: usize = 32;
 
 impl Node {
     /// Records that the kernel raises its size to `size` without a reply that has attributes.
     pub(crate) fn record_extension(&self, size: u64) {
         let mut state = self.state.lock();
         state.extended_size = state.extended_size.max(size);
+        state.kernel_size = state.kernel_size.max(Some(size));
+    }
+
+    /// Records that the kernel sets its size to `size`.
+    pub(crate) fn set_kernel_size(&self, size: u64) {
+        self.state.lock().kernel_size = Some(size);
+    }
+
+    /// Returns whether the node is a regular file, for which the kernel has a size other than `size`.
+    pub(crate) fn has_other_size(&self, size: u64) -> bool {
+        self.kind == FileKind::File && self.state.lock().kernel_size.is_some_and(|it| it != size)
+    }
+
+    /// Precedes a reply with `size` to a program's thread, and keeps it from changing the kernel's size.
+    ///
+    /// That thread would then truncate the page cache at an unknown time, and so zero a part of any later
+    /// version. With `may_resize` a probe changes the size instead, because the mount sees its end.
+    pub(crate) async fn prepare_reply(
+        &self,
+        kernel: &dyn Kernel,
+        size: u64,
+        may_resize: bool,
+    ) -> Result<()> {
+        let is_resizing = kernel.find_min_probed_size(self.number).is_some_and(|it| it != size);
+        if !(is_resizing || self.has_other_size(size)) {
+            return Ok(());
+        }
+        for _ in (0..MAX_RESIZE_ATTEMPT_COUNT).take_while(|_| may_resize) {
+            if self.state.lock().kernel_size > Some(size) {
+                // A pipe or socket may refer to the page that the truncation would zero.
+                _ = kernel.invalidate_pages(self.number).await;
+            }
+            // The probe that has changed the size can then wait for a page read.
+            let Ok(result) = timeout(MAX_PROBE_WAIT, kernel.refresh_size(self.number)).await else {
+                break;
+            };
+            let Ok(Some(new_size)) = result else {
+                // Without a probe, as after a lazy unmount, only the reply can change the size.
+                self.set_kernel_size(size);
+                return Ok(());
+            };
+            if new_size == size || Some(&new_size) == self.state.lock().recent_sizes.front() {
+                break;
+            }
+        }
+        Ok(kernel.invalidate_attributes(self.number)?)
     }
 
     /// Makes the kernel ignore the reply in flight that has `size`. Its record would otherwise displace
@@ -27,24 +79,6 @@ impl Node {
         let sizes = &mut self.state.lock().recent_sizes;
         let index = sizes.iter().position(|it| *it == size).filter(|_| sizes.len() > 1);
         index.and_then(|index| sizes.remove(index));
-        Ok(())
-    }
-
-    /// Gives the kernel the `size` to which another client has grown the file, for `SEEK_END`. An older
-    /// reply to another thread could displace the reply that has it. The node has no cached pages.
-    pub(crate) async fn report_growth(&self, session: &Session, size: u64) -> Result<()> {
-        // The notification displaces that reply too, so the kernel's size must not be larger.
-        let has_grown = {
-            let state = self.state.lock();
-            state.extended_size < size
-                && state.recent_sizes.iter().max() == Some(&size)
-                && state.recent_sizes.iter().any(|old_size| *old_size < size)
-        };
-        if has_grown {
-            session.raise_kernel_size(self.number, size).await?;
-            self.record_extension(size);
-            session.invalidate_inodes([self.number]).await;
-        }
         Ok(())
     }
 }

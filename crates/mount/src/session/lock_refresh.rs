@@ -182,9 +182,9 @@ impl Session {
             )
         });
         for inode in inodes.into_iter().flatten() {
+            Box::pin(self.invalidate_inodes([inode])).await;
             // After a failure, the next page read corrects the size.
             _ = kernel.refresh_size(inode).await;
-            Box::pin(self.invalidate_inodes([inode])).await;
         }
         for inode in self.inspect_state(|state| state.list_resized_inodes(handle)) {
             _ = kernel.refresh_size(inode).await;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, INodeNo};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use truckee_client::{Prefetcher, VersionView};
 
 use super::Session;
@@ -25,7 +25,7 @@ const MAX_FIRST_READ_COUNT: usize = 4;
 const MAX_SHORT_READ_WAIT: Duration = Duration::from_secs(5);
 const SHORT_READ_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// How long a `getattr` waits for a probe. Its caller may hold the lock of the root, which the probe needs.
-const MAX_PROBE_WAIT: Duration = Duration::from_secs(1);
+pub(super) const MAX_PROBE_WAIT: Duration = Duration::from_secs(1);
 
 impl Session {
     /// Reads `bytes` into the page cache of the inode of `handle`, and returns them with the
@@ -118,6 +118,7 @@ impl Session {
         self: &Arc<Self>,
         node: &Node,
         request: SizeRequest,
+        may_change_size: bool,
     ) -> Result<()> {
         let (SizeRequest { inode, size, is_seek, .. }, kernel) = (request, &self.write_back.kernel);
         let (has_conflict, stale_inodes) = self.update_pages(|state| {
@@ -137,19 +138,19 @@ impl Session {
             return Err(Errno::ESTALE.into());
         }
         for (stale_inode, old_size) in stale_inodes {
-            if old_size < size {
+            if old_size < size && stale_inode != inode {
                 self.raise_kernel_size(stale_inode, size).await?;
-            } else if old_size > size && !self.has_pages(stale_inode) {
-                // The invalidation discards the reply. After a failure, the next page read corrects the size.
-                _ = timeout(MAX_PROBE_WAIT, kernel.refresh_size(stale_inode)).await;
             }
             self.invalidate_inodes([stale_inode]).await;
         }
         if !is_seek && self.inspect_state(|state| state.keeps_other_version(inode, size)) {
             self.wait_for_short_reads().await;
-            node.discard_size_reply(&**kernel, size)?;
+            return node.discard_size_reply(&**kernel, size);
         }
-        Ok(())
+        let may_resize = !request.follows_lookup || request.caller == ThreadId::UNMAPPED;
+        // A local write may have overtaken the reply.
+        let may_resize = may_resize && may_change_size && node.has_other_size(self.get_size());
+        node.prepare_reply(&**kernel, size, may_resize).await
     }
 
     /// Raises the kernel's size of `inode` to `size`, if the latest version has that many bytes.
@@ -157,10 +158,10 @@ impl Session {
         if let Some(last_byte) = self.get_file().read(size - 1, 1).await?.data.first() {
             self.write_back.kernel.extend_size(inode, size, *last_byte).await?;
             let state = &mut *self.state.lock();
-            state
-                .list_descriptors(inode)
-                .next()
-                .inspect(|it| it.node.state.lock().record_size(size));
+            if let Some(descriptor) = state.list_descriptors(inode).next() {
+                descriptor.node.state.lock().record_size(size);
+                descriptor.node.set_kernel_size(size);
+            }
             state.reset_size_verification(inode);
         }
         Ok(())
@@ -183,9 +184,9 @@ impl Session {
     /// readers. The kernel may have kept their size too.
     pub(crate) async fn refresh_pages(self: &Arc<Self>, inode: INodeNo) {
         if self.update_pages(|state| state.take_stale_pages(inode)) {
+            self.invalidate_inodes([inode]).await;
             // After a failure, the next `fstat` or lock corrects the size.
             _ = self.write_back.kernel.refresh_size(inode).await;
-            self.invalidate_inodes([inode]).await;
         }
     }
 

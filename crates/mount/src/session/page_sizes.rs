@@ -22,6 +22,8 @@ const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// The probes for one read. It succeeds without them, since most reads are synchronous.
 const MAX_READ_PROBE_COUNT: usize = 32;
+/// How long a page read waits for an older probe, which may itself be waiting for that read's pages.
+const MAX_TRUNCATION_WAIT: Duration = Duration::from_millis(50);
 const PAGE_USER_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 impl State {
@@ -73,6 +75,18 @@ impl Session {
             self.verify_kernel_size(node, || self.get_kernel_size(inode, self.get_size())).await
         };
         verification.get_or_try_init(verify_size).await.copied()
+    }
+
+    /// Follows [`Self::verify_page_size`] for a reply that ends at `end_offset`. Fails with `ESTALE` while
+    /// a probe may still truncate the page cache of `inode` below that offset.
+    pub(crate) async fn wait_for_truncations(&self, inode: INodeNo, end_offset: u64) -> Result<()> {
+        let kernel = &self.write_back.kernel;
+        let wait = async {
+            while kernel.find_min_probed_size(inode).is_some_and(|size| size < end_offset) {
+                sleep(MIN_PROBE_INTERVAL).await;
+            }
+        };
+        timeout(MAX_TRUNCATION_WAIT, wait).await.map_err(|_| Errno::ESTALE.into())
     }
 
     /// Returns once the kernel's size of `node` is the result of `get_size`, which probes must report.
