@@ -433,12 +433,17 @@ impl State {
         let SizeRequest { inode, caller, is_seek, follows_lookup, .. } = request;
         let process = LazyCell::new(|| self.write_back.kernel.get_process_id(caller));
         let is_opener = |it: &Descriptor| it.thread == caller && caller != ThreadId::UNMAPPED;
-        is_seek
-            || !self.can_keep_stale_pages(inode)
-            || self.is_only_page_reader(inode, caller, true)
+        if is_seek || !self.can_keep_stale_pages(inode) {
+            return true;
+        }
+        // A call by path, such as the permission check of an `open`, uses no descriptor's pages.
+        let may_be_copied = |it: &Descriptor| it.may_share_pages && it.thread != caller;
+        if follows_lookup && self.list_descriptors(inode).any(may_be_copied) {
+            return false;
+        }
+        self.is_only_page_reader(inode, caller, true)
             || self.list_descriptors(inode).all(is_opener)
-            || (self.list_descriptors(inode).all(|it| it.page_reader.is_none())
-                && !(follows_lookup && self.may_have_copier(request)))
+            || self.list_descriptors(inode).all(|it| it.page_reader.is_none())
             || (!follows_lookup
                 && self.list_descriptors(inode).any(|it| it.can_write && it.process == *process))
     }
