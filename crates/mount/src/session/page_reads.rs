@@ -143,6 +143,9 @@ impl Session {
             }
             self.invalidate_inodes([stale_inode]).await;
         }
+        if is_seek && self.inspect_state(|state| state.find_min_size(inode) > Some(size)) {
+            return Err(Errno::ESTALE.into());
+        }
         if !is_seek && self.inspect_state(|state| state.keeps_other_version(inode, size)) {
             self.wait_for_short_reads().await;
             return node.discard_size_reply(&**kernel, size);
@@ -194,7 +197,8 @@ impl Session {
     pub(crate) fn get_kernel_size(&self, inode: INodeNo, size: u64) -> u64 {
         self.inspect_state(|state| {
             let is_kept = state.has_stale_pages(inode) && state.keeps_other_version(inode, size);
-            state.get_page_cache_size(inode).filter(|_| is_kept).unwrap_or(size)
+            let size = state.get_page_cache_size(inode).filter(|_| is_kept).unwrap_or(size);
+            size.max(state.find_min_size(inode).unwrap_or(0))
         })
     }
 

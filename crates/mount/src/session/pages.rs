@@ -24,7 +24,7 @@ use super::state::State;
 use crate::errno::Result;
 use crate::inode::attributes::InodeAttributes;
 use crate::inode::contents::Contents;
-use crate::kernel::ThreadId;
+use crate::kernel::{ProcessId, ThreadId};
 use crate::lock::contention::RELEASE_DELAY;
 
 /// How long after an `open` the first `fstat` of its thread counts as a part of it.
@@ -132,6 +132,13 @@ impl State {
         }
     }
 
+    /// Returns whether a descriptor of `inode` may be copying pages that have been dropped for a rewrite.
+    ///
+    /// Until it is released, the inode gets no page and no smaller size, so the copy's next call fails.
+    pub(crate) fn has_revoked_pages(&self, inode: INodeNo) -> bool {
+        self.list_descriptors(inode).any(|it| it.may_mix_pages)
+    }
+
     fn is_changing(&self) -> bool {
         self.exclusive_lease.is_some() || !self.queue.is_empty()
     }
@@ -161,12 +168,19 @@ impl State {
         self.can_keep_pages(inode) || (has_pin && !is_awaited && !self.follows_lock(inode))
     }
 
+    /// Returns the size below which the kernel's must not fall, if `inode` has revoked pages.
+    pub(super) fn find_min_size(&self, inode: INodeNo) -> Option<u64> {
+        let descriptor = self.list_descriptors(inode).find(|it| it.may_mix_pages)?;
+        descriptor.node.state.lock().kernel_size
+    }
+
     /// Returns whether `inode` keeps the pages of a version other than the newest, or than one with
     /// `size`.
     pub(super) fn keeps_other_version(&self, inode: INodeNo, size: u64) -> bool {
         let has_other_size = self.get_page_cache_size(inode).is_some_and(|cached| cached != size);
         (self.has_stale_pages(inode) && self.can_keep_stale_pages(inode))
             || (has_other_size && !self.is_changing() && self.can_keep_pages(inode))
+            || self.find_min_size(inode) > Some(size)
     }
 
     /// Forgets the pages of the inodes of the descriptors that `predicate` selects, and returns
@@ -174,28 +188,47 @@ impl State {
     fn remove_pages(
         &mut self,
         predicate: impl Fn(&Self, &Descriptor) -> bool,
+        is_follower: impl Fn(&Self, FileHandle, &Descriptor) -> bool,
     ) -> BTreeSet<INodeNo> {
         let selected = self.descriptors.values().filter(|descriptor| predicate(self, descriptor));
         let inodes: BTreeSet<_> = selected.map(|descriptor| descriptor.inode).collect();
-        inodes.iter().for_each(|inode| self.forget_pages(*inode, None));
+        let followers =
+            self.descriptors.iter().filter(|(handle, it)| is_follower(self, **handle, it));
+        let processes = Vec::from_iter(followers.map(|(_, it)| it.process));
+        inodes.iter().for_each(|inode| self.forget_pages_for(*inode, None, &processes));
         inodes
     }
 
     /// Forgets the pages of `inode`, at a call of `caller` if that is known. If another client has rewritten
     /// their version, it marks the descriptors through which others may be copying them.
     fn forget_pages(&mut self, inode: INodeNo, caller: Option<ThreadId>) {
+        self.forget_pages_for(inode, caller, &[]);
+    }
+
+    /// Like [`Self::forget_pages`], for a barrier that the processes `followers` have set.
+    fn forget_pages_for(
+        &mut self,
+        inode: INodeNo,
+        caller: Option<ThreadId>,
+        followers: &[ProcessId],
+    ) {
         let is_rewritten =
             self.find_page_view(inode).is_some_and(|view| self.is_rewritten(view.get_status()));
         self.forgotten_pages.extend(self.pages.remove(&inode).map(|pages| (inode, pages.revision)));
         if !is_rewritten {
             return;
         }
-        let writers = self.descriptors.values().filter(|it| it.can_write).map(|it| it.process);
+        let writers = self
+            .descriptors
+            .values()
+            .filter(|it| it.can_write || it.has_locked)
+            .map(|it| it.process);
         // A thread that has opened none may be using any descriptor of its process.
         let borrower =
             caller.filter(|caller| self.list_descriptors(inode).all(|it| it.thread != *caller));
         let borrower = borrower.map(|thread| self.write_back.kernel.get_process_id(thread));
-        let participants = BTreeSet::from_iter(writers.chain(borrower));
+        let participants =
+            BTreeSet::from_iter(writers.chain(borrower).chain(followers.iter().copied()));
         for it in self.descriptors.values_mut().filter(|it| it.inode == inode) {
             it.may_mix_pages |= it.may_share_pages
                 && Some(it.thread) != caller
@@ -258,6 +291,9 @@ impl State {
             *self.edit_descriptor(handle)?;
         page_reader.get_or_insert(caller);
         self.finish_revalidation(inode, caller);
+        if self.has_revoked_pages(inode) {
+            return Err(Errno::ESTALE.into());
+        }
         if !self.commits.has_unqueued_append() {
             self.overwrites.record_page_read(inode, bytes);
         }
@@ -296,6 +332,9 @@ impl State {
         may_retry: bool,
     ) -> PageVerdict {
         let (inode, status) = (read.inode, view.get_status());
+        if self.has_revoked_pages(inode) {
+            return PageVerdict::Refuse;
+        }
         let is_current = self.is_current(status.into());
         match self.pages.get(&inode).map(|pages| pages.revision) {
             // The kernel may already have the size of a newer version.
@@ -393,6 +432,7 @@ impl State {
         let is_overtaken = snapshot.version.is_some_and(|it| it < self.last_foreign_change.version);
         // A new descriptor's pages would continue another's copy of a dropped rewrite.
         let keeps_pages = self.has_dropped_pages(inode)
+            || self.has_revoked_pages(inode)
             || ((is_overtaken || self.has_stale_pages(inode))
                 && self.keeps_other_version(inode, snapshot.size));
         if keeps_pages {
@@ -564,12 +604,18 @@ impl State {
         &mut self,
         predicate: impl Fn(&Descriptor) -> bool,
     ) -> BTreeSet<INodeNo> {
-        self.remove_pages(|state, it| state.has_stale_pages(it.inode) && predicate(it))
+        self.remove_pages(
+            |state, it| state.has_stale_pages(it.inode) && predicate(it),
+            |_, _, it| predicate(it),
+        )
     }
 
     /// Forgets the stale pages that follow a lock, and returns their inodes.
     pub(super) fn take_locked_pages(&mut self) -> BTreeSet<INodeNo> {
-        self.remove_pages(|state, it| state.needs_refresh(it) && state.follows_lock(it.inode))
+        self.remove_pages(
+            |state, it| state.needs_refresh(it) && state.follows_lock(it.inode),
+            |state, handle, _| state.lock_followers.contains(&handle),
+        )
     }
 
     /// Forgets the pages of `inode` if they are stale and it has a writer or a lock. Returns whether it did.

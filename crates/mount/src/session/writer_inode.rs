@@ -45,6 +45,7 @@ impl State {
         let is_shared = |writer: &&Descriptor| {
             writer.can_write
                 && !self.has_dropped_pages(writer.inode)
+                && !self.has_revoked_pages(writer.inode)
                 && !self.keeps_pages_for_readers(writer.inode)
                 && writer.node.is_writable() == node.is_writable()
                 && writer.node.get_location().entry == node.get_location().entry
