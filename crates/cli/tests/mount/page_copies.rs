@@ -128,7 +128,7 @@ fn sparse_copy_fails_after_a_save_and_the_fstat_of_another_thread() {
     assert_errno(send_bytes(&input, 4096).map(|copy| copy.len()), Errno::STALE);
 }
 
-/// The copy uses the pages or the size that the other process has cached, so only its `close` sends a request.
+/// The other process must not refill the cache under the copy. Its next descriptor gets a new inode.
 #[test]
 fn close_fails_after_another_process_has_moved_the_pages_of_a_copy() {
     let (grid, root) = start_grid();
@@ -144,16 +144,22 @@ fn close_fails_after_another_process_has_moved_the_pages_of_a_copy() {
             let name = format!("{index}-{new_size}");
             fs::write(saver.get_path(&name), vec![1; MIB]).unwrap();
             let script = format!(
-                "import fcntl, os, sys
-file = os.open(sys.argv[1], os.O_RDWR | os.O_APPEND)
+                "import errno, fcntl, os, sys
+file, output = os.open(sys.argv[1], os.O_RDWR | os.O_APPEND), os.memfd_create('copy')
 input('.')
 {statement}
-os.sendfile(os.memfd_create('copy'), file, 0, 1 << 20)"
+try:
+    os.sendfile(output, file, 0, 1 << 20)
+except OSError as error:
+    print(errno.errorcode[error.errno])
+os.sendfile(output, os.open(sys.argv[1], os.O_RDWR), 0, 1 << 20)
+print(set(os.pread(output, 1 << 21, 0)))"
             );
             let other_process = start_python(&script, &copier.get_path(&name));
             let copy_process = start_python(COPY_SCRIPT, &copier.get_path(&name));
             fs::write(saver.get_path(&name), vec![2; new_size]).unwrap();
-            assert_eq!(finish_python(other_process), "");
+            let other_output = finish_python(other_process);
+            assert_eq!(other_output, "ESTALE\n{2}\n", "{statement}, new_size={new_size}");
             assert_eq!(finish_python(copy_process), "ESTALE\n", "{statement}, new_size={new_size}");
         }
     }
@@ -178,33 +184,46 @@ fn direct_copy_fails_after_a_lock_has_moved_the_cached_pages() {
     }
 }
 
-/// Linux ignores a short read if the reply to another thread's `fstat` overtakes it.
+/// Linux ignores a short read if the reply to another thread's `fstat` overtakes it. A page read is refused
+/// if it keeps colliding with a probe that has an older size.
 #[test]
 fn copy_of_a_shrunk_file_has_no_padding_during_other_status_calls() {
+    const THREAD_COUNT: usize = 6;
+    const COPY_COUNT: usize = 500;
+    const MAX_REFUSAL_COUNT: usize = THREAD_COUNT * COPY_COUNT / 20;
     let (grid, root) = start_grid();
     let saver = Mount::start(&grid, &root, &[]);
     let copier = Mount::start_in_shared_namespace(&grid, &root);
     let build_version =
         |value: u8| vec![value; [300_000, 1500, 70_000, 20_000][usize::from(value % 4)]];
     fs::write(saver.get_path("f"), build_version(1)).unwrap();
-    std::thread::scope(|scope| {
-        let readers = [(); 6].map(|()| {
-            scope.spawn(|| {
-                for _ in 0..500 {
-                    let copy = send_bytes(&File::open(copier.get_path("f")).unwrap(), MIB).unwrap();
-                    assert!(
-                        copy == build_version(copy[0]),
-                        "version {} has {} bytes",
-                        copy[0],
-                        copy.len()
-                    );
+    let count_refusals = || {
+        let mut refusal_count = 0;
+        for _ in 0..COPY_COUNT {
+            match send_bytes(&File::open(copier.get_path("f")).unwrap(), MIB) {
+                Ok(copy) => assert!(
+                    copy == build_version(copy[0]),
+                    "version {} has {} bytes",
+                    copy[0],
+                    copy.len()
+                ),
+                result => {
+                    assert_errno(result, Errno::STALE);
+                    refusal_count += 1;
                 }
-            })
-        });
+            }
+        }
+        refusal_count
+    };
+    let refusal_count: usize = std::thread::scope(|scope| {
+        let readers = [(); THREAD_COUNT].map(|()| scope.spawn(count_refusals));
         for value in (1..=252).cycle().take_while(|_| !readers.iter().all(|it| it.is_finished())) {
             fs::write(saver.get_path("f"), build_version(value)).unwrap();
         }
+        readers.into_iter().map(|reader| reader.join().unwrap()).sum()
     });
+    println!("refusal_count={refusal_count}");
+    assert!(refusal_count <= MAX_REFUSAL_COUNT, "{refusal_count} copies have failed with ESTALE");
 }
 
 #[test]
@@ -250,13 +269,16 @@ fn copy_of_cached_pages_does_not_continue_after_their_rewrite_is_dropped() {
     }
 }
 
-/// Like [`COPY_SCRIPT`], but it prints only the distinct bytes, and ignores the result of `close`.
-const UNCHECKED_COPY_SCRIPT: &str = "import os, sys
+/// Like [`COPY_SCRIPT`], but it prints no size, and ignores the result of `close`.
+const UNCHECKED_COPY_SCRIPT: &str = "import errno, os, sys
 output, file = os.memfd_create('copy'), os.open(sys.argv[1], os.O_RDONLY)
 os.sendfile(output, file, None, 4096)
 input('.')
-os.sendfile(output, file, None, 1 << 20)
-print(sorted(set(os.pread(output, 1 << 20, 0))))";
+try:
+    os.sendfile(output, file, None, 1 << 20)
+    print(sorted(set(os.pread(output, 1 << 20, 0))))
+except OSError as error:
+    print(errno.errorcode[error.errno])";
 
 /// Returns the output of a copy during which another mount saves the file and an unrelated process locks it.
 /// That process opens the file before the save if `is_opened_early`.
@@ -275,20 +297,17 @@ fn copy_across_lock(is_opened_early: bool) -> String {
     finish_python(copy_process)
 }
 
-/// A known bug: the lock must move the pages that both processes share, and only `close` reports that.
+/// The lock revokes the pages that both processes share.
 #[test]
-#[should_panic(expected = "the copy is mixed")]
-fn copy_has_one_version_if_another_user_of_its_pages_takes_a_lock() {
-    let values = copy_across_lock(true);
-    assert_ne!(values, "[1, 2]\n", "the copy is mixed");
-    assert_eq!(values, "[1]\n");
+fn copy_fails_if_another_user_of_its_pages_takes_a_lock() {
+    assert_eq!(copy_across_lock(true), "ESTALE\n");
 }
 
 /// A known bug: the mount cannot tell a copy in progress from a process that relies on another's lock.
 #[test]
 #[should_panic(expected = "the old pages have outlasted the lock")]
-fn sendfile_returns_the_latest_version_after_an_unrelated_lock() {
+fn sendfile_returns_no_old_version_after_an_unrelated_lock() {
     let values = copy_across_lock(false);
     assert_ne!(values, "[1]\n", "the old pages have outlasted the lock");
-    assert_eq!(values, "[1, 2]\n");
+    assert_eq!(values, "ESTALE\n");
 }

@@ -230,13 +230,19 @@ fn fstat_through_a_later_descriptor_leaves_a_listing_at_its_version() {
 }
 
 #[test]
-fn lock_file_refreshes_pages_that_only_another_process_has_read() {
+fn lock_file_revokes_pages_that_only_another_process_has_read() {
     run_with_open_file(OPENER, async |opener, file, remote| {
         let stranger = Process::new(opener.volume, STRANGER);
         let idle_file = stranger.open_file("f", O_RDONLY).await.unwrap();
         Access::PageCache.run_step(&file, 0).await.unwrap();
         save_version(remote, "b").await;
         stranger.open_file("lock", O_RDWR).await.unwrap().lock_file().await;
+        for reader in [&idle_file, &file] {
+            assert_eq!(Access::PageCache.run_step(reader, 0).await, Err(Errno::ESTALE));
+        }
+        let reopened_file = stranger.open_file("f", O_RDONLY).await.unwrap();
+        assert_eq!(Access::PageCache.run_step(&reopened_file, 0).await, Ok(b'b'));
+        assert_eq!(file.close_file().await, Err(Errno::ESTALE));
         assert_eq!(Access::PageCache.run_step(&idle_file, 0).await, Ok(b'b'));
     });
 }
