@@ -1,5 +1,7 @@
 //! The `truckee` command. `docs/cli.md` is its manual.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod commands;
 mod copy;
 mod directories;

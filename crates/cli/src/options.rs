@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
-use truckee_client::{Client, ClientOptions, Edit, Encoding, File, PinnedReader, Retention};
+use truckee_client::{Client, ClientOptions, Edit, Encoding, File, PinnedReader};
 use truckee_directory::{Profile, mark_modified};
 
 use crate::exit::UsageError;
@@ -148,14 +148,14 @@ impl ConflictOptions {
         self.check_file(&file).map(|()| file)
     }
 
-    /// Returns an edit with these settings and no steps. It sets the modification time, retains what
-    /// it overwrites, and refuses a directory.
+    /// Returns an edit with these settings and no steps. It sets the modification time, and refuses
+    /// a directory.
     pub fn to_edit(&self) -> Edit {
         let edit = match &self.if_version {
             Some(tag) => Edit::new().if_version(tag.version),
             None if self.retry => Edit::new().retry_on_conflict(),
             None => Edit::new(),
         };
-        mark_modified(edit).retain_parent(Retention::Always)
+        mark_modified(edit)
     }
 }

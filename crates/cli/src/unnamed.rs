@@ -120,6 +120,7 @@ fn run_creation(
                 deliver(file.get_capability())?;
             }
             commit = Some((file.get_capability().clone(), record));
+            #[expect(clippy::disallowed_methods, reason = "no directory owns the new file")]
             file.commit(edit).await.map_err(Error::into_definite)?;
             anyhow::Ok(file)
         };

@@ -163,9 +163,14 @@ fn versions_follow_a_replaced_file_into_the_trash() {
     fs::write(grid.get_path("copy"), "copy").unwrap();
     run_line(&grid, "cp copy main:scene").expect_text();
     // The metadata of this version marks the file as replaced, and that of version 1 as live.
-    let trashed_version =
-        grid.run(&["version", "keep", &capability, "--name", "old"]).expect_text();
-    grid.run(&["version", "restore", &capability, "1"]).expect_failure(3, "replaced or removed");
+    let trashed_version = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let file = grid.connect_client().open_file(&capability.parse().unwrap()).await.unwrap();
+        file.keep_version("old").await.unwrap().to_string()
+    });
+    for (action, argument) in [("restore", "1"), ("keep", "--name=late"), ("delete", "--all")] {
+        let outcome = grid.run(&["version", action, &capability, argument]);
+        outcome.expect_failure(3, "replaced or removed");
+    }
 
     run_line(&grid, "mv main:scene main:copy").expect_text();
     run_line(&grid, "trash restore main:scene").expect_text();

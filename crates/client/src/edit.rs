@@ -69,7 +69,8 @@ impl MetadataUpdate {
 
 /// When an edit keeps the version that it replaces as an automatic [`crate::RetainedVersion`].
 ///
-/// No mode retains an empty file, or a version of which the edit leaves every byte in place.
+/// No mode retains an empty file, or a version of which the edit leaves every byte and extended
+/// attribute in place.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Retention {
     /// The replaced bytes are freed.
@@ -77,7 +78,8 @@ pub enum Retention {
     Never,
     /// If the edit truncates the file, or is this client's first overwrite after another client's change.
     AfterOtherClient,
-    /// If the edit truncates the file or overwrites any byte. Use it for the first edit of a save.
+    /// If the edit truncates the file, overwrites any byte or replaces its extended attributes. Use it
+    /// for the first edit of a save.
     Always,
 }
 
@@ -97,7 +99,7 @@ pub struct Edit {
     pub(crate) deletes_file: bool,
     pub(crate) ignores_leases: bool,
     pub(crate) uses_reserve: bool,
-    pub(crate) retention: Retention,
+    pub(crate) retention: Option<Retention>,
     pub(crate) continues_save: bool,
     pub(crate) frees_space_if_full: bool,
     pub(crate) list_change: Option<ListChange>,
@@ -207,8 +209,18 @@ impl Edit {
 
     /// Sets when the version that the edit replaces stays restorable. The default is [`Retention::Never`].
     pub fn retain_parent(mut self, retention: Retention) -> Self {
-        self.retention = retention;
+        self.retention = Some(retention);
         self
+    }
+
+    /// Like [`Edit::retain_parent`], unless that has been called.
+    pub fn set_default_retention(mut self, retention: Retention) -> Self {
+        self.retention.get_or_insert(retention);
+        self
+    }
+
+    pub(crate) fn get_retention(&self) -> Retention {
+        self.retention.unwrap_or_default()
     }
 
     /// States that the replaced version is an earlier step of the same save. If it is retained, it does
@@ -276,7 +288,7 @@ impl Edit {
     /// Returns whether the edit may follow `earlier` in one version. A save may not replace contents
     /// that no version would hold.
     pub(crate) fn may_share_version_with(&self, earlier: &Self) -> bool {
-        match self.retention {
+        match self.get_retention() {
             _ if self.steps.is_empty() || earlier.steps.is_empty() => true,
             Retention::Never => true,
             Retention::AfterOtherClient => {
@@ -285,7 +297,7 @@ impl Edit {
             // The retained parent undoes both of two disjoint saves.
             Retention::Always => match (&self.steps[..], &earlier.steps[..]) {
                 ([Step::Write { offset, data }], [Step::Write { offset: start, data: other }]) => {
-                    earlier.retention == Retention::Always
+                    earlier.get_retention() == Retention::Always
                         && (offset + data.len() as u64 <= *start
                             || start + other.len() as u64 <= *offset)
                 }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use truckee_client::{
-    Capability, Edit, Error, File, FileId, FileStatus, MAX_METADATA_BYTES, Result, Version,
-    WriteReceipt,
+    Capability, Edit, Error, File, FileId, FileStatus, MAX_METADATA_BYTES, Result, Retention,
+    Version, WriteReceipt,
 };
 use truckee_format::{WriteKey, encode_to_vec};
 
@@ -147,8 +147,10 @@ pub(crate) async fn apply_file_intent(
 }
 
 impl Directories {
-    /// Like [`File::commit`], for a regular file that a directory may own. It takes no further round
-    /// trip unless a transaction involves the file.
+    /// Like [`File::commit`], for a regular file that a directory may own. Every interface saves through
+    /// it. It takes no further round trip unless a transaction involves the file.
+    ///
+    /// The default of [`Edit::retain_parent`] is [`Retention::Always`] here.
     ///
     /// # Errors
     ///
@@ -159,6 +161,17 @@ impl Directories {
         let check_state =
             move |state: FileState| directories.is_writable(&file_id, state).then_some(state);
         self.commit_with_state(file, edit, check_state).await
+    }
+
+    /// Like [`File::keep_version`], with the errors of [`Self::commit_edit`].
+    pub async fn keep_version(&self, file: &File, name: &str) -> Result<Version> {
+        Ok(Version(self.commit_edit(file, file.build_naming_edit(name)?).await?.version.0 - 1))
+    }
+
+    /// Ends the retention of `version`, or of all versions for `None`, with the errors of
+    /// [`Self::commit_edit`].
+    pub async fn delete_versions(&self, file: &File, version: Option<Version>) -> Result<()> {
+        self.commit_edit(file, Edit::from_version_deletion(version)).await.map(drop)
     }
 
     /// Like [`Self::commit_edit`], but on top of a version that has a [`RenameId`], it
@@ -244,6 +257,7 @@ impl Directories {
         edit: Edit,
         update_state: impl Fn(FileState) -> Option<FileState> + Clone + Send + Sync + 'static,
     ) -> Result<WriteReceipt> {
+        let edit = edit.set_default_retention(Retention::Always);
         let mut outcomes = Outcomes::new();
         loop {
             let undecided_id = Arc::new(Mutex::new(None));

@@ -2,6 +2,8 @@
 //!
 //! A URL may hold a capability, so nothing here logs a URL or repeats it in a response.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod body;
 mod conditions;
 mod entries;

@@ -8,7 +8,7 @@ use hyper::header::{CONTENT_RANGE, EXPECT, LOCATION};
 use serde_json::json;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_blocking;
-use truckee_client::{Edit, Error, File, Retention, StreamPosition};
+use truckee_client::{Edit, Error, File, StreamPosition};
 use truckee_directory::{
     Entry, FileKind, Precondition, check_modifiable, mark_modified, mark_rewritten,
 };
@@ -61,7 +61,7 @@ async fn prepare_edit(
 ) -> Result<Edit> {
     let should_retry = retry.map_or(Ok(false), |value| parse_value("retry", &value))?;
     resource.check_write_capability()?;
-    let edit = mark_modified(Edit::new()).retain_parent(Retention::Always);
+    let edit = mark_modified(Edit::new());
     if checks_early || conditions.needs_status() {
         let status = resource.file.get_status().await?;
         check_modifiable(&status.metadata)?;
@@ -141,7 +141,8 @@ impl Gateway {
         let record = spawn_blocking(move || record_capability(&capability)).await.ok();
         // A client that disconnects cancels this future.
         let mut guard = DeletionGuard { gateway: self, file: Some(file.clone()), record };
-        let version = file.commit(edit).await.map_err(Error::into_definite)?.version;
+        let result = self.directories.commit_edit(&file, edit).await;
+        let version = result.map_err(Error::into_definite)?.version;
         let capability = file.get_capability().expose_text();
         let mut response =
             build_json_response(StatusCode::CREATED, &json!({ "capability": capability }));
@@ -197,7 +198,8 @@ impl Gateway {
         let creation = creation.map_err(|error| conditions.convert_creation_error(error))?;
         let file = creation.get_file().clone();
         let (edit, _permit) = self.stage_first_version(&file, body).await?;
-        let version = file.commit(edit).await.map_err(Error::into_definite)?.version;
+        let result = self.directories.commit_edit(&file, edit).await;
+        let version = result.map_err(Error::into_definite)?.version;
         creation
             .require_parent_path(names)
             .link_file()
@@ -240,7 +242,12 @@ impl Gateway {
             (None, Some(size)) if header.is_none() && body.is_end_stream() => {
                 let size = parse_value("size", &size)?;
                 let edit = prepare_edit(&write, retry, false).await?;
-                self.commit_write(write, edit.set_size(size).free_space_if_full()).await
+                #[expect(
+                    clippy::disallowed_methods,
+                    reason = "`?size=0` frees space on full servers"
+                )]
+                let edit = edit.set_size(size).free_space_if_full();
+                self.commit_write(write, edit).await
             }
             _ => {
                 let message =

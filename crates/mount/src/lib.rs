@@ -20,6 +20,8 @@
 //! - `kernel` is the interface to the operating system, which a simulation replaces.
 //! - `errno` converts errors.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod caller;
 mod conflict;
 mod errno;

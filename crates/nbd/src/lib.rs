@@ -3,6 +3,8 @@
 //! An [`Export`] maps block commands to grid operations, a [`Listener`] accepts clients, and
 //! [`wire`] holds the protocol's parsers and encoders, which do no I/O.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod connection;
 mod export;
 mod framing;

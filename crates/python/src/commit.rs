@@ -88,7 +88,7 @@ impl OpenFile {
             true => Retention::AfterOtherClient,
             false => Retention::Always,
         };
-        mark_modified(Edit::new().retain_parent(retention).free_space_if_full())
+        mark_modified(Edit::new().retain_parent(retention))
     }
 
     /// Commits `edit`. With `base`, it fails with a conflict unless the file has those contents.

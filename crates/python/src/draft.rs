@@ -130,7 +130,8 @@ impl DraftState {
         let mut open = OpenFile::new(self.path.connection.clone(), creation.get_file().clone());
         let write_contents = async {
             let edit = self.stage_changes(&open.file, open.start_edit()).await?;
-            Ok(open.file.commit(edit).await.map_err(ClientError::into_definite)?)
+            let result = open.connection.directories.commit_edit(&open.file, edit).await;
+            Ok(result.map_err(ClientError::into_definite)?)
         };
         match write_contents.await {
             Ok(receipt) => {

@@ -75,6 +75,11 @@ impl File {
         condition: Condition,
     ) -> Result<u64> {
         self.commit_steps(python, condition, |edit| {
+            #[expect(
+                clippy::disallowed_methods,
+                reason = "`truncate(0)` frees space on full servers"
+            )]
+            let edit = if ranges.is_empty() { edit.free_space_if_full() } else { edit };
             let edit =
                 ranges.into_iter().fold(edit, |edit, (offset, data)| edit.write(offset, data));
             size.into_iter().fold(edit, Edit::set_size)
@@ -125,7 +130,7 @@ impl File {
     }
 
     fn break_locks(&self, python: Python) -> Result<()> {
-        self.0.run_operation(python, |open| async { Ok(open.file.break_leases().await?) })
+        self.0.run_operation(python, |open| async { Ok(open.file.break_locks().await?) })
     }
 
     fn list_versions(&self, python: Python) -> Result<Vec<VersionFields>> {
@@ -135,7 +140,9 @@ impl File {
     }
 
     fn keep_version(&self, python: Python, name: &str) -> Result<u64> {
-        self.0.run_operation(python, |open| async { Ok(open.file.keep_version(name).await?.0) })
+        self.0.run_operation(python, |open| async {
+            Ok(open.connection.directories.keep_version(&open.file, name).await?.0)
+        })
     }
 
     fn restore_version(&self, python: Python, version: u64, condition: Condition) -> Result<u64> {
@@ -148,15 +155,17 @@ impl File {
 
     fn delete_version(&self, python: Python, version: u64) -> Result<()> {
         self.0.run_operation(python, |open| async move {
-            open.file.delete_version(Version(version)).await?;
-            Ok(())
+            Ok(open
+                .connection
+                .directories
+                .delete_versions(&open.file, Some(Version(version)))
+                .await?)
         })
     }
 
     fn delete_all_versions(&self, python: Python) -> Result<()> {
         self.0.run_operation(python, |open| async {
-            open.file.delete_all_versions().await?;
-            Ok(())
+            Ok(open.connection.directories.delete_versions(&open.file, None).await?)
         })
     }
 }

@@ -1,6 +1,8 @@
 //! `truckee._native`: blocking calls into the client library. The public API is in `python/truckee`,
 //! and `docs/python.md` is its manual.
 
+#![cfg_attr(not(test), warn(clippy::disallowed_methods))]
+
 mod client;
 mod commit;
 mod draft;

@@ -42,7 +42,8 @@ impl Arguments {
                 "expected a file's path, without a trailing slash"
             );
             let set_size = async |file: &File| {
-                file.commit(mark_modified(Edit::new().set_size(self.size))).await
+                let edit = mark_modified(Edit::new().set_size(self.size));
+                parent.get_directories().commit_edit(file, edit).await
             };
             let encoding = match self.encoding.resolve_profile(client, size)? {
                 Some(encoding) => encoding,

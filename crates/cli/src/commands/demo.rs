@@ -86,6 +86,7 @@ fn generate_data(entropy: &Entropy, byte_count: usize) -> Vec<u8> {
     data
 }
 
+#[expect(clippy::disallowed_methods, reason = "no directory owns the file")]
 impl ModelledFile {
     async fn store_random_file(client: Client) -> Result<Self> {
         let (expected, encoding) =

@@ -60,6 +60,10 @@ impl Arguments {
             Action::Break { target } => {
                 let file = open_target(client, &target).await?;
                 let holders = list_holders(&file).await?;
+                #[expect(
+                    clippy::disallowed_methods,
+                    reason = "without a holder, no change is left to wait for"
+                )]
                 match holders.is_empty() {
                     true => file.break_leases().await?,
                     false => file.break_locks().await?,

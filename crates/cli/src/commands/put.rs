@@ -91,7 +91,8 @@ impl Arguments {
                         None => parent.choose_encoding(size).await?,
                     };
                     let write_source = async |file: &File| {
-                        file.commit(source.stage_first_version(file, settings).await?).await
+                        let edit = source.stage_first_version(file, settings).await?;
+                        directories.commit_edit(file, edit).await
                     };
                     let result = async {
                         let creation = parent

@@ -27,6 +27,7 @@ impl Arguments {
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
         run_client(options, Workload::Edit, async |client| {
             let file = self.conflict.open_target(client, &self.target).await?;
+            #[expect(clippy::disallowed_methods, reason = "`--size 0` frees space on full servers")]
             let edit = self.conflict.to_edit().set_size(self.size).free_space_if_full();
             print_version(
                 self.trash.build_directories(client).commit_edit(&file, edit).await?.version,

@@ -5,7 +5,7 @@ use serde_json::json;
 use truckee_client::{Client, RetainedVersion};
 use truckee_directory::{Attributes, FileKind, VersionSummary, mark_rewritten};
 
-use crate::directories::TrashOptions;
+use crate::directories::{TrashOptions, build_directories};
 use crate::options::{ConflictOptions, GlobalOptions};
 use crate::output::{print_json, print_table, print_version};
 use crate::session::{Workload, open_target, run_client};
@@ -95,7 +95,7 @@ impl Action {
                 let file = open_target(client, &target).await?;
                 let kind = Attributes::from_metadata(&file.get_status().await?.metadata).kind;
                 ensure!(kind == FileKind::File, "the target is not a regular file");
-                print_version(file.keep_version(&name).await?);
+                print_version(build_directories(client).keep_version(&file, &name).await?);
             }
             Self::Restore { target, version: tag, conflict, trash } => {
                 let file = conflict.open_target(client, &target).await?;
@@ -106,10 +106,8 @@ impl Action {
             }
             Self::Delete { target, version: tag, .. } => {
                 let file = open_target(client, &target).await?;
-                match tag {
-                    Some(tag) => file.delete_version(tag.get_version_of(&file)?).await?,
-                    None => file.delete_all_versions().await?,
-                }
+                let version = tag.map(|tag| tag.get_version_of(&file)).transpose()?;
+                build_directories(client).delete_versions(&file, version).await?;
             }
         }
         Ok(())

@@ -290,6 +290,10 @@ impl Copier {
                     Attributes { kind: FileKind::Directory, ..get_grid_attributes(&source) };
                 let edit = Attributes::update_in_edit(Edit::new(), move |it| *it = attributes);
                 let edit = add_extended_attributes(edit, source.extended_attributes);
+                #[expect(
+                    clippy::disallowed_methods,
+                    reason = "a directory has no versions, and is never marked as replaced"
+                )]
                 Box::pin(directory.get_file().commit(edit.retry_on_conflict())).await?;
             }
         }

@@ -47,6 +47,10 @@ pub async fn restrict_grid_directory(directory: &Directory, source_mode: u16) ->
         return Ok(false);
     }
     let edit = Attributes::update_in_edit(Edit::new(), move |it| it.mode = restrict(it.mode));
+    #[expect(
+        clippy::disallowed_methods,
+        reason = "a directory has no versions, and is never marked as replaced"
+    )]
     directory.get_file().commit(edit.retry_on_conflict()).await?;
     Ok(true)
 }

@@ -132,7 +132,7 @@ impl Engine {
         let write_data = async {
             let edit = self.stage_first_version(creation.get_file(), source, settings).await?;
             prepare_commit(creation.get_file())?;
-            creation.get_file().commit(edit).await
+            parent.get_directories().commit_edit(creation.get_file(), edit).await
         };
         let result = write_data.await;
         creation.store_and_link(async move |_| result).await?;

@@ -51,6 +51,18 @@ fn convert_time(unix_ms: u64) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms)
 }
 
+impl Edit {
+    /// Returns the edit that ends the retention of `version`, or of all versions for `None`.
+    pub fn from_version_deletion(version: Option<Version>) -> Self {
+        Self::from_list_change(version.map_or(ListChange::DeleteAll, ListChange::Delete))
+    }
+
+    fn from_list_change(change: ListChange) -> Self {
+        let edit = Self { list_change: Some(change), ..Self::new() };
+        edit.retry_on_conflict().ignore_leases().use_reserve()
+    }
+}
+
 impl File {
     /// Returns the retained versions, newest first. The latest version is not among them, nor is one that
     /// only a snapshot keeps.
@@ -106,14 +118,18 @@ impl File {
     /// It commits a version with the same contents, also while another client holds a lease. A name
     /// has 1 to 64 bytes, and a file at most 32 named versions.
     pub async fn keep_version(&self, name: &str) -> Result<Version> {
+        Ok(Version(self.commit(self.build_naming_edit(name)?).await?.version.0 - 1))
+    }
+
+    /// Returns the edit that [`File::keep_version`] commits. It names the parent of its version.
+    pub fn build_naming_edit(&self, name: &str) -> Result<Edit> {
         if name.is_empty() {
             return Err(Error::Rejected { reason: "the version's name is empty" });
         }
         Error::check_limit("the name's byte count", name.len() as u64, MAX_NAME_BYTES as u64)?;
         let key = self.get_write_key()?.get_read_key();
         let name = key.seal_name(name, self.shared.remote.get_entropy());
-        let change = ListChange::NameParent(name.expect("the length is checked"));
-        Ok(Version(self.commit_list_change(change).await?.version.0 - 1))
+        Ok(Edit::from_list_change(ListChange::NameParent(name.expect("the length is checked"))))
     }
 
     /// Makes the contents of `version` a new version, and retains the ones that it replaces. No data
@@ -147,24 +163,20 @@ impl File {
 
     /// Ends the retention of `version`, which frees the space that only it uses.
     pub async fn delete_version(&self, version: Version) -> Result<()> {
-        self.commit_list_change(ListChange::Delete(version)).await.map(drop)
+        self.commit(Edit::from_version_deletion(Some(version))).await.map(drop)
     }
 
     /// Ends the retention of all automatic and named versions.
     pub async fn delete_all_versions(&self) -> Result<()> {
-        self.commit_list_change(ListChange::DeleteAll).await.map(drop)
+        self.commit(Edit::from_version_deletion(None)).await.map(drop)
     }
 
     /// Records that the save whose last write has `receipt` was not finished. No number of such saves
     /// evicts the last complete version.
     pub async fn record_failed_save(&self, receipt: &WriteReceipt) -> Result<()> {
         let (version, tree_root) = (receipt.version, receipt.content_id.tree_root);
-        self.commit_list_change(ListChange::RecordFailedSave { version, tree_root }).await.map(drop)
-    }
-
-    async fn commit_list_change(&self, change: ListChange) -> Result<WriteReceipt> {
-        let edit = Edit { list_change: Some(change), ..Edit::new() };
-        self.commit(edit.retry_on_conflict().ignore_leases().use_reserve()).await
+        let change = ListChange::RecordFailedSave { version, tree_root };
+        self.commit(Edit::from_list_change(change)).await.map(drop)
     }
 
     pub(crate) async fn fetch_listing(&self) -> Result<Listing> {

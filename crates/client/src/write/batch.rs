@@ -192,7 +192,7 @@ impl<'a> Batch<'a> {
     /// Tries to make the edits the next version. The edits that remain afterwards try again.
     async fn attempt_version(&mut self) -> Result<()> {
         let head = self.prepare_head().await?;
-        if self.edits.iter().any(|queued| queued.edit.retention != Retention::Never) {
+        if self.edits.iter().any(|queued| queued.edit.get_retention() != Retention::Never) {
             self.context.history.prefetch_time();
         }
         let (head, current) = (head.as_ref(), get_root_version(head.as_ref()));

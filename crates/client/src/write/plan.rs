@@ -30,6 +30,7 @@ pub(super) struct Plan {
     /// The old bytes that `staged_changes` replace.
     replaced_staged_bytes: u64,
     is_truncation: bool,
+    replaces_extended_attributes: bool,
 }
 
 /// The segments of a [`Plan`], by what becomes of them.
@@ -70,6 +71,7 @@ impl Plan {
             staged_changes: Vec::new(),
             replaced_staged_bytes: 0,
             is_truncation: false,
+            replaces_extended_attributes: false,
         }
     }
 
@@ -90,6 +92,11 @@ impl Plan {
     /// Returns whether a step has set a size below the old one.
     pub(super) fn is_truncation(&self) -> bool {
         self.is_truncation
+    }
+
+    /// Returns whether the edits change existing extended attributes of a file that is not empty.
+    pub(super) fn replaces_extended_attributes(&self) -> bool {
+        self.replaces_extended_attributes
     }
 
     /// Returns how many old bytes the edits overwrite or remove.
@@ -142,6 +149,7 @@ impl Plan {
 
     /// Replaces `old_byte_count` bytes of encoded extended attributes with `data`, after all edits.
     pub(super) fn replace_extended_attributes(&mut self, old_byte_count: u32, data: Bytes) {
+        self.replaces_extended_attributes = old_byte_count > 0 && self.old_size > 0;
         let byte_count = data.len() as u64;
         let [end, old_end] = [byte_count, old_byte_count.into()]
             .map(|count| locate_extended_attributes(&self.encoding, count).end);

@@ -67,7 +67,7 @@ impl Driver {
 
     /// Returns whether `edit`, which is a part of `plan`, retains `head`.
     pub(super) fn should_retain(&self, head: &SignedRoot, plan: &Plan, edit: &Edit) -> bool {
-        let is_requested = match edit.retention {
+        let is_requested = match edit.get_retention() {
             Retention::Never => false,
             Retention::AfterOtherClient => {
                 plan.is_truncation() || self.host.authorship.has_foreign_change(head)
@@ -75,7 +75,7 @@ impl Driver {
             Retention::Always => true,
         };
         is_requested
-            && plan.count_replaced_bytes() > 0
+            && (plan.count_replaced_bytes() > 0 || plan.replaces_extended_attributes())
             && !self.host.context.settings.get_retention().is_zero()
             && !(edit.frees_space_if_full
                 && edit.ends_at_size_zero()

@@ -11,6 +11,7 @@ mod full_grid;
 mod outcomes;
 mod renames;
 mod round_trips;
+mod saves;
 mod scale;
 mod schedules;
 mod snapshots;

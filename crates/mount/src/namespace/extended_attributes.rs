@@ -140,6 +140,10 @@ impl Volume {
                 Some(session) => Some(session.pause_commits().await?),
                 None => None,
             };
+            #[expect(
+                clippy::disallowed_methods,
+                reason = "attributes may change on a replaced file"
+            )]
             let Err(error) = node.file.commit(edit.clone()).await else { return Ok(()) };
             drop(pause);
             match error {

@@ -215,6 +215,10 @@ impl Attempt {
                 edit = protection.require_valid_locks(edit);
             }
             let result = match self.kind {
+                #[expect(
+                    clippy::disallowed_methods,
+                    reason = "attributes may change on a replaced file"
+                )]
                 BatchKind::Attributes => file.commit(edit).await,
                 kind => {
                     let edit = (edit, kind == BatchKind::Append);

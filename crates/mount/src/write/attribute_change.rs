@@ -100,6 +100,7 @@ impl AttributeChange {
     }
 
     /// Commits the change on top of any version of `file`, whoever holds a lease.
+    #[expect(clippy::disallowed_methods, reason = "attributes may change on a replaced file")]
     pub(crate) async fn commit_alone(self, file: &File) -> Result<WriteReceipt> {
         // Only a write needs a base time.
         let edit = self.extend_edit(Edit::new(), SystemTime::UNIX_EPOCH);

@@ -21,8 +21,12 @@ pub(crate) enum ParentRetention {
 impl ParentRetention {
     pub(crate) fn extend_edit(self, edit: Edit) -> Edit {
         match self {
-            Self::Never => edit,
+            Self::Never => edit.retain_parent(Retention::Never),
             Self::AfterOtherClient => edit.retain_parent(Retention::AfterOtherClient),
+            #[expect(
+                clippy::disallowed_methods,
+                reason = "`ftruncate` to 0 frees space on full servers"
+            )]
             Self::UnlessFull => edit.retain_parent(Retention::Always).free_space_if_full(),
             Self::UnlessRefused | Self::Always => edit.retain_parent(Retention::Always),
         }

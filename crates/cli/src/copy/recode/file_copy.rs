@@ -106,6 +106,10 @@ impl Recoder {
     }
 
     /// Commits the retained `versions` to `copy`, oldest first, and then `latest`, whose entry is at `slot`.
+    #[expect(
+        clippy::disallowed_methods,
+        reason = "the copy has no name yet, and gets its versions from the source"
+    )]
     async fn write_history(
         &self,
         slot: (&Directory, &[u8]),
@@ -142,6 +146,10 @@ impl Recoder {
 
     /// Commits `source` to `copy`. If that equals `previous`, it writes only the differences, and returns
     /// the hashes of `source`.
+    #[expect(
+        clippy::disallowed_methods,
+        reason = "the copy has no name yet, and gets its versions from the source"
+    )]
     async fn write_version(
         &self,
         copy: &File,

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::Result;
-use truckee_client::{Edit, File};
+use truckee_client::{Edit, File, Retention};
 use truckee_directory::{Attributes, Directories, Entry, FileKind, Precondition, mark_rewritten};
 
 use super::{Pair, Restorer};
@@ -56,6 +56,8 @@ impl Restorer {
         } else {
             return Ok(());
         };
+        let is_directory = attributes.kind == FileKind::Directory;
+        let edit = if is_directory { edit.retain_parent(Retention::Never) } else { edit };
         self.steps.record_step();
         Box::pin(directories.commit_edit(file, edit)).await?;
         self.report_change(if has_other_bytes { "update" } else { "attributes" }, path);

@@ -214,6 +214,10 @@ impl Synchronizer {
             {
                 self.report.steps.record_step();
                 let edit = properties.build_edit(Some(&existing), SyncTag::default(), false);
+                #[expect(
+                    clippy::disallowed_methods,
+                    reason = "a directory has no versions, and is never marked as replaced"
+                )]
                 grid.get_file().commit(edit.retry_on_conflict()).await?;
             }
             _ => {}
