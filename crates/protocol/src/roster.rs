@@ -12,7 +12,7 @@ use truckee_format::{PublicKey, RecordVersion, Signable, Signed};
 use crate::{CredentialError, Role, SignedCredential};
 
 /// The highest feature level that this release supports.
-pub const MAX_FEATURE_LEVEL: u32 = 0;
+pub const MAX_FEATURE_LEVEL: u32 = 1;
 /// The most servers in a roster.
 pub const MAX_ROSTER_SERVERS: usize = 8192;
 const MAX_REVOKED_KEYS: usize = 32768;

@@ -11,8 +11,8 @@ use truckee_format::{Entropy, SigningKey};
 use truckee_manager::{Manager, ManagerOptions};
 use truckee_protocol::machine::first_start::StoreStatus;
 use truckee_protocol::{
-    Credential, Role, Roster, ServerEntry, ServerId, ServerState, SignedCredential, SignedRoster,
-    VerifiedRoster,
+    Credential, MAX_FEATURE_LEVEL, Role, Roster, ServerEntry, ServerId, ServerState,
+    SignedCredential, SignedRoster, VerifiedRoster,
 };
 use truckee_server::{Server, ServerOptions};
 use truckee_store::{Disk, MemoryDisk, PowerLoss, StoreOptions, StoreUsage};
@@ -127,8 +127,12 @@ impl SimulatedGrid {
         let mut random = Random::from_seed(options.seed);
         let network = SimulatedNetwork::new(random.fork_generator(), options.latency);
         let authority = SigningKey::generate(&random.fork_entropy());
-        let roster =
-            Roster { serial: 0, servers: Vec::new(), revoked_keys: Vec::new(), feature_level: 0 };
+        let roster = Roster {
+            serial: 0,
+            servers: Vec::new(),
+            revoked_keys: Vec::new(),
+            feature_level: MAX_FEATURE_LEVEL,
+        };
         let roster = authority.sign_record(roster);
         let state = State { random, roster, machines: Vec::new(), exit_errors: Vec::new() };
         let grid =

@@ -222,10 +222,10 @@ fn create_exact_version_pool(server_version: u16) -> Pool {
 
 #[tokio::test(start_paused = true)]
 async fn caller_of_another_wire_version_reports_both_versions() {
-    assert_eq!(create_exact_version_pool(7).probe(get_server_id()).await, Ok(Ok(Reply::Done)));
-    for server_version in [1, 2, 3, 4, 5, 6, 8] {
+    assert_eq!(create_exact_version_pool(8).probe(get_server_id()).await, Ok(Ok(Reply::Done)));
+    for server_version in [1, 2, 3, 4, 5, 6, 7, 9] {
         let result = create_exact_version_pool(server_version).probe(get_server_id()).await;
-        let expected = format!("the server uses wire version {server_version} and the caller 7");
+        let expected = format!("the server uses wire version {server_version} and the caller 8");
         assert!(result.unwrap_err().to_string().contains(&expected));
     }
 }
