@@ -198,7 +198,11 @@ fn get_exit_code(error: &anyhow::Error) -> u8 {
             _ => None,
         },
         _ if cause.is::<ChangedDestination>() || cause.is::<RefusedFiles>() => Some(CONFLICT),
-        _ if matches!(cause.downcast_ref(), Some(SnapshotError::Indeterminate(_))) => {
+        _ if matches!(
+            cause.downcast_ref(),
+            Some(SnapshotError::Indeterminate(_) | SnapshotError::Unconfirmed(_))
+        ) =>
+        {
             Some(INDETERMINATE)
         }
         _ if cause.is::<Unavailable>() => Some(UNAVAILABLE),

@@ -18,6 +18,7 @@ use truckee_transport::Pool;
 use crate::cache::ReadCache;
 use crate::lease::{ClientIdentity, LeaseSlot};
 use crate::observer::ObserverCell;
+use crate::snapshots::SnapshotBinding;
 use crate::tiers::{CacheTiers, EditActivity};
 use crate::versions::{HistoryCache, VersionSettings, get_user_name};
 use crate::write::Writer;
@@ -56,7 +57,7 @@ pub(crate) struct ClientState {
     pub(crate) options: ClientOptions,
     pub(crate) host_name: Arc<str>,
     /// The snapshot that the client reads, and the client that opened it.
-    pub(crate) snapshot: Option<(Arc<Snapshot>, Client)>,
+    pub(crate) snapshot: Option<(SnapshotBinding, Client)>,
     pub(crate) version_settings: Arc<VersionSettings>,
     uses_read_leases: AtomicBool,
     pub(crate) start_time: Instant,
@@ -167,13 +168,17 @@ impl Client {
 
     /// Like [`Client::open_snapshot`], for a `snapshot` of the pool's catalog.
     pub fn to_snapshot_client(&self, snapshot: Snapshot) -> Self {
+        self.bind_snapshot(SnapshotBinding::new(snapshot, true))
+    }
+
+    pub(crate) fn bind_snapshot(&self, binding: SnapshotBinding) -> Self {
         let ClientState { pool, entropy, options, host_name, cache, observer, .. } = &*self.0;
         let mut client =
             Self::with_host_name(pool.clone(), entropy.clone(), options.clone(), host_name);
         let live_client = self.get_live_client().unwrap_or(self).clone();
         let state = Arc::get_mut(&mut client.0).expect("the client has no clone yet");
         (state.snapshot, state.cache, state.observer) =
-            (Some((Arc::new(snapshot), live_client)), cache.clone(), observer.clone());
+            (Some((binding, live_client)), cache.clone(), observer.clone());
         state.tiers = self.0.tiers.clone();
         client
     }
@@ -273,7 +278,7 @@ impl Client {
                 self.0.host_name.clone(),
             )),
             lease_slot: Arc::default(),
-            snapshot: self.0.snapshot.as_ref().map(|(snapshot, _)| snapshot.clone()),
+            snapshot: self.0.snapshot.as_ref().map(|(binding, _)| binding.get_snapshot().clone()),
             uses_read_leases: self.0.uses_read_leases.load(Ordering::Relaxed),
             cache: self.0.cache.clone(),
             tiers: self.0.tiers.clone(),

@@ -1,7 +1,7 @@
 //! Lists the grid's snapshots, and opens files as one of them shows them.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
 use tokio::time::Instant;
@@ -14,6 +14,31 @@ use crate::{Capability, Client, Edit, Error, File, Result};
 
 /// The servers that are asked for a snapshot before all are.
 const SAMPLED_SERVER_COUNT: usize = 4;
+
+/// The snapshot that a client reads.
+pub(crate) struct SnapshotBinding {
+    initial: Arc<Snapshot>,
+    /// It is empty while `initial` is from one server's catalog, which may be old.
+    confirmed: OnceLock<Arc<Snapshot>>,
+}
+
+impl SnapshotBinding {
+    pub(crate) fn new(snapshot: Snapshot, is_confirmed: bool) -> Self {
+        let initial = Arc::new(snapshot);
+        let confirmed = if is_confirmed { initial.clone().into() } else { OnceLock::new() };
+        Self { initial, confirmed }
+    }
+
+    pub(crate) fn get_snapshot(&self) -> &Arc<Snapshot> {
+        self.confirmed.get().unwrap_or(&self.initial)
+    }
+
+    /// Fixes the snapshot to the one that has the name in `catalog`, which a file's round has delivered.
+    fn confirm_snapshot(&self, catalog: &Catalog) {
+        let current = catalog.find_snapshot(&self.initial.name);
+        self.confirmed.get_or_init(|| current.cloned().map_or(self.initial.clone(), Arc::new));
+    }
+}
 
 /// Fails if the catalog of `pool` no longer lists `snapshot`.
 fn check_snapshot_exists(pool: &Pool, snapshot: &Snapshot) -> Result<()> {
@@ -41,10 +66,10 @@ impl Client {
     /// [`Error::SnapshotNotFound`], also from later reads.
     pub async fn open_snapshot(&self, name: &str) -> Result<Self> {
         let find_snapshot = |catalog: Arc<Catalog>| catalog.find_snapshot(name).cloned();
-        let snapshot = match self.sample_catalog().await.and_then(find_snapshot) {
-            None => find_snapshot(self.fetch_catalog().await?),
-            snapshot => snapshot,
-        };
+        if let Some(snapshot) = self.sample_catalog().await.and_then(find_snapshot) {
+            return Ok(self.bind_snapshot(SnapshotBinding::new(snapshot, false)));
+        }
+        let snapshot = find_snapshot(self.fetch_catalog().await?);
         let snapshot = snapshot.ok_or_else(|| Error::SnapshotNotFound { name: name.into() })?;
         Ok(self.to_snapshot_client(snapshot))
     }
@@ -64,7 +89,7 @@ impl Client {
 
     /// Returns the snapshot that this client reads, if it is from [`Client::open_snapshot`].
     pub fn get_snapshot(&self) -> Option<&Snapshot> {
-        self.0.snapshot.as_ref().map(|(snapshot, _)| &**snapshot)
+        self.0.snapshot.as_ref().map(|(binding, _)| &**binding.get_snapshot())
     }
 
     /// Returns the client of the latest versions, if this one reads a snapshot.
@@ -78,10 +103,19 @@ impl Client {
         remote: RemoteFile,
         capability: &Capability,
     ) -> Result<RemoteFile> {
-        if let Some(snapshot) = self.get_snapshot() {
+        if let Some((binding, live_client)) = &self.0.snapshot {
+            let mut snapshot = binding.get_snapshot();
             let mut result = Box::pin(self.fetch_snapshot_root(&remote, snapshot)).await;
+            // The name may have been used again since the sampled catalog.
+            let catalog = self.0.pool.get_catalog_cell().get_catalog();
+            if result.is_ok() || !catalog.snapshots.contains(snapshot) {
+                binding.confirm_snapshot(&catalog);
+            }
+            if binding.get_snapshot() != snapshot {
+                snapshot = binding.get_snapshot();
+                result = Box::pin(self.fetch_snapshot_root(&remote, snapshot)).await;
+            }
             if matches!(&result, Err(Error::Unavailable(cause)) if cause.has_undecided_snapshot_write())
-                && let Some(live_client) = self.get_live_client()
                 && capability.get_write_key().is_some()
             {
                 // The second read reports whether this version, or any other, has been committed.

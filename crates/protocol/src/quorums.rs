@@ -302,12 +302,18 @@ pub struct CatalogQuorums {
     pub write: usize,
     /// The servers that include an honest one of each write quorum.
     pub read: usize,
+    /// The servers outside two racks that may lack an acknowledged catalog.
+    spare_absence_count: usize,
 }
 
 impl CatalogQuorums {
     /// The lying servers that every grid tolerates. One of many racks tolerates about a third of its servers
     /// in a decision.
     pub const LIAR_COUNT: usize = 2;
+    /// The servers that may lack an acknowledged catalog in any racks. No default encoding has so small an R.
+    const MAX_SCATTERED_ABSENCE_COUNT: usize = 4;
+    /// From this many racks on, a rack has at most one share of a new file with the default encoding.
+    const SINGLE_SHARE_RACK_COUNT: usize = 10;
 
     /// Computes the quorums for servers in `racks`, which has one label for each server.
     pub fn compute<'a>(racks: impl IntoIterator<Item = &'a str>) -> Self {
@@ -319,6 +325,40 @@ impl CatalogQuorums {
         // Two thirds overlap in a third of the grid, unless two racks and the liars would then block them.
         let preferred_write = (2 * total).div_ceil(3).min(total.saturating_sub(fault_count));
         let write = min_write.max(preferred_write).min(total).max(1);
-        Self { write, read: (total.saturating_sub(write) + Self::LIAR_COUNT + 1).min(write) }
+        let read = (total.saturating_sub(write) + Self::LIAR_COUNT + 1).min(write);
+        let has_single_shares = rack_sizes.len() >= Self::SINGLE_SHARE_RACK_COUNT;
+        let spare_absence_count = if has_single_shares { Self::LIAR_COUNT } else { 0 };
+        Self { write, read, spare_absence_count }
+    }
+
+    fn is_tolerable_with(&self, rack_sizes: &[usize], extra_count: usize) -> bool {
+        rack_sizes.iter().sum::<usize>() <= Self::MAX_SCATTERED_ABSENCE_COUNT + extra_count
+            || rack_sizes.iter().skip(2).sum::<usize>() <= self.spare_absence_count + extra_count
+    }
+
+    /// Returns whether a change may be acknowledged although the servers in `racks` lack it. They are
+    /// then too few of any file's members to complete a write.
+    pub fn is_tolerable_absence<'a>(&self, racks: impl IntoIterator<Item = &'a str>) -> bool {
+        self.is_tolerable_with(&count_rack_sizes(racks), 0)
+    }
+
+    /// Returns whether the servers in `racks` include an honest one that has each acknowledged change.
+    pub fn exceeds_absence<'a>(&self, racks: impl IntoIterator<Item = &'a str>) -> bool {
+        !self.is_tolerable_with(&count_rack_sizes(racks), Self::LIAR_COUNT)
+    }
+
+    /// Returns whether a server with a new or old disk may vote once it has adopted the state of
+    /// `synced_count` synced servers. `new_count` others have never voted, and the rest are in `absent_racks`.
+    ///
+    /// The second case lets a new grid start, and one that has more new servers than old ones. The absent
+    /// servers are then too few to hold all copies of a decision.
+    pub fn is_sync_quorum<'a>(
+        &self,
+        synced_count: usize,
+        new_count: usize,
+        absent_racks: impl IntoIterator<Item = &'a str>,
+    ) -> bool {
+        synced_count >= self.read
+            || (synced_count + new_count >= self.read && self.is_tolerable_absence(absent_racks))
     }
 }

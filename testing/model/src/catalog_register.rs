@@ -2,6 +2,7 @@
 //!
 //! - A liar grants every vote and reports nothing. A request may reach a server late, or never.
 //! - A server may return to any earlier state of its disk, the empty one included.
+//! - A server that detects this adopts the votes of a read quorum. Its votes in unfinished rounds do not count.
 //! - A manager may know any of the decided catalogs, so no connection has to deliver one.
 
 use std::collections::HashSet;
@@ -9,6 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rand::rngs::Xoshiro256PlusPlus;
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use truckee_format::{Ballot, PublicKey};
 use truckee_protocol::{
@@ -41,6 +43,8 @@ pub struct RegisterScenario {
     pub liars: Vec<usize>,
     /// The servers whose disks may be wiped or rolled back, any number of times.
     pub rolled_back_servers: Vec<usize>,
+    /// The servers that detect such a rollback, and the number of others from which each then syncs.
+    pub syncing_servers: (Vec<usize>, usize),
     /// The unsafe variant to run, if any.
     pub mutation: Option<RegisterMutation>,
 }
@@ -171,6 +175,18 @@ impl RegisterScenario {
             let disk_index = generator.random_range(0..old_disks.len());
             for &server in &self.rolled_back_servers {
                 state.servers[server] = old_disks[disk_index][server].clone();
+            }
+            let (syncing_servers, sync_quorum) = &self.syncing_servers;
+            for &server in syncing_servers {
+                let mut register = old_disks[disk_index][server].clone();
+                let mut peers: Vec<_> =
+                    (0..state.servers.len()).filter(|it| *it != server).collect();
+                peers.shuffle(&mut generator);
+                peers[..*sync_quorum]
+                    .iter()
+                    .for_each(|it| register.adopt_votes(&state.servers[*it]));
+                state.servers[server] = register;
+                state.managers.iter_mut().for_each(|manager| manager.replies[server] = None);
             }
             let manager_index = generator.random_range(0..self.rosters.len());
             let mut servers: Vec<_> = self.rosters[manager_index].0.clone().collect();

@@ -33,7 +33,7 @@ fn count_decisions(
         rosters: rosters.into_iter().cycle().take(4).map(add_quorum).collect(),
         liars: liars.into(),
         rolled_back_servers: rolled_back_servers.into(),
-        mutation: None,
+        ..Default::default()
     };
     (0..2000).map(|seed| scenario.explore_random_run(seed)).sum()
 }
@@ -60,6 +60,23 @@ fn twelve_servers_tolerate_three_lying_wiped_or_old_disks() {
     assert!(count_decisions([0..12, 0..12], &[4, 5], &[6]) > Some(2000));
     assert!(count_decisions([0..12, 0..12], &[], &[5, 6, 7]) > Some(2000));
     assert_eq!(count_decisions([0..12, 0..12], &[4, 5], &[6, 7]), None);
+}
+
+#[test]
+fn any_number_of_detected_rollbacks_loses_no_snapshot_if_each_server_syncs() {
+    let racks: Vec<_> = (0..12).map(|server| server.to_string()).collect();
+    let quorums = CatalogQuorums::compute(racks.iter().map(String::as_str));
+    let count_decisions = |sync_quorum| -> Option<usize> {
+        let scenario = RegisterScenario {
+            rosters: vec![(0..12, quorums.write); 4],
+            liars: vec![4, 5],
+            syncing_servers: (vec![2, 3, 6, 7, 8, 9], sync_quorum),
+            ..Default::default()
+        };
+        (0..2000).map(|seed| scenario.explore_random_run(seed)).sum()
+    };
+    assert!(count_decisions(quorums.read) > Some(2000));
+    assert_eq!(count_decisions(0), None);
 }
 
 #[test]

@@ -6,8 +6,8 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use truckee_format::Ballot;
 use truckee_protocol::{
-    Catalog, CatalogBallot, CatalogCertificate, CatalogProposal, CatalogQuorums, CatalogRegister,
-    CatalogReply, CatalogRequest, Refusal, Reply, Request, SignedCatalogBallot,
+    Catalog, CatalogBallot, CatalogCertificate, CatalogError, CatalogProposal, CatalogQuorums,
+    CatalogRegister, CatalogReply, CatalogRequest, Refusal, Reply, Request, SignedCatalogBallot,
 };
 use truckee_quorum::{Failure, GridRound, Unavailable};
 
@@ -67,8 +67,8 @@ struct CatalogProposer<'a> {
     manager: &'a Manager,
     deadline: Instant,
     highest_counter: u64,
-    /// Whether a proposal of the caller's change has left.
-    has_proposed_change: bool,
+    /// Whether a proposal has left. One that repeats an earlier command's may be the caller's change too.
+    has_proposed: bool,
 }
 
 impl CatalogProposer<'_> {
@@ -124,6 +124,7 @@ impl CatalogProposer<'_> {
         let Manager { key, credential, pool, .. } = self.manager;
         let proposal =
             key.sign_record(CatalogProposal { ballot: ballot.clone(), catalog: catalog.clone() });
+        self.has_proposed = true;
         let votes = self.collect_votes(CatalogRequest::Propose(Arc::new(proposal)), Duration::ZERO);
         votes.await.map_err(SnapshotError::Unavailable)?;
         let signed = key.sign_record(CatalogCertificate { catalog, manager: credential.clone() });
@@ -159,7 +160,6 @@ impl CatalogProposer<'_> {
             self.decide_catalog(&ballot, grid.catalog.clone()).await?;
         }
         let Some(next) = change(&grid)? else { return Ok(()) };
-        self.has_proposed_change = true;
         self.decide_catalog(&ballot, Arc::new(next)).await
     }
 }
@@ -173,42 +173,57 @@ impl Manager {
 
     /// Makes the result of `change` the next catalog. A rival may decide that result, so `change` may run
     /// again on it, and must then return `None`.
+    ///
+    /// An error of `change` is returned only once the servers store the catalog that has caused it.
     pub(super) async fn change_catalog(
         &self,
         mut change: impl FnMut(&GridState) -> Result<Option<Catalog>, SnapshotError>,
     ) -> Result<UnconfirmedServers, SnapshotError> {
         let deadline = Instant::now() + DECISION_TIMEOUT;
-        let mut proposer = CatalogProposer {
-            manager: self,
-            deadline,
-            highest_counter: 0,
-            has_proposed_change: false,
-        };
+        let mut proposer =
+            CatalogProposer { manager: self, deadline, highest_counter: 0, has_proposed: false };
         // The first ballot only learns the counter.
         let mut backoff = Duration::ZERO;
-        let cause = loop {
+        let result = loop {
             match proposer.run_ballot(&mut change).await {
-                Ok(()) => {
-                    proposer.deadline = deadline.max(Instant::now() + STORE_STRAGGLER_TIMEOUT);
-                    match proposer
-                        .collect_votes(CatalogRequest::Store, STORE_STRAGGLER_TIMEOUT)
-                        .await
-                    {
-                        Ok((_, round)) => return Ok(round.list_failures()),
-                        Err(cause) => break cause,
-                    }
+                Err(SnapshotError::Unavailable(_)) if Instant::now() + backoff < deadline => {
+                    sleep(backoff).await
                 }
-                Err(SnapshotError::Unavailable(cause)) if Instant::now() + backoff >= deadline => {
-                    break cause;
+                Err(SnapshotError::Unavailable(cause)) if proposer.has_proposed => {
+                    return Err(SnapshotError::Indeterminate(cause));
                 }
-                Err(SnapshotError::Unavailable(_)) => sleep(backoff).await,
-                Err(error) => return Err(error),
+                Err(error @ SnapshotError::Unavailable(_)) => return Err(error),
+                result => break result,
             }
             backoff = Duration::from_millis(self.entropy.generate_below(MAX_BACKOFF_MS));
         };
-        Err(match proposer.has_proposed_change {
-            true => SnapshotError::Indeterminate(cause),
-            false => SnapshotError::Unavailable(cause),
-        })
+        proposer.deadline = deadline.max(Instant::now() + STORE_STRAGGLER_TIMEOUT);
+        let delivery = proposer.collect_votes(CatalogRequest::Store, STORE_STRAGGLER_TIMEOUT);
+        let (_, round) = delivery.await.map_err(SnapshotError::Indeterminate)?;
+        // Only these errors state the outcome of an earlier command.
+        let reports_outcome = matches!(
+            result,
+            Ok(())
+                | Err(SnapshotError::NotFound(_)
+                    | SnapshotError::Invalid(CatalogError::DuplicateName(_)))
+        );
+        if reports_outcome && !round.quorums.is_tolerable_absence(round.list_racks(false)) {
+            return Err(SnapshotError::Unconfirmed(round.build_error("storing the catalog", 0)));
+        }
+        result.map(|()| round.list_failures())
+    }
+
+    /// Like [`Self::change_catalog`], for a change whose outcome no caller relies on.
+    pub(super) async fn maintain_catalog(
+        &self,
+        change: impl FnMut(&GridState) -> Result<Option<Catalog>, SnapshotError>,
+    ) -> Result<(), SnapshotError> {
+        match self.change_catalog(change).await {
+            Err(error @ SnapshotError::Unconfirmed(_)) => {
+                tracing::warn!(%error, "many servers lack the new snapshot catalog");
+                Ok(())
+            }
+            result => result.map(drop),
+        }
     }
 }

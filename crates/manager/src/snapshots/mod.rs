@@ -42,6 +42,12 @@ pub enum SnapshotError {
         "indeterminate: the change may take effect now or with the next one; repeat the command to find out: {0}"
     )]
     Indeterminate(Unavailable),
+    /// The change is decided, but the servers that lack it may be a quorum of some file.
+    #[error(
+        "indeterminate: the change is decided, but the servers that lack it may still take writes that ignore it; \
+         start them or mark them lost, and repeat the command: {0}"
+    )]
+    Unconfirmed(Unavailable),
 }
 
 /// The servers that have not confirmed a new catalog, each with the reason. They learn it from their peers.
@@ -79,9 +85,12 @@ impl Manager {
             proposed.extend(next.snapshots.last().cloned());
             Ok(Some(next))
         });
-        let unconfirmed_servers = change.await?;
-        sleep(STAMP_WINDOW + CLOCK_MARGIN).await;
-        Ok(unconfirmed_servers)
+        let result = change.await;
+        // This call may have finished the creation that an interrupted one began.
+        if matches!(result, Ok(_) | Err(SnapshotError::Invalid(CatalogError::DuplicateName(_)))) {
+            sleep(STAMP_WINDOW + CLOCK_MARGIN).await;
+        }
+        result
     }
 
     /// Deletes the snapshot `name`. Servers then free the versions that only it shows.
@@ -120,7 +129,7 @@ impl Manager {
     pub async fn renew_catalog(&self) -> Result<(), SnapshotError> {
         let cell = self.pool.get_catalog_cell();
         if self.has_revoked_catalog() || cell.get_revoked_serial() > cell.get_serial() {
-            self.change_catalog(|_| Ok(None)).await?;
+            self.maintain_catalog(|_| Ok(None)).await?;
         }
         Ok(())
     }

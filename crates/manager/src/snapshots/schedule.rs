@@ -94,12 +94,12 @@ impl Manager {
             {
                 continue;
             }
-            let change = self.change_catalog(|grid| {
+            let change = self.maintain_catalog(|grid| {
                 clock_reading = Some((grid.unix_ms, Instant::now()));
                 add_due_snapshot(grid)
             });
             match change.await {
-                Ok(_) => checked_serial = revoked_serial,
+                Ok(()) => checked_serial = revoked_serial,
                 Err(error) => {
                     tracing::warn!(%error, "cannot run the snapshot schedule; retrying");
                     sleep(RETRY_DELAY).await;

@@ -45,21 +45,21 @@ impl Signable for CatalogProposal {
 /// A candidate signed by the manager of its ballot.
 pub type SignedCatalogProposal = Signed<CatalogProposal>;
 
-/// A manager's request. The server answers once its register and its catalog are durable.
+/// A request about the catalog. A synced server answers once its register and its catalog are durable.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum CatalogRequest {
     /// Promises the ballot, unless a higher one is promised.
     Promise(Arc<SignedCatalogBallot>),
     /// Accepts the candidate, unless a higher ballot is promised.
     Propose(Arc<SignedCatalogProposal>),
-    /// Casts no vote. The connection has delivered the caller's catalog.
+    /// Casts no vote, so any caller may send it. The connection has delivered the caller's catalog.
     Store,
 }
 
 /// A server's state after a [`CatalogRequest`].
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CatalogReply {
-    /// Its votes.
+    /// Its votes. A client gets none.
     pub register: CatalogRegister,
     /// Its catalog, if the roster has since revoked the signer, so that no connection delivers it.
     pub revoked_catalog: Option<Arc<SignedCatalog>>,
@@ -93,11 +93,23 @@ impl CatalogRegister {
         }
     }
 
+    /// Adopts the higher promise and candidate of the authenticated `other`, in place of lost votes.
+    pub fn adopt_votes(&mut self, other: &Self) {
+        let ballots = self.promised.iter().chain(&other.promised);
+        self.promised = ballots.max_by_key(|it| it.ballot).cloned();
+        let proposals = self.accepted.iter().chain(&other.accepted);
+        self.accepted = proposals.max_by_key(|it| it.get_rank()).cloned();
+    }
+
     /// Returns whether the register holds the vote that `request` asks for.
     pub fn has_granted(&self, request: &CatalogRequest) -> bool {
         match request {
             CatalogRequest::Promise(ballot) => self.promised.as_ref() == Some(ballot),
-            CatalogRequest::Propose(proposal) => self.accepted.as_ref() == Some(proposal),
+            // An adopted candidate is no vote if its ballot is below the promise.
+            CatalogRequest::Propose(proposal) => {
+                self.accepted.as_ref() == Some(proposal)
+                    && self.promised.as_ref() == Some(&proposal.ballot)
+            }
             CatalogRequest::Store => true,
         }
     }

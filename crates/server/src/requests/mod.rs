@@ -158,10 +158,10 @@ impl Handler for RequestHandler {
                     Ok(it.keep_position(id, position, checked).await)
                 });
             }
-            Request::Catalog(request) if caller.role == Role::Manager => {
-                let voter = server.clone();
+            Request::Catalog(request) => {
+                let (voter, role) = (server.clone(), caller.role);
                 return Outcome::Pending(
-                    async move { voter.answer_catalog_request(request).await }.boxed(),
+                    async move { voter.answer_catalog_request(role, request).await }.boxed(),
                 );
             }
             Request::ListShares { .. }
@@ -170,7 +170,6 @@ impl Handler for RequestHandler {
             | Request::DescribeShares(_)
             | Request::PublishStatus(_)
             | Request::GetPublishedStatus
-            | Request::Catalog(_)
             | Request::GetHealth
             | Request::GetReadQuorums(_)
             | Request::MarkEmptyServers(_)

@@ -240,6 +240,11 @@ impl RollbackDetector {
         self.state.lock().has_asked_witnesses = true;
     }
 
+    /// Returns whether [`Self::mark_witnesses_asked`] has been called.
+    pub(crate) fn has_asked_witnesses(&self) -> bool {
+        self.state.lock().has_asked_witnesses
+    }
+
     /// Counts every unsynced share as current, on the operator's authority.
     pub(crate) fn trust_disk(&self) {
         tracing::warn!("the operator has declared this server's disk current");

@@ -80,13 +80,13 @@ impl World {
         (0..snapshots.len()).filter(|index| must_exist(&snapshots[*index])).collect()
     }
 
-    /// Checks that each read of a snapshot has the earlier writes and lacks the later ones, and that no
-    /// read has a higher version than one that followed such a later write.
+    /// Checks that each read of a snapshot has the earlier writes and lacks the later ones, and that all
+    /// reads agree. If servers lie, only a read that followed such a later write must have the highest version.
     pub(super) fn check_snapshot_reads(&self) -> Result<()> {
         if self.get_level() == Level::Integrity {
             return Ok(());
         }
-        let history = self.build_history();
+        let (history, has_liars) = (self.build_history(), self.state.lock().has_liars);
         for (index, snapshot) in self.state.lock().grid_snapshots.iter().enumerate() {
             let Some((end_time, unconfirmed_count)) = snapshot.result else { continue };
             for &SnapshotRead { file_index, start_time, version: shown } in &snapshot.reads {
@@ -95,6 +95,7 @@ impl World {
                 let reads = snapshot.reads.iter().filter(|read| read.file_index == file_index);
                 let highest = reads.map(|read| read.version).max().unwrap_or(shown);
                 let prefix = format!("snapshot {index} shows version {shown} of file {file_index}");
+                ensure!(has_liars || shown == highest, "{prefix}, and also {highest}");
                 for operation in history.operations.iter().filter(|it| it.file == file_index as u64)
                 {
                     let Action::Write(Write {

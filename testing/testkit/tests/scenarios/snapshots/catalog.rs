@@ -4,8 +4,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use futures::future::join_all;
 use tokio::time::sleep;
+use truckee_format::Ballot;
 use truckee_manager::SnapshotError;
-use truckee_protocol::{CatalogRequest, Refusal, Request};
+use truckee_protocol::{CatalogBallot, CatalogRequest, Refusal, Request};
 use truckee_testkit::{DiskSnapshot, PowerLoss, Process, WallClock, run_simulation};
 use truckee_transport::Lane;
 
@@ -84,7 +85,11 @@ fn manager_that_dies_at_any_step_blocks_no_other() {
 fn change_needs_a_manager_and_a_quorum() {
     run_simulation(async {
         let grid = start_grid(10, 0);
-        let (client, request) = (grid.create_client(), Request::Catalog(CatalogRequest::Store));
+        let client = grid.create_client();
+        let ballot = Ballot { counter: 1, writer_id: 0 };
+        let ballot = CatalogBallot { ballot, manager: client.credential.clone() };
+        let request =
+            Request::Catalog(CatalogRequest::Promise(client.key.sign_record(ballot).into()));
         let response =
             client.get_pool().send(grid.get_server_id(0), Lane::Interactive, request, None);
         assert_eq!(response.await.unwrap(), Err(Refusal::Forbidden));

@@ -2,6 +2,8 @@
 
 mod catalog;
 mod contents;
+mod outcomes;
 mod space;
 mod stale_writes;
 mod support;
+mod voters;

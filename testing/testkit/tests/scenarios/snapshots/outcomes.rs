@@ -1,0 +1,116 @@
+//! What a command reports about a snapshot is true on the servers.
+
+use std::sync::Arc;
+
+use truckee_client::Error;
+use truckee_manager::SnapshotError;
+use truckee_protocol::{CatalogRequest, Request};
+use truckee_testkit::{SimulatedGrid, run_simulation};
+use truckee_transport::{Caller, Handler};
+
+use super::support::*;
+use crate::support::*;
+
+/// Runs `change` while only half of the servers receive its proposal.
+async fn interrupt_change<T: std::fmt::Debug>(
+    grid: &SimulatedGrid,
+    change: impl Future<Output = Result<T, SnapshotError>>,
+) {
+    let drop_proposals = |handler: &dyn Handler, caller: &Caller, request| match request {
+        Request::Catalog(CatalogRequest::Propose(_)) => drop_request(),
+        request => handler.handle_request(caller, request),
+    };
+    (0..5).for_each(|server| grid.set_interceptor(server, Some(Arc::new(drop_proposals))));
+    let result = change.await;
+    assert!(matches!(result, Err(SnapshotError::Indeterminate(_))), "{result:?}");
+    (0..5).for_each(|server| grid.set_interceptor(server, None));
+}
+
+#[test]
+fn repeated_change_stores_the_catalog_that_it_reports() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, contents) = create_filled_file(&grid, 8 * KIB).await;
+        let create = async || {
+            let (manager, client) = create_manager(&grid);
+            let result = manager.create_snapshot("safe").await;
+            client.process.kill_process();
+            result
+        };
+        interrupt_change(&grid, create()).await;
+        let error = create().await.unwrap_err();
+        assert_eq!(error.to_string(), "a snapshot named \"safe\" already exists");
+        file.write(0, "after").await.unwrap();
+        assert_snapshot_contents(&grid, &file, "safe", &contents).await;
+
+        let delete = async || create_manager(&grid).0.delete_snapshot("safe").await;
+        interrupt_change(&grid, delete()).await;
+        assert!(matches!(delete().await, Err(SnapshotError::NotFound(_))));
+        assert_eq!(list_snapshot_names(&grid).await, [""; 0]);
+    });
+}
+
+#[test]
+fn creation_is_indeterminate_while_a_files_servers_lack_it() {
+    run_simulation(async {
+        let grid = start_grid(30, 0);
+        let (file, contents) = create_filled_file(&grid, 8 * KIB).await;
+        create_snapshot(&grid, "first").await;
+        grid.list_holders(&file).into_iter().for_each(|server| grid.kill_server(server));
+        for _ in 0..2 {
+            let error = create_manager(&grid).0.create_snapshot("second").await.unwrap_err();
+            assert!(
+                error.to_string().starts_with("indeterminate: the change is decided"),
+                "{error}"
+            );
+        }
+        grid.start_stopped_servers();
+        let result = create_manager(&grid).0.create_snapshot("second").await;
+        assert!(matches!(result, Err(SnapshotError::Invalid(_))), "{result:?}");
+        file.write(0, "after").await.unwrap();
+        assert_snapshot_contents(&grid, &file, "second", &contents).await;
+    });
+}
+
+#[test]
+fn reused_name_opens_the_new_snapshot_although_lagging_servers_answer_first() {
+    for seed in 0..8 {
+        run_simulation(async {
+            let grid = start_grid(10, seed);
+            let (file, mut contents) = create_filled_file(&grid, 8 * KIB).await;
+            create_snapshot(&grid, "nightly").await;
+            write_random_bytes(&grid, &file, &mut contents, 0, KIB).await;
+            wait_until_current(&file).await;
+            let (network, lagging_nodes) = (grid.get_network(), [0, 5].map(|it| grid.get_node(it)));
+            let change_catalog = async |is_creation| {
+                let (manager, _client) = create_manager(&grid);
+                network.isolate_nodes(&lagging_nodes);
+                match is_creation {
+                    true => manager.create_snapshot("nightly").await.unwrap(),
+                    false => manager.delete_snapshot("nightly").await.unwrap(),
+                }
+            };
+            change_catalog(false).await;
+            change_catalog(true).await;
+            for server in [1, 2, 3, 4, 6, 7, 8, 9] {
+                network
+                    .set_extra_delay(grid.get_node(server), std::time::Duration::from_millis(20));
+            }
+            assert_snapshot_contents(&grid, &file, "nightly", &contents).await;
+        });
+    }
+}
+
+#[test]
+fn catalog_of_a_revoked_manager_is_unavailable_and_not_empty() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (manager, client) = create_manager(&grid);
+        manager.create_snapshot("before").await.unwrap();
+        grid.update_roster(|roster| roster.revoked_keys.push(client.credential.key));
+        let listing = grid.create_client().fetch_catalog().await;
+        assert!(matches!(listing, Err(Error::Unavailable(_))), "{listing:?}");
+        let opening = grid.create_client().open_snapshot("before").await.map(drop);
+        assert!(matches!(opening, Err(Error::Unavailable(_))), "{opening:?}");
+    });
+}
