@@ -57,11 +57,11 @@ impl LostRace {
 #[error("conflict: the target is another file than --if-version names; nothing was written")]
 pub struct OtherFile;
 
-/// Someone else has written a file that `sync` would replace.
+/// Someone else has written a file that `sync` would replace or remove.
 #[derive(Debug, Default, thiserror::Error)]
-#[error("conflict: someone else has changed the destination {}", match is_concurrent {
-    true => "during the sync",
-    false => "since the last sync, or made it read-only; --force overrides that",
+#[error("conflict: {}", match is_concurrent {
+    true => "someone else has changed the destination during the sync",
+    false => "no sync has written the destination's file, or someone has changed it since; --force overrides that",
 })]
 pub struct ChangedDestination {
     pub is_concurrent: bool,

@@ -144,7 +144,7 @@ fn cp_and_sync_read_a_snapshot_even_into_the_same_tree() {
     put_file(&grid, "main:show/shot/scene", &scene);
     run_line(&grid, "snapshot create first").expect_text();
     for (line, copy) in [
-        ("sync main:show main:show", "main:show/shot/scene"),
+        ("sync --force main:show main:show", "main:show/shot/scene"),
         ("cp -r main:show main:", "main:show/shot/scene"),
         ("cp -r main:show main:show/shot", "main:show/shot/show/shot/scene"),
         ("sync main:show main:show/old", "main:show/old/shot/scene"),

@@ -39,7 +39,9 @@ impl Directory {
                 (displacement.clone(), stored.clone(), other_step.clone());
             transaction.add_step(self, move |tree| {
                 // Replacing the owner with a link to the same file would put a linked file in the trash.
-                if tree.get_entry(&plan.name)?.is_some_and(|old| old.file_id == new_entry.file_id) {
+                if tree.get_entry(&plan.name)?.is_some_and(|old| {
+                    old.file_id == new_entry.file_id && (old.is_owner || new_entry.is_owner)
+                }) {
                     return Err(Error::AlreadyExists(plan.name.clone()).into());
                 }
                 plan.replace_entry(tree, &new_entry)?;

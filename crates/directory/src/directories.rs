@@ -15,7 +15,7 @@ use crate::allocator::Allocator;
 use crate::directory::SharedDirectory;
 use crate::page::{PAGE_BYTES, Page};
 use crate::tree::Pages;
-use crate::{Attributes, Directory, Error, FileKind, Result};
+use crate::{Attributes, BulkOperation, Directory, Error, FileKind, Result};
 
 /// The directories without a handle whose pages stay cached.
 const MAX_CLOSED_DIRECTORIES: usize = 256;
@@ -67,7 +67,7 @@ struct State {
 
 /// A client's access to directories. Clones share page caches and batch their changes.
 #[derive(Clone)]
-pub struct Directories(Arc<State>);
+pub struct Directories(Arc<State>, Option<BulkOperation>);
 
 /// Keeps this process from purging a file, such as one that is unlinked but still open.
 pub struct FileHold {
@@ -94,14 +94,27 @@ impl Directories {
     /// read the servers' clocks again.
     pub fn with_clock(client: Client, options: DirectoryOptions, clock: Clock) -> Self {
         let (allocator, holds) = Default::default();
-        Self(Arc::new(State {
-            clock: GridClock::new(client.get_pool().clone(), clock).into(),
-            client,
-            options,
-            allocator,
-            cache: Mutex::new(HandleCache::new(MAX_CLOSED_DIRECTORIES)),
-            holds,
-        }))
+        Self(
+            Arc::new(State {
+                clock: GridClock::new(client.get_pool().clone(), clock).into(),
+                client,
+                options,
+                allocator,
+                cache: Mutex::new(HandleCache::new(MAX_CLOSED_DIRECTORIES)),
+                holds,
+            }),
+            None,
+        )
+    }
+
+    /// Returns a handle for a command that changes many files. Its directories refuse to remove, replace
+    /// or move an entry that fails [`Directory::check_unused`], and a displaced file refuses writes and locks.
+    pub fn to_bulk(&self, operation: BulkOperation) -> Self {
+        Self(self.0.clone(), Some(operation))
+    }
+
+    pub(crate) fn get_bulk_operation(&self) -> Option<BulkOperation> {
+        self.1
     }
 
     /// Returns the client, which opens the capabilities of entries.

@@ -133,7 +133,9 @@ impl Displacement {
 
     /// Looks up the entry, unless the plan cannot depend on it.
     pub(crate) async fn find_target(&self) -> Result<Option<Entry>> {
-        let is_unlink = self.purpose == Purpose::RemoveFile && !self.precondition.needs_status();
+        let is_unlink = self.purpose == Purpose::RemoveFile
+            && !self.precondition.needs_status()
+            && !self.is_bulk();
         let must_be_absent = matches!(
             self.precondition,
             Precondition::Absent | Precondition::AbsentWithExtensions(_)
@@ -142,6 +144,10 @@ impl Displacement {
             return Ok(None);
         }
         self.directory.find_entry(&self.name).await
+    }
+
+    fn is_bulk(&self) -> bool {
+        self.directory.directories.get_bulk_operation().is_some()
     }
 
     fn check_entry(&self, stored: Option<&StoredEntry>) -> Result<()> {
@@ -165,8 +171,8 @@ impl Displacement {
     /// Returns whether the file of `stored` must learn of its removal in the same transaction. An
     /// unlinked file need not: as in POSIX, it stays writable for those who have it open.
     fn needs_participant(&self, stored: &StoredEntry) -> bool {
-        let is_replaced_file =
-            stored.kind == FileKind::File && matches!(self.purpose, Purpose::Replace(_));
+        let is_replaced_file = stored.kind == FileKind::File
+            && (matches!(self.purpose, Purpose::Replace(_)) || self.is_bulk());
         self.precondition.needs_status()
             || (stored.is_owner && (stored.kind == FileKind::Directory || is_replaced_file))
     }
@@ -174,6 +180,7 @@ impl Displacement {
     /// Starts a transaction for `target`, the entry that a lookup has found. The caller adds a step
     /// that calls [`Self::remove_entry`] or [`Self::replace_entry`] on a clone made afterwards.
     pub(crate) async fn plan_transaction(&mut self, target: Option<Entry>) -> Result<Transaction> {
+        self.directory.check_bulk_change(&self.name, target.as_ref()).await?;
         let mut transaction = Transaction::new(&self.directory);
         // Only a removal leads to freeing space.
         transaction.uses_reserve = !matches!(self.purpose, Purpose::Replace(_));

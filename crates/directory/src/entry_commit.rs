@@ -29,6 +29,7 @@ impl Directory {
         if !entry.is_writable() {
             return Err(ClientError::PermissionDenied { required: "write" }.into());
         }
+        self.check_bulk_change(&entry.name, None).await?;
         let file = self.open_file(entry).await?;
         let may_retry = edit.should_retry_conflicts() && edit.get_base_version().is_none();
         let (mut backoff, mut has_lost) = (Backoff::new(self.get_entropy()), false);

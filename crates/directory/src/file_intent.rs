@@ -12,10 +12,10 @@ use truckee_client::{
 };
 use truckee_format::{WriteKey, encode_to_vec};
 
-use crate::Directories;
 use crate::decision::{DECISION_TIMEOUT, Decision, Outcome, TransactionId};
 use crate::file_leases::commit_despite_shared_leases;
 use crate::intent::Outcomes;
+use crate::{BulkOperation, Directories};
 
 /// Ends the suffix: a tag and the format version.
 const MAGIC: [u8; 10] = *b"tk-intent\x02";
@@ -109,6 +109,11 @@ impl FileState {
     /// Returns whether the file is neither replaced nor in a transaction.
     pub(crate) fn is_live(self) -> bool {
         !self.was_replaced && !self.is_replaced
+    }
+
+    /// Returns the operation that has displaced the file, or that is deciding to.
+    fn find_bulk_operation(self) -> Option<BulkOperation> {
+        BulkOperation::from_label((self.id >> RANDOM_BIT_COUNT) as u64).filter(|_| !self.is_live())
     }
 
     fn apply_outcome(self, outcome: Outcome) -> Self {
@@ -220,6 +225,23 @@ impl Directories {
         self.is_writable(&file_id, state).then_some(()).ok_or(Error::Replaced)
     }
 
+    /// Fails with [`Error::Replaced`] if a bulk command has displaced `file`, whose version has `status`.
+    /// A lock on it would not exclude the clients that lock the file which now has its name.
+    pub async fn check_lockable(&self, file: &File, status: &FileStatus) -> Result<()> {
+        match FileState::split_metadata(&status.metadata).1.find_bulk_operation() {
+            Some(_) => self.check_writable(file, status).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Like [`Self::check_lockable`], but only for a file that a copy with another encoding has replaced.
+    pub async fn check_not_recoded(&self, file: &File, status: &FileStatus) -> Result<()> {
+        match FileState::split_metadata(&status.metadata).1.find_bulk_operation() {
+            Some(BulkOperation::Recode) => self.check_writable(file, status).await,
+            _ => Ok(()),
+        }
+    }
+
     fn is_writable(&self, file_id: &FileId, state: FileState) -> bool {
         !state.is_replaced || self.is_replaced_locally(file_id)
     }
@@ -235,6 +257,9 @@ impl Directories {
         let edit = if is_replaced { edit } else { edit.ignore_leases() };
         let add_intent = move |state| Some(FileState { id, is_replaced, ..state });
         let commit = |edit| self.commit_with_state(file, edit, add_intent);
+        if self.get_bulk_operation().is_some() {
+            return commit(edit).await;
+        }
         commit_despite_shared_leases(file, edit, commit).await
     }
 

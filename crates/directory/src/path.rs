@@ -113,7 +113,7 @@ impl Directory {
     }
 
     /// Fails with [`Error::EntryChanged`] unless `names` still lead from the root to this directory.
-    pub(crate) async fn check_path(&self, names: &[Vec<u8>]) -> Result<()> {
+    pub async fn check_path(&self, names: &[Vec<u8>]) -> Result<()> {
         match self.get_root().open_path(names).await {
             Ok(directory) if directory.get_file_id() == self.get_file_id() => Ok(()),
             Ok(_) | Err(Error::NotFound(_) | Error::NotDirectory) => {

@@ -42,14 +42,42 @@ impl Directory {
         new_name: &[u8],
         precondition: Precondition,
     ) -> Result<()> {
+        let source = (name, source_contents.map(|(file_id, _)| file_id), source_contents);
+        self.rename_checked_entry(source, destination, new_name, precondition).await
+    }
+
+    /// Like [`Directory::rename_entry`], but fails with [`Error::EntryChanged`] unless the name of `entry`
+    /// still refers to its file.
+    pub async fn rename_listed_entry(
+        &self,
+        entry: &Entry,
+        destination: &Self,
+        new_name: &[u8],
+        precondition: Precondition,
+    ) -> Result<()> {
+        let source = (&entry.name[..], Some(entry.file_id), None);
+        self.rename_checked_entry(source, destination, new_name, precondition).await
+    }
+
+    async fn rename_checked_entry(
+        &self,
+        (name, source_id, source_contents): (&[u8], Option<FileId>, Option<(FileId, ContentId)>),
+        destination: &Self,
+        new_name: &[u8],
+        precondition: Precondition,
+    ) -> Result<()> {
         self.get_sealer()?;
         let purpose = Purpose::Replace(FileKind::File);
         let mut displacement = Displacement::new(destination, new_name, precondition, purpose)?;
         let (mut backoff, mut lease_wait) =
             (Backoff::new(self.get_entropy()), LeaseWait::new(self));
         loop {
-            let check_source = |entry| async move {
-                Ok::<_, Error>((Box::pin(self.check_exclusive_lease(&entry)).await, entry))
+            let check_source = |entry: Entry| async move {
+                let result = match self.directories.get_bulk_operation() {
+                    Some(_) => Box::pin(self.check_any_lease(name, Some(&entry))).await,
+                    None => Box::pin(self.check_exclusive_lease(&entry)).await,
+                };
+                Ok::<_, Error>((result, entry))
             };
             let source = self.follow_entry(name, check_source);
             let ((lease_result, source), target) =
@@ -70,6 +98,8 @@ impl Directory {
             } else {
                 let attempt = async {
                     lease_result?;
+                    let source_condition = source_id.map_or(Precondition::Any, Precondition::File);
+                    source_condition.check_entry(name, Some(&source.stored))?;
                     Box::pin(self.check_scratch_move(&source, destination)).await?;
                     // The transaction checks the target's leases too, but polling costs less.
                     if let Some(target) = target.as_ref().filter(|_| lease_wait.has_started()) {

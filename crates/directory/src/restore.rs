@@ -24,6 +24,7 @@ impl Directory {
         let target = self.find_entry(name).await?;
         Precondition::Absent.check_entry(name, target.as_ref().map(|target| &target.stored))?;
         self.check_active().await?;
+        self.check_bulk_change(name, None).await?;
         self.activate_descendants(&entry).await;
         let result = self.commit_restoration(id, name).await;
         // Either pass only copies the state that the top directory has now.

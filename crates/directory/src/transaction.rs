@@ -20,7 +20,7 @@ use crate::creation::PendingFile;
 use crate::decision::{CommitKey, Decision, Outcome};
 use crate::file_intent::{add_rename_label, apply_file_intent, derive_record_key};
 use crate::tree::{Tree, TreeResult};
-use crate::{Directory, Error, Result};
+use crate::{BulkOperation, Directory, Error, Result};
 
 type Step = Arc<dyn Fn(&mut Tree) -> TreeResult<()> + Send + Sync>;
 
@@ -170,10 +170,13 @@ impl Transaction {
         let entropy = self.home.get_entropy();
         let file_key =
             self.file_step.as_ref().and_then(|step| step.file.get_capability().get_write_key());
+        let operation = self.home.directories.get_bulk_operation();
+        let label = (self.content_check.as_ref().map(|check| check.label))
+            .or(operation.filter(|_| self.file_step.is_some()).map(BulkOperation::to_label));
         let mut ids = BTreeMap::new();
         let mut generate_key = || {
             let id = entropy.generate_u128();
-            let id = self.content_check.as_ref().map_or(id, |it| add_rename_label(id, it.label));
+            let id = label.map_or(id, |label| add_rename_label(id, label));
             let key = file_key
                 .map_or_else(|| WriteKey::generate(entropy), |key| derive_record_key(key, id));
             ids.insert(key.get_file_id(), id);

@@ -61,7 +61,7 @@ impl Arguments {
             let copier = Copier::new(self.force, self.profile);
             if let Some(path) = self.destination.to_local_path() {
                 let slot = match name.as_deref() {
-                    Some(name) if path.is_dir() => Slot::Local(Slot::join_local(path, name)),
+                    Some(name) if path.is_dir() => Slot::join_local(path, name),
                     None if is_directory && path.is_dir() => Slot::LocalRoot(path.into()),
                     _ => Slot::Local(path.into()),
                 };

@@ -12,7 +12,7 @@ use truckee_client::{Client, Edit, Error, File, MAX_EDIT_BYTES, PinnedReader, St
 use truckee_directory::{Attributes, FileKind, mark_modified, mark_rewritten};
 use truckee_mount::{BaseComparison, ExtentSource, UnsavedChanges};
 
-use crate::directories::build_directories;
+use crate::directories::TrashOptions;
 use crate::exit::{ChangedBase, UsageError};
 use crate::options::GlobalOptions;
 use crate::output::{print_line, print_message, print_version};
@@ -45,6 +45,8 @@ pub struct Arguments {
     /// Applies the changes even if TARGET has changed since. With --output, replaces an existing FILE
     #[arg(long)]
     force: bool,
+    #[command(flatten)]
+    trash: TrashOptions,
 }
 
 /// Unsaved changes, and the version that they are applied to.
@@ -220,7 +222,7 @@ impl Arguments {
         if let Some(mismatch) = mismatch.filter(|_| !self.force && !self.append) {
             bail!(ChangedBase(mismatch));
         }
-        let directories = build_directories(client);
+        let directories = self.trash.build_directories(client);
         let settings = mark_modified(Edit::new().if_version(status.version));
         let is_rewrite = !self.append && recovery.changes.is_whole_file();
         let settings = if is_rewrite { mark_rewritten(settings) } else { settings };

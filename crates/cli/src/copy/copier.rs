@@ -1,5 +1,6 @@
 //! The rules of `cp`: it writes every file anew, and stops at the first error.
 
+use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, symlink};
@@ -17,6 +18,7 @@ use truckee_directory::{
 
 use super::directory::{prepare_local_directory, restrict_grid_directory};
 use super::extended_attributes::{add_extended_attributes, write_local_attributes};
+use super::local_names::check_copied_names;
 use super::node::{Description, NodeVersion};
 use super::omissions::{Omissions, Property};
 use super::open_file::{OpenFile, skip_holes};
@@ -42,8 +44,11 @@ pub enum Slot {
 }
 
 impl Slot {
-    pub fn join_local(directory: &Path, name: &[u8]) -> PathBuf {
-        directory.join(OsStr::from_bytes(name))
+    /// Returns the slot of a source with `name` in the local `directory`. A symbolic link from an earlier
+    /// copy must not redirect this one out of its destination.
+    pub fn join_local(directory: &Path, name: &[u8]) -> Self {
+        let path = directory.join(OsStr::from_bytes(name));
+        if path.is_symlink() { Self::LocalLink(path) } else { Self::Local(path) }
     }
 
     pub fn get_directory(&self) -> Option<&Directory> {
@@ -100,11 +105,6 @@ impl Copier {
         slot: Slot,
         ancestors: &Ancestors,
     ) -> Result<()> {
-        // A link from an earlier copy must not redirect this one out of its destination.
-        let slot = match slot {
-            Slot::Local(path) if ancestors.depth > 0 && path.is_symlink() => Slot::LocalLink(path),
-            slot => slot,
-        };
         if let Node::Local(path, metadata) = &source {
             let omissions = &self.engine.omissions;
             omissions.record_owner(path, Some(metadata.uid()), Some(metadata.gid()));
@@ -205,7 +205,7 @@ impl Copier {
         let settings = Edit::new().set_metadata(get_grid_attributes(description).to_metadata());
         let settings = add_extended_attributes(settings, description.extended_attributes.clone());
         let slot = (&parent, &name[..], Precondition::Any);
-        self.engine.create_file(slot, &source, encoding, settings, |_| Ok(())).await
+        self.engine.create_file(slot, &source, encoding, settings, |_| Ok(())).await.map(drop)
     }
 
     /// Creates the directory at `slot` if it is missing, and returns it as a `Root` or `LocalRoot`.
@@ -265,7 +265,7 @@ impl Copier {
             }
             let slot = match &target {
                 Slot::Local(path) | Slot::LocalLink(path) | Slot::LocalRoot(path) => {
-                    Slot::Local(path.join(&name))
+                    Slot::join_local(path, name.as_bytes())
                 }
                 Slot::Root(directory) | Slot::Entry(directory, _) => {
                     Slot::Entry(directory.clone(), name.as_bytes().into())
@@ -274,11 +274,15 @@ impl Copier {
             let result = self.copy_below(child, slot, &ancestors).await;
             result.with_context(|| format!("cannot copy '{}'", escape_path(name.as_ref())))
         };
+        let names = BTreeSet::from_iter(children.keys().cloned());
         let (subdirectories, files) = children.into_iter().partition(|(_, it)| it.is_directory());
         tokio::try_join!(
             self.engine.walk.visit_files(files, &copy_child),
             self.engine.walk.visit_directories(subdirectories, &copy_child)
         )?;
+        if let Slot::LocalRoot(path) = &target {
+            check_copied_names(path, &names)?;
+        }
         match target {
             _ if is_merge => {}
             Slot::Local(path) | Slot::LocalLink(path) | Slot::LocalRoot(path) => {

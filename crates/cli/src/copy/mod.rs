@@ -6,6 +6,8 @@ mod copier;
 mod differences;
 mod directory;
 mod extended_attributes;
+mod leased_files;
+mod local_names;
 mod node;
 mod omissions;
 mod open_file;

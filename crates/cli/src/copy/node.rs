@@ -68,16 +68,54 @@ pub fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
-pub async fn list_local_directory(path: PathBuf) -> Result<Children> {
-    let list_entries = move || {
-        let mut children = Children::new();
+/// The entries of a directory, and the error of each name that it lists but cannot look up.
+#[derive(Default)]
+pub struct Listing {
+    pub children: Children,
+    pub failures: BTreeMap<OsString, anyhow::Error>,
+}
+
+impl Listing {
+    /// Fails if any entry has.
+    pub fn into_children(mut self) -> Result<Children> {
+        match self.failures.pop_first() {
+            Some((name, error)) => {
+                Err(error.context(format!("cannot read '{}'", escape_path(name.as_ref()))))
+            }
+            None => Ok(self.children),
+        }
+    }
+
+    /// Lists the entries of the local directory `path` whose names match `filter`.
+    fn read_local_directory(path: &Path, filter: impl Fn(&OsString) -> bool) -> io::Result<Self> {
+        let mut listing = Self::default();
         for entry in fs::read_dir(path)? {
-            let entry = entry?;
-            if let Some(metadata) = ignore_not_found(entry.metadata())? {
-                children.insert(entry.file_name(), Node::Local(entry.path(), metadata.into()));
+            let (name, entry) = entry.map(|entry| (entry.file_name(), entry))?;
+            match filter(&name).then(|| entry.metadata()) {
+                Some(Ok(metadata)) => {
+                    listing.children.insert(name, Node::Local(entry.path(), metadata.into()));
+                }
+                Some(Err(error)) => {
+                    let error = anyhow::Error::new(error);
+                    listing.failures.insert(name, error.context("it is listed, but has no status"));
+                }
+                None => {}
             }
         }
-        Ok(children)
+        Ok(listing)
+    }
+}
+
+pub async fn list_local_directory(path: PathBuf) -> Result<Listing> {
+    let list_entries = move || {
+        let Listing { mut children, failures } = Listing::read_local_directory(&path, |_| true)?;
+        if failures.is_empty() {
+            return Ok(Listing { children, failures });
+        }
+        // Only a name that a second listing lacks was removed during the first.
+        let mut listing = Listing::read_local_directory(&path, |name| failures.contains_key(name))?;
+        listing.children.append(&mut children);
+        Ok(listing)
     };
     spawn_blocking(list_entries).await?
 }
@@ -154,6 +192,16 @@ impl Node {
         matches!(self, Self::Grid(_, GridOrigin::Entry(entry)) if entry.is_link())
     }
 
+    /// Returns whether this is a link that gives no write capability to the writers of its directory.
+    pub fn is_read_only_link(&self) -> bool {
+        matches!(self, Self::Grid(_, GridOrigin::Entry(entry)) if !entry.has_write_secret())
+    }
+
+    /// Returns whether this is a directory, and not a link to one.
+    pub fn is_owned_directory(&self) -> bool {
+        self.is_directory() && !self.is_link()
+    }
+
     pub fn get_file_id(&self) -> Option<FileId> {
         match self {
             Self::Local(..) => None,
@@ -214,10 +262,19 @@ impl Node {
     }
 
     pub async fn list_children(&self) -> Result<Children> {
+        self.fetch_listing().await?.into_children()
+    }
+
+    /// Like [`Self::list_children`], for a caller that continues after an entry has failed.
+    pub async fn fetch_listing(&self) -> Result<Listing> {
         match self {
             Self::Local(path, _) => list_local_directory(path.clone()).await,
             Self::Grid(directories, origin) => {
-                list_grid_directory(&directories.open_root(&origin.get_capability()?).await?).await
+                let directory = directories.open_root(&origin.get_capability()?).await?;
+                Ok(Listing {
+                    children: list_grid_directory(&directory).await?,
+                    ..Listing::default()
+                })
             }
         }
     }

@@ -11,6 +11,7 @@ use truckee_directory::Attributes;
 use truckee_format::HISTORY_LENGTH;
 
 const FIELD_TYPE: u8 = b'p';
+const MAX_ATTEMPT_COUNT: usize = 3;
 
 pub type IdPrefix = [u8; 8];
 
@@ -18,12 +19,24 @@ pub fn get_id_prefix(file_id: FileId) -> IdPrefix {
     *file_id.0.0.first_chunk().expect("an identifier has over 8 bytes")
 }
 
+/// Returns the metadata of version 1, or `None` if full servers have dropped its record. An outage gives
+/// the same error, so only repeated failures between successful reads of the file show that.
+async fn fetch_first_metadata(file: &File) -> Result<Option<Vec<u8>>> {
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        if let Ok(status) = Box::pin(file.fetch_past_status(Version(1))).await {
+            return Ok(Some(status.metadata));
+        }
+        file.get_status().await?;
+    }
+    Ok(None)
+}
+
 /// Returns the files that `file` has replaced. Servers forget them after [`HISTORY_LENGTH`] versions.
 pub async fn fetch_predecessors(file: &File) -> Result<Vec<IdPrefix>> {
     if !(2..=HISTORY_LENGTH).contains(&file.get_status().await?.version.0) {
         return Ok(Vec::new());
     }
-    let metadata = Box::pin(file.fetch_past_status(Version(1))).await?.metadata;
+    let Some(metadata) = fetch_first_metadata(file).await? else { return Ok(Vec::new()) };
     Ok(match metadata.strip_prefix(&Attributes::from_metadata(&metadata).to_metadata()[..]) {
         Some([FIELD_TYPE, prefixes @ ..]) => prefixes.as_chunks().0.to_vec(),
         _ => Vec::new(),
@@ -31,9 +44,8 @@ pub async fn fetch_predecessors(file: &File) -> Result<Vec<IdPrefix>> {
 }
 
 /// Returns the metadata of version 1 of a copy of `file`, with as many predecessors as fit.
-pub async fn build_first_metadata(file: &File, attributes: Attributes) -> Vec<u8> {
-    // The copy is correct without the earlier ones, whose record a full server may have dropped.
-    let mut prefixes = fetch_predecessors(file).await.unwrap_or_default();
+pub async fn build_first_metadata(file: &File, attributes: Attributes) -> Result<Vec<u8>> {
+    let mut prefixes = fetch_predecessors(file).await?;
     prefixes.insert(0, get_id_prefix(file.get_capability().get_file_id()));
     let change_time = SystemTime::now();
     // Fields can follow only a rewrite time.
@@ -41,5 +53,5 @@ pub async fn build_first_metadata(file: &File, attributes: Attributes) -> Vec<u8
     let mut metadata = [attributes.to_metadata(), vec![FIELD_TYPE]].concat();
     prefixes.truncate((MAX_METADATA_BYTES - metadata.len()) / size_of::<IdPrefix>());
     metadata.extend(prefixes.as_flattened());
-    metadata
+    Ok(metadata)
 }

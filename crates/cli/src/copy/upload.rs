@@ -49,9 +49,12 @@ impl Engine {
             return resolve_profile(profile, client, Some(size));
         }
         if let Some(custom) = custom {
-            if RackLayout::from_roster(&client.get_pool().get_roster())
-                .compute_quorums(&custom)
-                .is_ok()
+            let layout = RackLayout::from_roster(&client.get_pool().get_roster());
+            let default = client.resolve_encoding(Encoding::default());
+            // An encoding that is weak on this roster is kept only if the default is weak too.
+            if layout.is_fully_durable(&custom)
+                || (layout.compute_quorums(&custom).is_ok()
+                    && !default.is_ok_and(|default| layout.is_fully_durable(&default)))
             {
                 return Ok(custom);
             }
@@ -125,7 +128,7 @@ impl Engine {
         encoding: Encoding,
         settings: Edit,
         prepare_commit: impl FnOnce(&File) -> Result<(), Error>,
-    ) -> Result<()> {
+    ) -> Result<File> {
         let kind = source.description.attributes.kind;
         let creation =
             parent.begin_creation_with_encoding(name, kind, precondition, encoding).await?;
@@ -135,7 +138,6 @@ impl Engine {
             parent.get_directories().commit_edit(creation.get_file(), edit).await
         };
         let result = write_data.await;
-        creation.store_and_link(async move |_| result).await?;
-        Ok(())
+        Ok(creation.store_and_link(async move |_| result).await?.0)
     }
 }

@@ -100,25 +100,27 @@ impl Walk {
     }
 
     /// Passes each entry below `directory`, whose path is `path`, or the error of its listing to `visit`.
-    /// It reads only directories, and follows no link.
+    /// It reads only the directories for which that returns `true`, and follows no link.
     pub async fn scan_tree(
         &self,
         directory: &Node,
         path: &Path,
         ancestors: &Ancestors,
-        visit: &dyn Fn(&Path, Result<&Node>) -> Result<()>,
+        visit: &dyn Fn(&Path, Result<&Node>) -> Result<bool>,
     ) -> Result<()> {
         let list_directory =
-            async { Ok((ancestors.enter_directory(directory)?, directory.list_children().await?)) };
-        let (ancestors, children) = match list_directory.await {
+            async { Ok((ancestors.enter_directory(directory)?, directory.fetch_listing().await?)) };
+        let (ancestors, listing) = match list_directory.await {
             Ok(listing) => listing,
-            Err(error) => return visit(path, Err(error)),
+            Err(error) => return visit(path, Err(error)).map(drop),
         };
+        for (name, error) in listing.failures {
+            visit(&path.join(name), Err(error))?;
+        }
         let mut subdirectories = Vec::new();
-        for (name, child) in children {
+        for (name, child) in listing.children {
             let path = path.join(name);
-            visit(&path, Ok(&child))?;
-            if child.is_directory() && !child.is_link() {
+            if visit(&path, Ok(&child))? && child.is_owned_directory() {
                 subdirectories.push((path, child));
             }
         }

@@ -138,6 +138,16 @@ fn file_that_cannot_be_replaced_is_named_and_the_others_are_recoded() {
 }
 
 #[test]
+fn descriptor_of_a_recoded_file_gets_no_lock() {
+    let fixture = Fixture::start();
+    fixture.run_line("put large main:f").expect_text();
+    let file = crate::harness::open_read_write(&fixture.mount.get_path("f"));
+    fixture.run_line("recode main:f --profile archive").expect_text();
+    crate::harness::assert_errno(file.lock(), rustix::io::Errno::STALE);
+    fixture.run_script("flock f true");
+}
+
+#[test]
 fn killed_recode_resumes() {
     let fixture = Fixture::start();
     fixture

@@ -66,6 +66,7 @@ fn rewrite_that_release_0_1_left_is_recovered() {
     grid.run(&["recover", directory, target]).expect_failure(3, "0.1.0 did not record");
     grid.run(&["recover", directory, target, "--force"]).expect_text();
     grid.assert_contents(target, b"new");
+    assert_eq!(grid.run(&["get", target, "-", "--at-version", "1"]).expect_text(), "the old text");
 }
 
 #[test]

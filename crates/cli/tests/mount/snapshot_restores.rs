@@ -189,7 +189,7 @@ fn neither_sync_nor_restore_of_a_snapshot_removes_scratch_data() {
     fixture.run_line("sync --snapshot first --delete main:show output").expect_text();
     assert!(fixture.grid.get_path("output/old").exists());
     fixture.run_script("mkdir show/d; echo new | tee show/new show/d/new");
-    for line in ["sync --snapshot first --delete main:show", "snapshot restore first"] {
+    for line in ["sync --snapshot first --delete --force main:show", "snapshot restore first"] {
         fixture.run_script("echo moved > moved; mv moved show");
         fixture.run_line(&format!("{line} main:show")).expect_text();
         assert_eq!(fixture.run_script("cd show; echo * d/*"), "d new old d/new", "{line}");
@@ -209,7 +209,9 @@ fn sync_from_a_mounted_snapshot_removes_no_scratch_data_and_no_copy_of_it() {
         [fixture.mount.get_path(".snapshots/first/show"), snapshot_mount.get_path("show")];
     for (source, name) in sources.iter().flat_map(|it| [(it, "show"), (it, "backup")]) {
         fixture.run_script(&format!("touch {name}/extra"));
-        fixture.run_line(&format!("sync --delete {} main:{name}", source.display())).expect_text();
+        fixture
+            .run_line(&format!("sync --delete --force {} main:{name}", source.display()))
+            .expect_text();
         let paths = fixture.run_script(&format!("cd {name}; echo * tmp/* tmp/d/*"));
         assert_eq!(paths, "tmp tmp/d tmp/old tmp/d/old");
     }

@@ -71,7 +71,8 @@ fn first_sync_adopts_an_earlier_copy() {
     write_file(&grid, "tree/equal", "equal");
     run_line(&grid, "cp -r tree main:").expect_text();
     write_file(&grid, "tree/changed", "later");
-    run_line(&grid, "sync tree main:tree").expect_failure(0, "copied: 5 B");
+    run_line(&grid, "sync tree main:tree").expect_failure(3, "refused entries: 1");
+    run_line(&grid, "sync tree main:tree --force").expect_failure(0, "copied: 5 B");
     grid.assert_contents("main:tree/changed", b"later");
     assert_eq!(run_line(&grid, "get main:tree/changed - --at-version 1").expect_text(), "first");
 }
@@ -82,7 +83,8 @@ fn only_delete_removes_entries_and_the_trash_restores_them() {
     write_file(&grid, "tree/file", "data");
     run_lines(&grid, &["mkdir main:old", "put - main:old/file", "put - main:extra"]);
     assert_changes(&grid, "tree main:", &["create file"]);
-    assert_changes(&grid, "tree main: --delete", &["delete extra", "delete old/"]);
+    run_line(&grid, "sync tree main: --delete").expect_failure(3, "refused entries: 2");
+    assert_changes(&grid, "tree main: --delete --force", &["delete extra", "delete old/"]);
     assert_eq!(run_line(&grid, "ls main:").expect_text(), "file");
     run_lines(&grid, &["trash restore main:old", "trash restore main:extra"]);
     grid.assert_contents("main:old/file", b"input");
@@ -143,4 +145,66 @@ fn temporary_hard_link_is_no_conflict_but_a_change_of_contents_or_attributes_is(
     run_line(&grid, "sync main: output").expect_failure(1, "failed entries: 3");
     let read_file = |name| fs::read(grid.get_path("output").join(name)).unwrap();
     assert_eq!(names.map(read_file), [b"first", b"local", b"first", b"input"]);
+}
+
+#[test]
+fn differing_file_without_a_record_is_refused() {
+    let grid = start_grid();
+    write_file(&grid, "scene", "synced");
+    write_file(&grid, "work", "work");
+    run_lines(&grid, &["sync scene main:", "sync main: output", "cp work main:scene"]);
+    run_line(&grid, "sync scene main:").expect_failure(3, "refused entries: 1");
+    grid.assert_contents("main:scene", b"work");
+
+    write_file(&grid, "output/renders/frame", "local work");
+    run_lines(&grid, &["mkdir main:renders", "put - main:renders/frame"]);
+    run_line(&grid, "sync main: output").expect_failure(1, "failed entries: 1");
+    // Another user has no records.
+    fs::remove_dir_all(grid.get_path("user-config/truckee/sync")).unwrap();
+    run_line(&grid, "sync main: output").expect_failure(3, "refused entries: 1");
+    assert_eq!(fs::read(grid.get_path("output/renders/frame")).unwrap(), b"local work");
+}
+
+#[test]
+fn file_that_leaves_the_destination_during_its_update_is_not_changed() {
+    let (grid, size) = (start_grid(), 24 << 20);
+    write_file(&grid, "tree/plate", "approved");
+    run_lines(&grid, &["sync tree main:incoming"]);
+    write_file(&grid, "tree/plate", crate::common::generate_data(size));
+    let mut child = grid.build_command(&["sync", "tree", "main:incoming"]).spawn().unwrap();
+    let io_path = format!("/proc/{}/io", child.id());
+    let count_read_bytes =
+        || fs::read_to_string(&io_path).ok()?.split_whitespace().nth(1)?.parse::<usize>().ok();
+    while child.try_wait().unwrap().is_none() && count_read_bytes() < Some(size / 4) {
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+    run_lines(&grid, &["mv main:incoming/plate main:approved"]);
+    let moved_contents = run_line(&grid, "get main:approved -").expect_bytes();
+    child.wait_with_output().unwrap();
+    grid.assert_contents("main:approved", &moved_contents);
+}
+
+#[test]
+fn replaced_extended_attributes_stay_as_a_version() {
+    let grid = start_grid();
+    write_file(&grid, "tree/plate", "pixels");
+    let sync_attribute = |value: &str| {
+        xattr::set(grid.get_path("tree/plate"), "user.review", value.as_bytes()).unwrap();
+        run_lines(&grid, &["sync tree main:"]);
+    };
+    let restore_attribute = || {
+        let listing: serde_json::Value =
+            run_line(&grid, "version list main:plate --json").expect_json();
+        let line = format!("version restore main:plate {}", listing["versions"][0]["version"]);
+        run_lines(&grid, &[&line, "sync main: output"]);
+        xattr::get(grid.get_path("output/plate"), "user.review").unwrap().unwrap()
+    };
+    sync_attribute("draft");
+    run_lines(&grid, &["snapshot create first"]);
+    sync_attribute("approved");
+    run_lines(&grid, &["snapshot restore first main:"]);
+    assert_eq!(restore_attribute(), b"approved");
+    xattr::set(grid.get_path("tree/plate"), "user.review", b"rejected").unwrap();
+    run_lines(&grid, &["sync tree main: --force"]);
+    assert_eq!(restore_attribute(), b"approved");
 }

@@ -44,3 +44,20 @@ fn profile_recodes_large_files_and_later_syncs_keep_it() {
     assert_changes(&grid, "tree main: --profile default", &["update large"]);
     assert_eq!(count_shares(&grid, "main:large"), 10);
 }
+
+#[test]
+fn copy_of_a_weak_file_gets_the_default_encoding() {
+    let grid = start_grid();
+    run_lines(&grid, &["mkdir main:show", "put - main:show/weak"]);
+    for index in 1..=6 {
+        run_lines(&grid, &[&format!("admin set server-{:02} --rack rack-{index:02}", index + 6)]);
+    }
+    run_line(&grid, "cp -r main:show main:copy").expect_failure(0, "to keep the encoding");
+    run_lines(&grid, &["put - main:new"]);
+    for field in ["needed_shares", "total_shares"] {
+        assert_eq!(
+            get_status(&grid, "main:copy/weak")[field],
+            get_status(&grid, "main:new")[field]
+        );
+    }
+}

@@ -105,3 +105,10 @@ pub fn assert_equal_trees(grid: &Grid, expected: &str, actual: &str) {
         assert_eq!(actual[&path], description, "{path:?}");
     }
 }
+
+/// Returns the names in the grid's directory `target`, separated by spaces.
+#[track_caller]
+pub fn list_names(grid: &Grid, target: &str) -> String {
+    let output = run_line(grid, &format!("ls {target}")).expect_text();
+    Vec::from_iter(output.lines().map(|name| name.trim_end_matches('/'))).join(" ")
+}

@@ -54,7 +54,7 @@ fn every_kind_of_edit_reaches_every_destination() {
     write_file(&grid, "tree/scene", generate_data(30 << 20));
     // The second copy has larger segments than its source.
     run_lines(&grid, &["mkdir main:second", "put - main:second/scene --segment-size 64KiB"]);
-    run_lines(&grid, &route);
+    run_lines(&grid, &[route[0], &format!("{} --force", route[1]), route[2]]);
     let write_range =
         |offset, length| overwrite_range(&grid, "tree/scene", offset, &generate_data(length));
     let set_size = |size| open_file(&grid, "tree/scene").set_len(size).unwrap();

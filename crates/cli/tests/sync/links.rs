@@ -1,7 +1,10 @@
 //! Names that share a file in the source share one in the copy.
 
 use std::fs;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::process::CommandExt;
+
+use rustix::process::{Resource, Rlimit, setrlimit};
 
 use crate::harness::*;
 
@@ -79,7 +82,7 @@ fn links_in_the_destination_are_replaced_and_not_followed() {
             "ln main:outside main:tree/assets",
             "ln main:outside/model main:tree/file",
             "sync tree main:tree",
-            "sync main:tree output",
+            "sync main:tree output --force",
         ],
     );
     assert_equal_trees(&grid, "tree", "output");
@@ -127,4 +130,96 @@ fn link_that_the_source_lacks_outlasts_the_replacement_of_its_owner() {
     for name in ["directory", "link"] {
         grid.assert_contents(&format!("main:{name}.extra"), name.as_bytes());
     }
+}
+
+#[test]
+fn round_trip_through_a_local_disk_keeps_owners_and_read_only_links() {
+    let grid = start_grid();
+    run_lines(
+        &grid,
+        &["mkdir main:show", "put - main:show/owner", "ln main:show/owner main:outside"],
+    );
+    run_lines(
+        &grid,
+        &["ln main:show/owner main:show/link", "ln --read-only main:show/owner main:show/a"],
+    );
+    run_line(&grid, "sync main:show local").expect_failure(1, "separate copies: 'a'");
+    run_lines(&grid, &["sync local main:show", "sync local main:new", "trash purge --all main:"]);
+    run_line(&grid, "write main:show/a --offset 1").expect_failure(1, "write");
+    run_lines(&grid, &["write main:new/a --offset 1", "write main:show/link --offset 2"]);
+    grid.assert_contents("main:new/owner", b"input");
+    for target in ["main:outside", "main:show/a"] {
+        grid.assert_contents(target, b"ininput");
+    }
+}
+
+#[test]
+fn read_only_link_that_stays_outlasts_the_deletion_of_its_owner() {
+    let grid = start_grid();
+    run_lines(&grid, &["put - main:owner", "ln --read-only main:owner main:link"]);
+    write_file(&grid, "tree/link", "input");
+    run_lines(&grid, &["sync tree main: --delete --force", "trash purge --all main:"]);
+    grid.assert_contents("main:link", b"input");
+}
+
+#[test]
+fn link_becomes_read_only_with_its_source() {
+    let grid = start_grid();
+    run_lines(
+        &grid,
+        &["mkdir main:show", "put - main:show/owner", "ln main:show/owner main:show/link"],
+    );
+    run_lines(&grid, &["sync main:show main:copy", "rm main:show/link"]);
+    run_lines(&grid, &["ln --read-only main:show/owner main:show/link"]);
+    assert_changes(&grid, "main:show main:copy", &["link link"]);
+    run_line(&grid, "write main:copy/link --offset 1").expect_failure(1, "write");
+}
+
+#[test]
+fn former_link_never_shows_the_new_bytes_of_its_owner() {
+    let grid = start_grid();
+    write_file(&grid, "tree/latest", "first");
+    fs::hard_link(grid.get_path("tree/latest"), grid.get_path("tree/old")).unwrap();
+    run_lines(&grid, &["sync tree main:"]);
+    fs::remove_dir_all(grid.get_path("tree")).unwrap();
+    write_file(&grid, "tree/latest", "second");
+    // The entry of the link fails, as after an interruption.
+    nix::unistd::mkfifo(&grid.get_path("tree/old"), nix::sys::stat::Mode::S_IRWXU).unwrap();
+    run_line(&grid, "sync tree main: --delete").expect_failure(1, "failed entries: 1");
+    grid.assert_contents("main:latest", b"second");
+    grid.assert_contents("main:old", b"first");
+}
+
+#[test]
+fn new_mode_does_not_reach_a_former_hard_link() {
+    let grid = start_grid();
+    write_file(&grid, "tree/asset", "asset");
+    fs::hard_link(grid.get_path("tree/asset"), grid.get_path("tree/link")).unwrap();
+    run_lines(&grid, &["sync tree main:", "sync main: output", "rm main:link"]);
+    fs::remove_file(grid.get_path("tree/link")).unwrap();
+    fs::set_permissions(grid.get_path("tree/asset"), PermissionsExt::from_mode(0o600)).unwrap();
+    run_lines(&grid, &["sync tree main:", "sync main: output --delete"]);
+    assert_equal_trees(&grid, "tree", "output");
+}
+
+#[test]
+fn directories_with_links_hold_no_descriptors() {
+    let grid = start_grid();
+    write_file(&grid, "tree/asset", "asset");
+    for index in 0..200 {
+        fs::create_dir(grid.get_path(&format!("tree/shot{index}"))).unwrap();
+        let link = grid.get_path(&format!("tree/shot{index}/asset"));
+        fs::hard_link(grid.get_path("tree/asset"), link).unwrap();
+    }
+    run_lines(&grid, &["sync tree main:"]);
+    let mut command = grid.build_command(&["sync", "main:", "output"]);
+    let limit_descriptors = || {
+        let limit = Rlimit { current: Some(190), maximum: Some(190) };
+        Ok(setrlimit(Resource::Nofile, limit)?)
+    };
+    #[expect(unsafe_code, reason = "the standard library cannot set a child's limits")]
+    // SAFETY: `setrlimit` is a single system call, which allocates nothing.
+    let command = unsafe { command.pre_exec(limit_descriptors) };
+    crate::common::run_command(command, &[]).expect_text();
+    assert_equal_trees(&grid, "tree", "output");
 }

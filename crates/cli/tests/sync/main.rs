@@ -1,12 +1,17 @@
-//! Tests `sync`, `du` and the encodings of copies.
+//! Tests `sync`, `du`, the encodings of copies, and the guards of `recode` and `snapshot restore`.
 
 #[path = "../common/mod.rs"]
 mod common;
 mod conflicts;
 mod encodings;
+mod file_systems;
 mod harness;
 mod increments;
 mod interruptions;
+mod leases;
 mod links;
+mod overlaps;
 mod properties;
+mod removals;
+mod restores;
 mod usage;

@@ -288,6 +288,7 @@ impl Session {
             None => self.lock_reservations.acquire_lease(&file, (owner, mode), is_upgrade).await?,
         };
         self.observe_status(lease.get_status()).await?;
+        self.write_back.directories.check_lockable(&file, lease.get_status()).await?;
         Ok(Arc::new(lease))
     }
 

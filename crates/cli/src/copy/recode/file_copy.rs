@@ -63,7 +63,7 @@ impl Recoder {
         }
         let _permit = self.engine.acquire_transfer_permit(size).await?;
         // The replacement checks this too, but only after the whole file is copied.
-        parent.check_exclusive_lease(entry).await?;
+        parent.check_unused(entry).await?;
         let latest = Node::from_entry(parent, entry.clone()).open_file(size).await?;
         Box::pin(self.replace_version((parent, entry), &latest, encoding)).await?;
         Ok(true)
@@ -118,7 +118,7 @@ impl Recoder {
         versions: &[RetainedVersion],
     ) -> Result<()> {
         let ((file, view), mut previous) = (get_grid_version(&latest.description), None);
-        let metadata = build_first_metadata(file, latest.description.attributes).await;
+        let metadata = build_first_metadata(file, latest.description.attributes).await?;
         let mut copy_version = copy.commit(Edit::new().set_metadata(metadata)).await?.version;
         for RetainedVersion { version, name, .. } in versions.iter().rev() {
             let reader = file.open_version(*version).await?;

@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use parking_lot::Mutex;
-use truckee_directory::{Directories, Directory, Entry, FileKind, Profile};
+use truckee_directory::{BulkOperation, Directories, Directory, Entry, FileKind, Profile};
 
 pub use self::search::SearchOptions;
 use self::search::{References, describe_target};
@@ -69,6 +69,7 @@ pub async fn recode_target(
         build_error("the target is local; expected ALIAS:path")
     );
     resolve_profile(profile, directories.get_client(), None)?;
+    let directories = &directories.to_bulk(BulkOperation::Recode);
     let (node, name) = Node::open_argument(target, directories).await?;
     let path = describe_target(target)?;
     let (directory_path, directory, entry) = if node.is_directory() {

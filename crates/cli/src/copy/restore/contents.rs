@@ -4,8 +4,10 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::Result;
-use truckee_client::{Edit, File, Retention};
-use truckee_directory::{Attributes, Directories, Entry, FileKind, Precondition, mark_rewritten};
+use truckee_client::{Capability, Edit, File, Retention};
+use truckee_directory::{
+    Attributes, Directories, Directory, Entry, FileKind, Precondition, mark_rewritten,
+};
 
 use super::{Pair, Restorer};
 use crate::copy::Node;
@@ -22,12 +24,13 @@ fn merge_attributes(current: Attributes, source: Attributes) -> Attributes {
 
 impl Restorer {
     /// Gives `file` the attributes of `source`. If that is an earlier version of it, the servers also
-    /// restore its bytes, except those of a directory.
+    /// restore its bytes, except those of a directory. It fails if `file` has left its `slot`.
     pub(super) async fn revert_file(
         &self,
         path: &Path,
         source: &Description,
         (directories, file): (&Directories, File),
+        slot: Option<(&Directory, &Entry)>,
     ) -> Result<()> {
         let current = Description::fetch_latest(file).await?;
         let (NodeVersion::Grid(source_file, source_view), NodeVersion::Grid(file, view)) =
@@ -58,9 +61,27 @@ impl Restorer {
         };
         let is_directory = attributes.kind == FileKind::Directory;
         let edit = if is_directory { edit.retain_parent(Retention::Never) } else { edit };
-        self.steps.record_step();
-        Box::pin(directories.commit_edit(file, edit)).await?;
+        match slot {
+            Some(slot) => self.commit_to_entry(path, slot, edit).await?,
+            None => {
+                self.steps.record_step();
+                Box::pin(directories.commit_edit(file, edit)).await?;
+            }
+        }
         self.report_change(if has_other_bytes { "update" } else { "attributes" }, path);
+        Ok(())
+    }
+
+    /// Commits `edit` to the file of `entry`, unless that has left `parent`, or `parent` is no longer that of `path`.
+    pub(super) async fn commit_to_entry(
+        &self,
+        path: &Path,
+        (parent, entry): (&Directory, &Entry),
+        edit: Edit,
+    ) -> Result<()> {
+        let names = self.list_directory_names(path.parent().unwrap_or(path));
+        self.steps.record_step();
+        Box::pin(parent.commit_to_entry(&names, entry, edit)).await?;
         Ok(())
     }
 
@@ -77,8 +98,13 @@ impl Restorer {
         Ok(list_differences(&source, &existing, &[range], false, |_| {}).await?.is_empty())
     }
 
-    /// Stores the source of `pair`, which has `size` bytes, as a new file.
-    pub(super) async fn copy_file(&self, pair: &Pair<'_>, size: u64) -> Result<()> {
+    /// Stores the source of `pair`, which has `size` bytes, as a new file under `name`.
+    pub(super) async fn copy_file(
+        &self,
+        pair: &Pair<'_>,
+        (name, precondition): (&[u8], Precondition),
+        size: u64,
+    ) -> Result<Capability> {
         let Pair { path, parent, .. } = pair;
         let _permit = self.engine.acquire_transfer_permit(size).await?;
         let node = self.to_snapshot_node(&pair.source);
@@ -89,14 +115,13 @@ impl Restorer {
         let attributes = Attributes { change_time: SystemTime::now(), ..description.attributes };
         let settings = Edit::new().set_metadata(attributes.to_metadata());
         let settings = add_extended_attributes(settings, description.extended_attributes.clone());
-        let slot = (*parent, &pair.source.name[..], Precondition::Absent);
+        let slot = (*parent, name, precondition);
         // A file in a snapshot is no scratch file, whatever its directory is.
         let prepare_commit = |file: &File| {
             file.set_scratch(false);
             Ok(())
         };
-        self.engine.create_file(slot, &source, encoding, settings, prepare_commit).await?;
-        self.report_change("copy", path);
-        Ok(())
+        let creation = self.engine.create_file(slot, &source, encoding, settings, prepare_commit);
+        Ok(Box::pin(creation).await?.get_capability().clone())
     }
 }

@@ -5,13 +5,14 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use truckee_client::{Error, FileId};
 use truckee_directory::{Directory, Entry, Error as DirectoryError, Precondition, TrashId};
 
-use super::{Pair, Restorer, is_owned_directory, list_entries};
+use super::{Restorer, is_owned_directory, list_entries};
 use crate::copy::{Ancestors, Node};
 use crate::exit::{find_cause, ignore_deleted};
 
@@ -21,13 +22,27 @@ const MAX_PREFIX_BYTES: usize = 160;
 /// The owning entry of a file.
 pub(super) struct Location {
     parent: Directory,
-    name: Vec<u8>,
+    entry: Entry,
     trash_id: Option<TrashId>,
+    /// The directories above it during the scan, from the top.
+    ancestor_ids: Arc<[FileId]>,
 }
 
 /// The files that are new, moved or in the trash. A task holds one's lock while it moves it, and no other.
 #[derive(Default)]
-pub(super) struct Locations(parking_lot::Mutex<HashMap<FileId, Arc<Mutex<Location>>>>);
+pub(super) struct Locations {
+    files: parking_lot::Mutex<HashMap<FileId, Arc<Mutex<Location>>>>,
+    has_scan_failure: AtomicBool,
+}
+
+/// Returns the start of the temporary names for `name`.
+pub(super) fn build_displaced_prefix(name: &[u8]) -> Vec<u8> {
+    [&name[..name.len().min(MAX_PREFIX_BYTES)], b".displaced-"].concat()
+}
+
+pub(super) fn build_displaced_name(name: &[u8], file_id: FileId) -> Vec<u8> {
+    [build_displaced_prefix(name), file_id.to_string().into()].concat()
+}
 
 /// Converts the error for a file that the snapshot lacks to `None`.
 pub(super) fn ignore_absent_file<T>(result: Result<T>) -> Result<Option<T>> {
@@ -47,71 +62,182 @@ pub(super) fn ignore_absent_file<T>(result: Result<T>) -> Result<Option<T>> {
 impl Location {
     pub(super) fn is_at(&self, parent: &Directory, name: &[u8]) -> bool {
         self.parent.get_file_id() == parent.get_file_id()
-            && self.name == name
+            && self.entry.name == name
             && self.trash_id.is_none()
     }
 
     /// Returns `false` if the entry's directory is in the trash.
-    pub(super) async fn is_movable(&self) -> Result<bool> {
+    async fn is_movable(&self) -> Result<bool> {
         match self.parent.check_active().await {
             Err(DirectoryError::Removed) => Ok(false),
             result => Ok(ignore_deleted(result.map_err(Into::into))?.is_some()),
         }
     }
 
-    /// A trash entry can only move within its directory.
-    async fn move_entry(&mut self, parent: &Directory, name: &[u8]) -> Result<()> {
+    /// A trash entry can only move to a free name within its directory.
+    async fn move_entry(
+        &mut self,
+        (parent, name): (&Directory, &[u8]),
+        precondition: Precondition,
+    ) -> Result<()> {
         match self.trash_id {
             Some(trash_id) => _ = Box::pin(self.parent.restore_entry(trash_id, name)).await?,
+            None if self.is_at(parent, name) => {}
             None => {
-                Box::pin(self.parent.rename_entry(&self.name, parent, name, Precondition::Absent))
+                Box::pin(self.parent.rename_listed_entry(&self.entry, parent, name, precondition))
                     .await?
             }
         }
-        *self = Self { parent: parent.clone(), name: name.into(), trash_id: None };
+        (self.parent, self.entry.name, self.trash_id) = (parent.clone(), name.into(), None);
         Ok(())
     }
 
-    /// Gives the file `file_id` a temporary name in its directory.
-    pub(super) async fn displace_entry(&mut self, file_id: FileId) -> Result<()> {
-        let prefix = &self.name[..self.name.len().min(MAX_PREFIX_BYTES)];
-        let name = [prefix, format!(".displaced-{file_id}").as_bytes()].concat();
-        self.move_entry(&self.parent.clone(), &name).await
-    }
-
-    pub(super) async fn move_to_source_path(&mut self, pair: &Pair<'_>) -> Result<()> {
-        if self.trash_id.is_some() && self.parent.get_file_id() != pair.parent.get_file_id() {
-            self.displace_entry(pair.source.file_id).await?;
-        }
-        self.move_entry(pair.parent, &pair.source.name).await
+    /// Gives the file a temporary name in its directory.
+    pub(super) async fn displace_entry(&mut self) -> Result<()> {
+        let name = build_displaced_name(&self.entry.name, self.entry.file_id);
+        self.move_entry((&self.parent.clone(), &name), Precondition::Absent).await
     }
 }
 
 impl Locations {
-    fn record_entry(&self, parent: &Directory, entry: &Entry, trash_id: Option<TrashId>) {
-        let location = Location { parent: parent.clone(), name: entry.name.clone(), trash_id };
-        self.0.lock().insert(entry.file_id, Arc::new(location.into()));
+    fn record_entry(
+        &self,
+        (parent, entry): (&Directory, &Entry),
+        trash_id: Option<TrashId>,
+        ancestor_ids: Arc<[FileId]>,
+    ) {
+        let location =
+            Location { parent: parent.clone(), entry: entry.clone(), trash_id, ancestor_ids };
+        self.files.lock().insert(entry.file_id, Arc::new(location.into()));
     }
 
-    /// Records and returns the restorable owning entries in the trash of `parent` that match `filter`.
-    pub(super) async fn record_trash(
+    pub(super) fn has_location(&self, file_id: FileId) -> bool {
+        self.files.lock().contains_key(&file_id)
+    }
+
+    async fn lock_location(&self, file_id: FileId) -> Option<OwnedMutexGuard<Location>> {
+        let location = self.files.lock().get(&file_id).cloned()?;
+        Some(location.lock_owned().await)
+    }
+
+    /// Locks the location of the file of `entry`. If the scan has found none, that is `entry` itself.
+    pub(super) async fn lock_or_record_location(
         &self,
         parent: &Directory,
-        filter: impl Fn(&Entry) -> bool,
-    ) -> Result<Vec<Entry>> {
-        let mut trash = parent.list_trash().await?;
-        trash.retain(|it| !it.is_purging && !it.entry.is_link() && filter(&it.entry));
-        trash.iter().for_each(|it| self.record_entry(parent, &it.entry, Some(it.id)));
-        Ok(trash.into_iter().map(|trashed| trashed.entry).collect())
+        entry: &Entry,
+    ) -> OwnedMutexGuard<Location> {
+        if !self.has_location(entry.file_id) {
+            self.record_entry((parent, entry), None, Arc::default());
+        }
+        self.lock_location(entry.file_id).await.expect("no location is removed")
     }
 
-    pub(super) async fn lock_location(&self, file_id: FileId) -> Option<OwnedMutexGuard<Location>> {
-        let location = self.0.lock().get(&file_id).cloned()?;
-        Some(location.lock_owned().await)
+    pub(super) async fn is_in_trash(&self, file_id: FileId) -> bool {
+        self.lock_location(file_id).await.is_some_and(|location| location.trash_id.is_some())
+    }
+
+    /// Moves the file `file_id`, which has a location, to `slot`.
+    pub(super) async fn move_file(
+        &self,
+        file_id: FileId,
+        slot: (&Directory, &[u8]),
+        precondition: Precondition,
+    ) -> Result<()> {
+        let mut location = self.lock_location(file_id).await.expect("no location is removed");
+        let is_direct = location.parent.get_file_id() == slot.0.get_file_id()
+            && precondition == Precondition::Absent;
+        if location.trash_id.is_some() && !is_direct {
+            location.displace_entry().await?;
+        }
+        location.move_entry(slot, precondition).await
+    }
+
+    /// Returns whether the scan has read all directories and all new files.
+    pub(super) fn is_complete(&self) -> bool {
+        !self.has_scan_failure.load(Ordering::Relaxed)
+    }
+
+    /// Fails unless a file without a location is known to have left the target.
+    pub(super) fn check_complete(&self) -> Result<()> {
+        ensure!(self.is_complete(), "its file may be among the entries that could not be read");
+        Ok(())
     }
 }
 
 impl Restorer {
+    /// Returns whether the file `file_id` can leave its directory. That needs the directories above it out of
+    /// the trash, so those that the snapshot has get temporary names until their own turn.
+    pub(super) async fn make_movable(&self, file_id: FileId) -> Result<bool> {
+        let lock_location = async |file_id| self.locations.lock_location(file_id).await;
+        let ancestor_ids = match lock_location(file_id).await {
+            Some(location) if location.is_movable().await? => return Ok(true),
+            Some(location) => location.ancestor_ids.clone(),
+            None => return Ok(false),
+        };
+        for ancestor_id in ancestor_ids.iter() {
+            if let Some(mut ancestor) = lock_location(*ancestor_id).await
+                && ancestor.trash_id.is_some()
+                && ancestor.is_movable().await?
+                && self.is_in_snapshot(&ancestor.entry).await?
+            {
+                self.steps.record_step();
+                ancestor.displace_entry().await?;
+            }
+        }
+        lock_location(file_id).await.expect("no location is removed").is_movable().await
+    }
+
+    async fn report_scan(&self, path: &Path, parent: &Directory, result: Result<()>) -> Result<()> {
+        let result = ignore_deleted(result).map(drop);
+        self.locations.has_scan_failure.fetch_or(result.is_err(), Ordering::Relaxed);
+        self.report_result(path, parent, result).await
+    }
+
+    /// Records `entries` of `directory`, whose path is `path`, and the owning entries in its trash that match
+    /// `filter`. Returns the latter.
+    pub(super) async fn record_entries(
+        &self,
+        (path, directory): (&Path, &Directory),
+        mut entries: Vec<Entry>,
+        filter: impl Fn(&Entry) -> bool,
+        ancestors: &Ancestors,
+    ) -> Result<Vec<Entry>> {
+        let mut trash = directory.list_trash().await?;
+        trash.retain(|it| !it.is_purging && !it.entry.is_link() && filter(&it.entry));
+        let ancestor_ids = Arc::<[FileId]>::from(&ancestors.file_ids[..]);
+        let trashed_entries = trash.iter().map(|trashed| (&trashed.entry, Some(trashed.id)));
+        for (entry, trash_id) in trashed_entries.chain(entries.iter().map(|entry| (entry, None))) {
+            self.locations.record_entry((directory, entry), trash_id, ancestor_ids.clone());
+        }
+        let trash = Vec::from_iter(trash.into_iter().map(|trashed| trashed.entry));
+        entries.extend(trash.iter().cloned());
+        let record_successor = async |entry: Entry| {
+            let result = self.successors.record_entry(directory, &entry).await;
+            self.report_scan(&path.join(OsStr::from_bytes(&entry.name)), directory, result).await
+        };
+        self.engine.walk.visit_files(entries, record_successor).await?;
+        Ok(trash)
+    }
+
+    /// Calls [`Self::scan_locations`] for each directory that one of the `entries` of `parent` owns.
+    pub(super) async fn scan_subdirectories(
+        &self,
+        (path, parent): (&Path, &Directory),
+        mut entries: Vec<Entry>,
+        ancestors: &Ancestors,
+    ) -> Result<()> {
+        entries.retain(is_owned_directory);
+        let scan_child = async |entry: Entry| {
+            let path = path.join(OsStr::from_bytes(&entry.name));
+            let scan = async {
+                let child = parent.open_directory(&entry).await?;
+                Box::pin(self.scan_locations(&path, &child, ancestors)).await
+            };
+            self.report_scan(&path, parent, scan.await).await
+        };
+        self.engine.walk.visit_directories(entries, scan_child).await
+    }
+
     /// Records the entries below `directory`, with its trash, that their directories lack in the snapshot.
     pub(super) async fn scan_locations(
         &self,
@@ -123,35 +249,20 @@ impl Restorer {
         let list_old_entries = async {
             list_entries(&self.snapshot.open_root(directory.get_capability()).await?).await
         };
-        let (old_entries, entries, mut children) = tokio::try_join!(
+        let (old_entries, entries) = tokio::try_join!(
             async { ignore_absent_file(list_old_entries.await) },
-            list_entries(directory),
-            self.locations.record_trash(directory, |_| true)
+            list_entries(directory)
         )?;
         let old_entries: BTreeMap<_, _> = old_entries.unwrap_or_default();
-        let mut recorded_entries = children.clone();
-        for entry in entries.into_values().filter(|entry| !entry.is_link()) {
+        let is_new = |entry: &&Entry| {
             let old_entry = old_entries.get(&entry.name);
-            if old_entry.is_none_or(|old| old.file_id != entry.file_id || old.is_link()) {
-                self.locations.record_entry(directory, &entry, None);
-                recorded_entries.push(entry.clone());
-            }
-            children.push(entry);
-        }
-        let record_successor = async |entry: Entry| {
-            self.successors.record_entry(directory, &entry).await;
-            Ok(())
+            !entry.is_link()
+                && old_entry.is_none_or(|old| old.file_id != entry.file_id || old.is_link())
         };
-        self.engine.walk.visit_files(recorded_entries, record_successor).await?;
-        children.retain(is_owned_directory);
-        let scan_child = async |entry: Entry| {
-            let path = path.join(OsStr::from_bytes(&entry.name));
-            let scan = async {
-                let child = directory.open_directory(&entry).await?;
-                Box::pin(self.scan_locations(&path, &child, &ancestors)).await
-            };
-            self.report_result(&path, directory, ignore_deleted(scan.await).map(drop)).await
-        };
-        self.engine.walk.visit_directories(children, scan_child).await
+        let new_entries = entries.values().filter(is_new).cloned().collect();
+        let mut children =
+            self.record_entries((path, directory), new_entries, |_| true, &ancestors).await?;
+        children.extend(entries.into_values());
+        self.scan_subdirectories((path, directory), children, &ancestors).await
     }
 }

@@ -4,23 +4,28 @@
 
 mod contents;
 mod entries;
+mod links;
 mod locations;
 mod successors;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ffi::OsStr;
+use std::fmt::Display;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use truckee_client::{Capability, FileId};
-use truckee_directory::{Attributes, Directories, Directory, Entry, FileKind};
+use truckee_directory::{Attributes, BulkOperation, Directories, Directory, Entry, FileKind};
 
-use self::locations::Locations;
+use self::locations::{Locations, build_displaced_name, build_displaced_prefix};
 use self::successors::Successors;
+use super::directory::restrict_grid_directory;
+use super::leased_files::find_leased_file;
 use super::{Ancestors, Engine, Node, Omissions};
 use crate::exit::{AppliedSteps, describe_error, is_outage};
 use crate::output::{escape_path, print_line, print_message};
@@ -36,6 +41,11 @@ enum Pass {
     Cleanup,
 }
 
+/// The failure of an entry whose file no later run can restore. It prevents no removal.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct LostFile(&'static str);
+
 /// An entry of the snapshot, and the live directory that must have it.
 struct Pair<'a> {
     path: PathBuf,
@@ -50,11 +60,16 @@ struct Restorer {
     engine: Engine,
     snapshot: Directories,
     keeps_new_entries: bool,
+    /// The names that lead from the target's capability to its parent.
+    parent_names: Vec<Vec<u8>>,
     locations: Locations,
     successors: Successors,
     /// The copy of each file of the snapshot that could not be reused.
     copies: Mutex<HashMap<FileId, Capability>>,
+    /// The files that the snapshot's links lead to.
+    linked_ids: Mutex<HashSet<FileId>>,
     failed_paths: Mutex<BTreeSet<PathBuf>>,
+    lost_file_count: AtomicUsize,
     steps: AppliedSteps,
 }
 
@@ -75,7 +90,12 @@ pub async fn restore_target(
 ) -> Result<()> {
     let origin = target.to_origin().resolve_capability(live.get_client()).await?;
     ensure!(origin.get_write_key().is_some(), "a restore needs a write capability");
+    let (live, mut parent_names) = (live.to_bulk(BulkOperation::Mirror), target.list_names()?);
+    parent_names.pop();
     let restorer = Restorer {
+        parent_names,
+        linked_ids: Mutex::default(),
+        lost_file_count: AtomicUsize::default(),
         engine: Engine::new(Progress::start("Restoring", None), Omissions::default(), None),
         snapshot,
         keeps_new_entries,
@@ -96,6 +116,8 @@ pub async fn restore_target(
         failure_count == 0,
         "the restore is incomplete; run it again to resume; failed entries: {failure_count}"
     );
+    let lost_count = restorer.lost_file_count.into_inner();
+    ensure!(lost_count == 0, "the restore has finished, but has omitted entries: {lost_count}");
     Ok(())
 }
 
@@ -111,34 +133,70 @@ impl Restorer {
         let Some((name, parent_names)) = names.split_last() else {
             let path = Path::new(".");
             if node.is_directory() {
-                let source = self.snapshot.open_root(origin).await?;
-                return self.restore_tree(path, &source, &live.open_root(origin).await?).await;
+                let (source, root) =
+                    tokio::try_join!(self.snapshot.open_root(origin), live.open_root(origin))?;
+                Box::pin(self.scan_locations(path, &root, &Ancestors::default())).await?;
+                return self.restore_tree(path, &source, &root).await;
             }
             let file = live.get_client().open_file(origin).await?;
-            return self.revert_file(path, &node.fetch_description().await?, (live, file)).await;
+            return self
+                .revert_file(path, &node.fetch_description().await?, (live, file), None)
+                .await;
         };
         let (source_parent, parent) = self.open_parents(origin, parent_names, live).await?;
         let (source, existing) =
             tokio::try_join!(source_parent.get_entry(name), parent.find_entry(name))?;
         let path = PathBuf::from(OsStr::from_bytes(name));
         let pair = Pair { path, source, parent: &parent, existing };
-        // An entry with another name in `parent` is outside the target.
+        Box::pin(self.restore_named_target(&pair, &source_parent)).await
+    }
+
+    /// Restores `pair`, which is the target, and whose source is in `source_parent`.
+    async fn restore_named_target(&self, pair: &Pair<'_>, source_parent: &Directory) -> Result<()> {
+        let (Pair { path, source, parent, .. }, ancestors) = (pair, Ancestors::default());
+        // An interrupted restore may have left temporary names. Any other entry of `parent` is outside the target.
+        let (mut entries, _) =
+            parent.list_extensions(&build_displaced_prefix(&source.name), None).await?;
+        entries.extend(pair.existing.clone());
+        entries.retain(|entry| !entry.is_link());
         let may_be_source =
-            |entry: &Entry| entry.file_id == pair.source.file_id || entry.name == *name;
-        for entry in
-            self.locations.record_trash(&parent, may_be_source).await?.iter().chain(&pair.existing)
-        {
-            self.successors.record_entry(&parent, entry).await;
-        }
-        match pair.source.kind {
-            _ if pair.source.is_link() => self.restore_link(&pair).await,
-            FileKind::Directory => {
-                let directory = self.restore_directory(&pair).await?;
-                let source = source_parent.open_directory(&pair.source).await?;
-                self.restore_tree(&pair.path, &source, &directory).await
+            |entry: &Entry| entry.file_id == source.file_id || entry.name == source.name;
+        let top = (Path::new(""), *parent);
+        let trash = self.record_entries(top, entries.clone(), may_be_source, &ancestors).await?;
+        entries.extend(trash.into_iter().filter(|entry| entry.file_id == source.file_id));
+        self.scan_subdirectories(top, entries, &ancestors).await?;
+        match source.kind {
+            _ if source.is_link() => {
+                self.record_linked_file(source.file_id);
+                self.restore_link(pair).await?
             }
-            _ => self.restore_file(&pair).await,
+            FileKind::Directory => {
+                let directory = self.restore_directory(pair).await?;
+                let source = source_parent.open_directory(source).await?;
+                self.restore_tree(path, &source, &directory).await?
+            }
+            _ => self.restore_file(pair).await?,
         }
+        self.remove_displaced_entry(pair).await
+    }
+
+    /// Removes the former entry of `pair` if it has a temporary name, once no other path can need it.
+    async fn remove_displaced_entry(&self, pair: &Pair<'_>) -> Result<()> {
+        let Some(existing) = pair.existing.as_ref().filter(|it| !it.is_link()) else {
+            return Ok(());
+        };
+        let name = build_displaced_name(&existing.name, existing.file_id);
+        let path = pair.path.with_file_name(OsStr::from_bytes(&name));
+        match pair.parent.find_entry(&name).await?.filter(|_| self.may_remove_entries()) {
+            Some(entry) => self.remove_new_entry(&path, pair.parent, &entry).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the names that lead from the target's capability to the directory at `path`.
+    fn list_directory_names(&self, path: &Path) -> Vec<Vec<u8>> {
+        let names = path.iter().filter(|name| *name != ".").map(|name| name.as_bytes().to_vec());
+        self.parent_names.iter().cloned().chain(names).collect()
     }
 
     /// Opens the directory at `names` in the snapshot and in `live`, where it creates the missing ones.
@@ -174,7 +232,6 @@ impl Restorer {
 
     async fn restore_tree(&self, path: &Path, source: &Directory, root: &Directory) -> Result<()> {
         let ancestors = Ancestors::default();
-        Box::pin(self.scan_locations(path, root, &ancestors)).await?;
         for pass in [Pass::Directories, Pass::Files, Pass::Cleanup] {
             Box::pin(self.visit_directory(pass, path, (source, root), &ancestors)).await?;
         }
@@ -192,6 +249,15 @@ impl Restorer {
         let ancestors = ancestors.enter_directory(&node)?;
         let (source_entries, mut new_entries) =
             tokio::try_join!(list_entries(source), list_entries(parent))?;
+        // The files that return must not be readable by users whom the snapshot's mode excludes.
+        if pass == Pass::Directories {
+            let mode =
+                Attributes::from_metadata(&source.get_file().get_status().await?.metadata).mode;
+            if Box::pin(restrict_grid_directory(parent, mode)).await? {
+                self.steps.record_step();
+                self.report_change("attributes", &path.join(""));
+            }
+        }
         let build_pair = |(name, source): (Vec<u8>, Entry)| {
             let existing = new_entries.remove(&name);
             Pair { path: path.join(OsStr::from_bytes(&name)), source, parent, existing }
@@ -200,8 +266,15 @@ impl Restorer {
         let (subdirectories, files) = pairs.partition(|pair| is_owned_directory(&pair.source));
         let visit_file = async |pair: Pair| {
             let result = match (pass, pair.source.is_link()) {
+                (Pass::Directories, true) => {
+                    self.record_linked_file(pair.source.file_id);
+                    Ok(())
+                }
                 (Pass::Files, false) => Box::pin(self.restore_file(&pair)).await,
-                (Pass::Cleanup, true) => Box::pin(self.restore_link(&pair)).await,
+                (Pass::Cleanup, true) => match Box::pin(self.restore_link(&pair)).await {
+                    Ok(()) => Box::pin(self.remove_displaced_entry(&pair)).await,
+                    failure => failure,
+                },
                 _ => Ok(()),
             };
             self.report_result(&pair.path, parent, result).await
@@ -228,22 +301,53 @@ impl Restorer {
         if pass != Pass::Cleanup {
             return Ok(());
         }
-        // After a failure, a new entry may still own a file of the snapshot.
-        if !self.keeps_new_entries && self.failed_paths.lock().is_empty() {
-            let remove_entry = async |entry: Entry| {
-                let path = path.join(OsStr::from_bytes(&entry.name));
-                let remove = async {
-                    match node.omits_child(&Node::from_entry(parent, entry.clone())).await? {
-                        true => Ok(()),
-                        false => self.remove_entry(&path, parent, &entry).await,
-                    }
-                };
-                self.report_result(&path, parent, remove.await).await
-            };
-            walk.visit_files(new_entries.into_values().collect(), remove_entry).await?;
-        }
+        parent.check_path(&self.list_directory_names(path)).await?;
+        self.remove_new_entries((path, parent), &node, new_entries.into_values().collect()).await?;
         let file = (parent.get_directories(), parent.get_file().clone());
-        Box::pin(self.revert_file(&path.join(""), &node.fetch_description().await?, file)).await
+        let description = node.fetch_description().await?;
+        Box::pin(self.revert_file(&path.join(""), &description, file, None)).await
+    }
+
+    /// After a failure, a new entry may still own a file of the snapshot.
+    fn may_remove_entries(&self) -> bool {
+        !self.keeps_new_entries && self.failed_paths.lock().is_empty()
+    }
+
+    /// Removes the `entries` of `parent` that `source`, its version in the snapshot, lacks.
+    async fn remove_new_entries(
+        &self,
+        (path, parent): (&Path, &Directory),
+        source: &Node,
+        entries: Vec<Entry>,
+    ) -> Result<()> {
+        if entries.is_empty() || !self.may_remove_entries() {
+            return Ok(());
+        }
+        let leased_file = find_leased_file(parent).await?;
+        let remove_entry = async |entry: Entry| {
+            let path = path.join(OsStr::from_bytes(&entry.name));
+            let remove = async {
+                if source.omits_child(&Node::from_entry(parent, entry.clone())).await? {
+                    return Ok(());
+                }
+                leased_file.clone().map_or(Ok(()), Err)?;
+                self.remove_new_entry(&path, parent, &entry).await
+            };
+            self.report_result(&path, parent, remove.await).await
+        };
+        self.engine.walk.visit_files(entries, remove_entry).await
+    }
+
+    async fn remove_new_entry(&self, path: &Path, parent: &Directory, entry: &Entry) -> Result<()> {
+        match self.find_linked_file(path, (parent, entry)).await? {
+            Some(linked_path) => self.report_kept_owner(path, &linked_path),
+            None => self.remove_entry(path, parent, entry).await?,
+        }
+        Ok(())
+    }
+
+    fn print_message(&self, message: impl Display) {
+        self.engine.progress.get_bar().suspend(|| print_message(message));
     }
 
     fn report_change(&self, verb: &str, path: &Path) {
@@ -264,10 +368,12 @@ impl Restorer {
         if is_outage(&error) && Box::pin(parent.get_root().get_file().get_status()).await.is_err() {
             return Err(error);
         }
-        if self.failed_paths.lock().insert(path.into()) {
-            let message = format!("error: {}", describe_error(&error));
-            self.engine.progress.get_bar().suspend(|| print_message(message));
+        if error.is::<LostFile>() {
+            self.lost_file_count.fetch_add(1, Ordering::Relaxed);
+        } else if !self.failed_paths.lock().insert(path.into()) {
+            return Ok(());
         }
+        self.print_message(format_args!("error: {}", describe_error(&error)));
         Ok(())
     }
 }

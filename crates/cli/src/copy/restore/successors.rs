@@ -14,6 +14,7 @@ use crate::copy::Node;
 use crate::copy::differences::list_differences;
 use crate::copy::node::NodeVersion;
 use crate::copy::predecessors::{IdPrefix, fetch_predecessors, get_id_prefix};
+use crate::exit::is_outage;
 
 /// The copies by `recode` in the target and its trash.
 #[derive(Default)]
@@ -24,14 +25,17 @@ pub(super) struct Successors {
 }
 
 impl Successors {
-    /// Records the files that the file of `entry` has replaced. An unreadable one counts as a new file,
-    /// so that it cannot prevent a restore.
-    pub(super) async fn record_entry(&self, parent: &Directory, entry: &Entry) {
+    /// Records the files that the file of `entry` has replaced. It fails only if that is unknown for now:
+    /// a file that is deleted or damaged counts as a new one, so that it cannot prevent a restore.
+    pub(super) async fn record_entry(&self, parent: &Directory, entry: &Entry) -> Result<()> {
         if entry.kind != FileKind::File || entry.is_link() {
-            return;
+            return Ok(());
         }
         let fetch = async { fetch_predecessors(&parent.open_file(entry).await?).await };
-        let predecessors = Box::pin(fetch).await.unwrap_or_default();
+        let predecessors = match Box::pin(fetch).await {
+            Err(error) if is_outage(&error) => return Err(error),
+            result => result.unwrap_or_default(),
+        };
         self.copy_ids.lock().extend((!predecessors.is_empty()).then_some(entry.file_id));
         let mut successors = self.entries.lock();
         for (distance, prefix) in predecessors.into_iter().enumerate() {
@@ -39,9 +43,10 @@ impl Successors {
                 successors.insert(prefix, (distance, entry.clone()));
             }
         }
+        Ok(())
     }
 
-    fn find_entry(&self, file_id: FileId) -> Option<Entry> {
+    pub(super) fn find_entry(&self, file_id: FileId) -> Option<Entry> {
         self.entries.lock().get(&get_id_prefix(file_id)).map(|(_, entry)| entry.clone())
     }
 
@@ -51,31 +56,8 @@ impl Successors {
 }
 
 impl Restorer {
-    /// Gives the source's successor the name of `pair` and the source's bytes, and returns its entry.
-    pub(super) async fn reuse_successor(&self, pair: &Pair<'_>) -> Result<Option<Entry>> {
-        let (Some(mut source), None) =
-            (self.successors.find_entry(pair.source.file_id), self.find_restored_entry(pair))
-        else {
-            return Ok(None);
-        };
-        source.name.clone_from(&pair.source.name);
-        let successor_pair = Pair {
-            path: pair.path.clone(),
-            source,
-            parent: pair.parent,
-            existing: pair.existing.clone(),
-        };
-        if !self.reuse_source(&successor_pair).await? {
-            return Ok(None);
-        }
-        let entry = pair.parent.get_entry(&pair.source.name).await?;
-        self.copies.lock().insert(pair.source.file_id, entry.get_capability()?);
-        self.write_source_bytes(pair, &entry).await?;
-        Ok(Some(entry))
-    }
-
     /// Writes the ranges in which the file of `entry` differs from the source of `pair`.
-    async fn write_source_bytes(&self, pair: &Pair<'_>, entry: &Entry) -> Result<()> {
+    pub(super) async fn write_source_bytes(&self, pair: &Pair<'_>, entry: &Entry) -> Result<()> {
         let nodes =
             [self.to_snapshot_node(&pair.source), Node::from_entry(pair.parent, entry.clone())];
         let size = nodes[0].fetch_description().await?.size;
@@ -98,8 +80,7 @@ impl Restorer {
             .engine
             .stage_ranges((file, Some(view)), &source, &ranges, mark_rewritten(settings))
             .await?;
-        self.steps.record_step();
-        Box::pin(pair.parent.get_directories().commit_edit(file, edit)).await?;
+        self.commit_to_entry(&pair.path, (pair.parent, entry), edit).await?;
         self.report_change("update", &pair.path);
         Ok(())
     }

@@ -6,18 +6,20 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use tempfile::{NamedTempFile, TempPath};
 use tokio::task::spawn_blocking;
-use truckee_directory::{Directories, Directory, Error, SourceFingerprint, SyncTag};
+use truckee_directory::{Directories, Directory, Error, SourceFingerprint};
 
 use super::content_digest::{ContentDigest, compute_content_digest};
 use super::file::compute_local_fingerprint;
 use super::grid_records::{compute_entry_digest, fetch_grid_history};
 use super::local_records::LocalRecords;
 use crate::copy::directory::{prepare_local_directory, restrict_grid_directory};
+use crate::copy::local_names::check_new_name;
 use crate::copy::node::{
     Children, Description, GridOrigin, Node, NodeVersion, ignore_not_found, list_grid_directory,
     list_local_directory,
@@ -59,8 +61,9 @@ pub struct DestinationDirectory {
     pub path: PathBuf,
     pub location: Location,
     pub is_local: bool,
-    /// Whether an earlier sync has reached the end of this directory.
-    pub was_synced: bool,
+    /// The names that lead to it from the capability of a destination on a grid.
+    pub names: Vec<Vec<u8>>,
+    steps: Arc<AppliedSteps>,
     /// Whether this sync creates the directory.
     is_new: bool,
     /// Its state before this sync, unless it is new.
@@ -117,6 +120,9 @@ impl LocalDirectory {
         copy: (SourceFingerprint, Option<ContentDigest>),
     ) -> Result<()> {
         let path = self.path.join(name);
+        if existing.is_none() {
+            check_new_name(&self.path, name)?;
+        }
         if let Some(current) = ignore_not_found(path.symlink_metadata())? {
             // This sync changes the change time of a file when it replaces one of its hard links.
             let is_unchanged = matches!(existing, Some(Node::Local(_, listed))
@@ -138,24 +144,47 @@ impl LocalDirectory {
     }
 }
 
+/// Fails if `path` leads through a symbolic link that a sync has written, whose target any writer of that
+/// sync's source could choose.
+async fn check_no_copied_link(path: &Path) -> Result<()> {
+    for link in std::path::absolute(path)?.components().as_path().ancestors() {
+        let (Some(parent), Some(name), true) = (link.parent(), link.file_name(), link.is_symlink())
+        else {
+            continue;
+        };
+        let path = parent.canonicalize()?;
+        let directory = LocalDirectory { records: LocalRecords::open(&path, true)?.into(), path };
+        let history = directory.fetch_history(name, &link.symlink_metadata()?).await?;
+        ensure!(
+            !matches!(history, History::Unmodified(_)),
+            "an earlier sync has copied the symbolic link '{}'; remove it, or name its target",
+            escape_path(link)
+        );
+    }
+    Ok(())
+}
+
 impl DestinationDirectory {
     /// Opens or creates the directory that `target` names. `source_mode` is as for [`Self::open_child`].
     pub async fn open_root(
         (target, directories): (&Target, &Directories),
         source_mode: Option<u16>,
         is_dry_run: bool,
+        steps: Arc<AppliedSteps>,
     ) -> Result<Self> {
         let mut root = Self {
             path: PathBuf::new(),
             location: Location::Missing,
             is_local: target.to_local_path().is_some(),
-            was_synced: false,
+            names: Vec::new(),
+            steps,
             is_new: false,
             initial_state: None,
             is_dry_run,
         };
         if let Some(path) = target.to_local_path() {
             let describe_failure = || format!("cannot write to '{}'", escape_path(path));
+            check_no_copied_link(path).await.with_context(describe_failure)?;
             let metadata = ignore_not_found(path.metadata()).with_context(describe_failure)?;
             root.is_new = metadata.is_none();
             ensure!(
@@ -170,13 +199,14 @@ impl DestinationDirectory {
             return root.open_local(path, source_mode);
         }
         let mut directory = target.open_names(directories, &[]).await?;
-        for name in target.list_names()? {
+        root.names = target.list_names()?;
+        for name in root.names.clone() {
             directory = match directory.find_entry(&name).await? {
                 Some(entry) => directory.open_directory(&entry).await?,
                 None if is_dry_run => return Ok(Self { is_new: true, ..root }),
                 None => {
                     root.is_new = true;
-                    ensure_directory(&directory, &name, &AppliedSteps::default()).await?
+                    ensure_directory(&directory, &name, &root.steps).await?
                 }
             };
         }
@@ -198,7 +228,8 @@ impl DestinationDirectory {
         let child = Self {
             path,
             location: Location::Missing,
-            was_synced: false,
+            names: [&self.names[..], &[name.as_bytes().into()]].concat(),
+            steps: self.steps.clone(),
             is_new,
             initial_state: None,
             ..*self
@@ -207,14 +238,17 @@ impl DestinationDirectory {
             (Location::Local(parent), _) => {
                 let path = parent.path.join(name);
                 ensure!(!path.is_symlink(), ChangedDestination { is_concurrent: true });
+                if is_new {
+                    check_new_name(&parent.path, name)?;
+                }
                 child.open_local(&path, source_mode)
             }
             (Location::Grid(parent), Some(Node::Grid(_, GridOrigin::Entry(entry)))) => {
                 Box::pin(child.open_grid(parent.open_directory(entry).await?, source_mode)).await
             }
             (Location::Grid(parent), _) if !self.is_dry_run => {
-                let steps = AppliedSteps::default();
-                let directory = Box::pin(ensure_directory(parent, name.as_bytes(), &steps)).await?;
+                let directory =
+                    Box::pin(ensure_directory(parent, name.as_bytes(), &self.steps)).await?;
                 Box::pin(child.open_grid(directory, source_mode)).await
             }
             _ => Ok(child),
@@ -232,22 +266,53 @@ impl DestinationDirectory {
         }
         let path = fs::canonicalize(path)?;
         let records = LocalRecords::open(&path, self.is_dry_run)?;
-        let was_synced = records.is_finished();
         let location = Location::Local(LocalDirectory { path, records: records.into() });
-        Ok(Self { location, was_synced, ..self })
+        Ok(Self { location, ..self })
     }
 
     async fn open_grid(self, directory: Directory, source_mode: Option<u16>) -> Result<Self> {
         let view = directory.get_file().fetch_latest_view().await?;
-        let was_synced = SyncTag::from_metadata(&view.get_status().metadata).is_some();
         let state = Description::from_view(directory.get_file().clone(), view).await?;
         if let Some(mode) =
             source_mode.filter(|it| *it != state.attributes.mode && !self.is_dry_run)
+            && restrict_grid_directory(&directory, mode).await?
         {
-            restrict_grid_directory(&directory, mode).await?;
+            self.steps.record_step();
         }
         let initial_state = (!self.is_new).then_some(state);
-        Ok(Self { location: Location::Grid(directory), was_synced, initial_state, ..self })
+        Ok(Self { location: Location::Grid(directory), initial_state, ..self })
+    }
+
+    /// Frees the descriptor of the records until [`Self::reopen_directory`].
+    pub fn close_records(&self) {
+        if let Location::Local(directory) = &self.location {
+            *directory.records.lock() = LocalRecords::default();
+        }
+    }
+
+    /// Loads the records again. It fails if the directory has left its path.
+    pub async fn reopen_directory(&self) -> Result<()> {
+        match &self.location {
+            Location::Local(LocalDirectory { path, records }) => {
+                ensure!(path.canonicalize()? == *path, ChangedDestination { is_concurrent: true });
+                *records.lock() = LocalRecords::open(path, self.is_dry_run)?;
+            }
+            Location::Grid(directory) => Box::pin(directory.check_path(&self.names)).await?,
+            Location::Missing => {}
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::find_child`], for a `name` under which an earlier lookup has found `previous`.
+    pub async fn refresh_child(
+        &self,
+        name: &OsStr,
+        previous: Option<&Node>,
+    ) -> Result<Option<Node>> {
+        if let (Location::Local(directory), None) = (&self.location, previous) {
+            check_new_name(&directory.path, name)?;
+        }
+        self.find_child(name).await
     }
 
     pub fn get_grid_directory(&self) -> Option<&Directory> {
@@ -267,7 +332,9 @@ impl DestinationDirectory {
 
     pub async fn list_children(&self) -> Result<Children> {
         match &self.location {
-            Location::Local(directory) => list_local_directory(directory.path.clone()).await,
+            Location::Local(directory) => {
+                list_local_directory(directory.path.clone()).await?.into_children()
+            }
             Location::Grid(directory) => list_grid_directory(directory).await,
             Location::Missing => Ok(Children::new()),
         }

@@ -1,9 +1,9 @@
-//! Keeps the contents of the links in a grid's destination that the source lacks.
+//! Keeps the contents of the links in a grid's destination whose names do not share that file in the source.
 //!
 //! A file on a grid is updated in place, which would also change what those links show. One that a
 //! directory or a link replaces goes to the trash, whose purge would end them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
@@ -13,7 +13,7 @@ use tokio::sync::OnceCell;
 use truckee_client::FileId;
 use truckee_directory::Error;
 
-use super::links::find_node;
+use super::links::{find_node, get_identity};
 use super::report::Action;
 use super::{Pair, Synchronizer};
 use crate::copy::open_file::OpenFile;
@@ -21,8 +21,20 @@ use crate::copy::{Ancestors, Node, Walk};
 use crate::exit::{find_cause, ignore_deleted};
 
 type LinkPaths = BTreeMap<Option<FileId>, Vec<PathBuf>>;
-/// The links below the destination, by their file. The first update or replacement causes their scan.
-pub type DestinationLinks = OnceCell<LinkPaths>;
+
+#[derive(Default)]
+pub struct DestinationLinks {
+    /// The links below the destination, by their file. The first update or replacement causes their scan.
+    paths: OnceCell<LinkPaths>,
+    /// The files of the links that stay although the source has separate files under their names.
+    kept_file_ids: Mutex<BTreeSet<Option<FileId>>>,
+}
+
+impl DestinationLinks {
+    pub fn record_kept_link(&self, link: &Node) {
+        self.kept_file_ids.lock().insert(link.get_file_id());
+    }
+}
 
 async fn find_link_paths(root: Node) -> Result<LinkPaths> {
     let paths = Mutex::new(LinkPaths::new());
@@ -30,22 +42,28 @@ async fn find_link_paths(root: Node) -> Result<LinkPaths> {
         if let Some(link) = ignore_deleted(node)?.filter(|node| node.is_link()) {
             paths.lock().entry(link.get_file_id()).or_default().push(path.into());
         }
-        Ok(())
+        Ok(true)
     };
     Walk::default().scan_tree(&root, Path::new(""), &Ancestors::default(), &visit_entry).await?;
     Ok(paths.into_inner())
 }
 
-fn is_missing_entry(error: &anyhow::Error) -> bool {
+pub(super) fn is_missing_entry(error: &anyhow::Error) -> bool {
     let kind = find_cause(error).map(io::Error::kind);
     matches!(kind, Some(ErrorKind::NotFound | ErrorKind::NotADirectory))
         || matches!(find_cause(error), Some(Error::NotFound(_) | Error::NotDirectory))
 }
 
 impl Synchronizer {
-    /// Replaces each such link to `owner`, which is open as `contents`, with a copy.
-    pub(super) async fn detach_extra_links(&self, owner: &Node, contents: &OpenFile) -> Result<()> {
-        if self.options.delete || !self.source_root.is_directory() {
+    /// Replaces each such link to `owner`, which is open as `contents`, with a copy. `source` takes the name of
+    /// `owner`. Without one, `owner` is deleted, and so are the links that the source lacks.
+    pub(super) async fn detach_extra_links(
+        &self,
+        owner: &Node,
+        contents: &OpenFile,
+        source: Option<&Node>,
+    ) -> Result<()> {
+        if !self.source_root.is_directory() {
             return Ok(());
         }
         let scan_destination = async || {
@@ -54,25 +72,39 @@ impl Synchronizer {
             let runtime = tokio::runtime::Handle::current();
             tokio::task::spawn_blocking(move || runtime.block_on(find_link_paths(root))).await?
         };
-        let links = self.destination_links.get_or_try_init(scan_destination).await?;
+        let links = self.destination_links.paths.get_or_try_init(scan_destination).await?;
         for path in links.get(&owner.get_file_id()).map_or(&[][..], Vec::as_slice) {
-            match find_node(&self.source_root, path).await {
-                Err(error) if is_missing_entry(&error) => {
-                    self.detach_link(path, owner, contents).await?
-                }
-                result => _ = result?,
+            let is_extra = match find_node(&self.source_root, path).await {
+                Err(error) if is_missing_entry(&error) => source.is_some(),
+                result => Some(get_identity(&result?)) != source.map(get_identity),
+            };
+            if is_extra {
+                self.detach_link(path, owner, contents).await?;
             }
         }
         Ok(())
     }
 
     /// Like [`Self::detach_extra_links`], for any entry `node` that a directory or a link is about to replace.
-    pub(super) async fn detach_links_before_replacement(&self, node: &Node) -> Result<()> {
+    pub(super) async fn detach_links_before_replacement(
+        &self,
+        node: &Node,
+        source: Option<&Node>,
+    ) -> Result<()> {
         if !matches!(node, Node::Grid(..)) || node.is_link() || node.is_directory() {
             return Ok(());
         }
         let Some(contents) = ignore_deleted(node.open_file(0).await)? else { return Ok(()) };
-        self.detach_extra_links(node, &contents).await
+        self.detach_extra_links(node, &contents, source).await
+    }
+
+    /// Like [`Self::detach_extra_links`], for any entry `node` that is about to be deleted.
+    pub(super) async fn detach_kept_links(&self, node: &Node) -> Result<()> {
+        let is_linked = self.destination_links.kept_file_ids.lock().contains(&node.get_file_id());
+        match is_linked && self.report.allows_removals() {
+            true => self.detach_links_before_replacement(node, None).await,
+            false => Ok(()),
+        }
     }
 
     async fn detach_link(&self, path: &Path, owner: &Node, contents: &OpenFile) -> Result<()> {
@@ -81,8 +113,13 @@ impl Synchronizer {
             let Some(child) = parent.find_child(name).await? else { break };
             if child.is_link() && child.get_file_id() == owner.get_file_id() {
                 let pair = Pair { name: name.into(), source: owner.clone(), existing: Some(child) };
-                self.copy_open_file(&parent, &pair, contents).await?;
-                return self.report_action(path, Action::Update);
+                return match self.copy_open_file(&parent, &pair, contents).await {
+                    // The sync of that name has replaced the link first.
+                    Err(error) if matches!(find_cause(&error), Some(Error::EntryChanged(_))) => {
+                        Ok(())
+                    }
+                    result => result.and_then(|()| self.report_action(path, Action::Update)),
+                };
             } else if child.is_link() || !child.is_directory() {
                 break;
             }

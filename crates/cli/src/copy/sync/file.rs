@@ -11,19 +11,22 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Result, ensure};
 use borsh::BorshSerialize;
 use futures::{StreamExt, TryStreamExt};
-use truckee_client::{Encoding, Error, Retention, Version};
-use truckee_directory::{FileKind, Precondition, SourceFingerprint, SyncTag, is_read_only_mode};
+use truckee_client::{Edit, Encoding, Error, Retention, Version};
+use truckee_directory::{
+    Directory, Error as DirectoryError, FileKind, Precondition, SourceFingerprint, SyncTag,
+};
 use truckee_format::encode_to_vec;
 
 use super::content_digest::{ContentHasher, compute_content_digest};
 use super::destination::{DestinationDirectory, History, LocalDirectory, Location};
 use super::links::LINK_FINGERPRINT;
+use super::mappings::write_protect_mappings;
 use super::properties::{Properties, convert_time};
-use super::report::Action;
+use super::report::{Action, UnsupportedType};
 use super::{Pair, Synchronizer};
 use crate::copy::Node;
 use crate::copy::differences::list_differences;
-use crate::copy::node::{Description, NodeVersion};
+use crate::copy::node::{Description, GridOrigin, NodeVersion};
 use crate::copy::open_file::{Data, OpenFile, skip_holes, stream_pieces};
 use crate::copy::upload::find_custom_encoding;
 use crate::exit::{ChangedDestination, find_cause, ignore_deleted};
@@ -65,13 +68,17 @@ fn compute_next_tick(metadata: &Metadata) -> SystemTime {
 /// Opens `node` so that any write after this call changes its fingerprint.
 async fn open_source(node: &Node, expected_size: u64) -> Result<OpenFile> {
     let start_time = SystemTime::now();
-    let source = node.open_file(expected_size).await?;
+    let open_file = async || {
+        write_protect_mappings(node).await?;
+        node.open_file(expected_size).await
+    };
+    let source = open_file().await?;
     let NodeVersion::Local(metadata) = &source.description.version else { return Ok(source) };
     let Ok(delay) = compute_next_tick(metadata).duration_since(start_time) else {
         return Ok(source);
     };
     tokio::time::sleep(delay).await;
-    let reopened = node.open_file(expected_size).await?;
+    let reopened = open_file().await?;
     let [before, after] = [&source, &reopened].map(|file| compute_fingerprint(&file.description));
     ensure!(before == after, build_unstable_source_error());
     Ok(reopened)
@@ -137,6 +144,16 @@ fn has_own_contents(node: &Node) -> bool {
     }
 }
 
+fn has_hard_links(file: &Description) -> bool {
+    matches!(&file.version, NodeVersion::Local(metadata) if metadata.nlink() > 1)
+}
+
+/// Returns whether the other names of the local file `existing` would get the new properties of `source` too.
+fn changes_other_names(source: &Description, existing: &Description) -> bool {
+    has_hard_links(existing)
+        && !Properties::from_source(source, true).matches_except_owner(existing)
+}
+
 /// One attempt to sync one file.
 struct Attempt<'a> {
     synchronizer: &'a Synchronizer,
@@ -145,21 +162,10 @@ struct Attempt<'a> {
 }
 
 impl Synchronizer {
-    /// Returns whether a file of `parent` with `history` may be replaced only with `--force`.
-    fn is_protected(
-        &self,
-        parent: &DestinationDirectory,
-        existing: &Description,
-        history: History,
-    ) -> bool {
-        !self.options.force
-            && match history {
-                History::Unmodified(_) => false,
-                History::Modified => true,
-                History::Unrecorded => {
-                    parent.was_synced || is_read_only_mode(existing.attributes.mode)
-                }
-            }
+    /// Returns whether a file with `history` may be replaced or removed only with `--force`. A missing record
+    /// does not show that the file is a mere copy.
+    fn is_protected(&self, history: History) -> bool {
+        !self.options.force && !matches!(history, History::Unmodified(_))
     }
 
     /// Describes the entry `existing`, unless it has no contents of its own or its file is deleted.
@@ -170,6 +176,7 @@ impl Synchronizer {
         existing: Option<&Node>,
     ) -> Result<Option<(Description, History)>> {
         let Some(node) = existing.filter(|node| has_own_contents(node)) else { return Ok(None) };
+        self.source_nodes.check_not_source(node)?;
         let Some(description) = ignore_deleted(Box::pin(node.fetch_description()).await)? else {
             return Ok(None);
         };
@@ -185,11 +192,8 @@ impl Synchronizer {
         existing: &Node,
     ) -> Result<Precondition> {
         let state = self.describe_existing(parent, name, Some(existing)).await?;
-        if let Some((description, history)) = &state {
-            ensure!(
-                !self.is_protected(parent, description, *history),
-                ChangedDestination::default()
-            );
+        if let Some((_, history)) = &state {
+            ensure!(!self.is_protected(*history), ChangedDestination::default());
         }
         Ok(build_precondition(Some(existing), state.as_ref().map(|state| &state.0)))
     }
@@ -210,10 +214,7 @@ impl Synchronizer {
         parent: &DestinationDirectory,
         mut pair: Pair,
     ) -> Result<Option<Action>> {
-        ensure!(
-            pair.source.is_link() || has_own_contents(&pair.source),
-            "it is not a regular file, directory or symbolic link"
-        );
+        ensure!(pair.source.is_link() || has_own_contents(&pair.source), UnsupportedType);
         self.record_source_omissions(&parent.path.join(&pair.name), &pair.source)?;
         let mut attempt_count = 1;
         loop {
@@ -223,7 +224,7 @@ impl Synchronizer {
                 }
                 result => return result,
             }
-            pair.existing = parent.find_child(&pair.name).await?;
+            pair.existing = parent.refresh_child(&pair.name, pair.existing.as_ref()).await?;
         }
     }
 }
@@ -259,6 +260,12 @@ impl Attempt<'_> {
         let Some(existing_node) = existing else {
             return Box::pin(self.sync_contents(open_source(source, 0).await?, None)).await;
         };
+        if existing_node.is_read_only_link()
+            && matches!(source, Node::Local(..))
+            && Box::pin(self.keep_read_only_link(existing_node)).await?
+        {
+            return Ok(None);
+        }
         let (description, state) = tokio::try_join!(
             Box::pin(source.fetch_description()),
             synchronizer.describe_existing(parent, name, existing.as_ref())
@@ -266,6 +273,7 @@ impl Attempt<'_> {
         if let Some((existing, history)) = &state
             && *history == History::Unmodified(compute_fingerprint(&description))
             && !self.needs_new_encoding(&description, existing)?
+            && !changes_other_names(&description, existing)
         {
             return Box::pin(self.sync_properties(&description, existing, *history)).await;
         }
@@ -280,6 +288,32 @@ impl Attempt<'_> {
         Box::pin(self.sync_contents(source, existing)).await
     }
 
+    /// Returns whether the read-only `link` stays, because it has the contents of the local source. A download
+    /// makes a separate file of such a link, and no upload makes one.
+    async fn keep_read_only_link(&self, link: &Node) -> Result<bool> {
+        let Some(existing) = ignore_deleted(link.open_file(0).await)? else { return Ok(false) };
+        let source = open_source(&self.pair.source, 0).await?;
+        let (new, old) = (&source.description, &existing.description);
+        let _permit = self.synchronizer.engine.acquire_transfer_permit(new.size).await?;
+        let candidates = Vec::from_iter(Some(0..new.size));
+        let is_equal = (new.attributes.kind, new.size) == (old.attributes.kind, old.size)
+            && list_differences(&source, &existing, &candidates, false, |_| {}).await?.is_empty();
+        ensure!(is_equal || self.synchronizer.options.force, ChangedDestination::default());
+        if is_equal {
+            self.synchronizer.destination_links.record_kept_link(link);
+        }
+        Ok(is_equal)
+    }
+
+    /// Commits `edit` to the existing file, unless that has left its path in `directory` since the listing.
+    async fn commit_update(&self, directory: &Directory, edit: Edit) -> Result<(), DirectoryError> {
+        let Some(Node::Grid(_, GridOrigin::Entry(entry))) = &self.pair.existing else {
+            unreachable!("an existing file on a grid has an entry");
+        };
+        self.synchronizer.report.steps.record_step();
+        Box::pin(directory.commit_to_entry(&self.parent.names, entry, edit)).await.map(drop)
+    }
+
     /// Updates the properties and the record of `existing`, which has the contents of `source`.
     async fn sync_properties(
         &self,
@@ -291,21 +325,24 @@ impl Attempt<'_> {
         let (properties, fingerprint) =
             (self.build_properties(source), compute_fingerprint(source));
         let mut is_changed = !properties.matches_description(existing);
-        let reverts_change = is_changed && history == History::Modified;
-        ensure!(synchronizer.options.force || !reverts_change, ChangedDestination::default());
+        let reverts_change = (is_changed && history == History::Modified)
+            || properties.drops_extended_attribute(existing);
+        ensure!(
+            !reverts_change || !synchronizer.is_protected(history),
+            ChangedDestination::default()
+        );
         match (&parent.location, &existing.version) {
             _ if synchronizer.options.dry_run => {}
             (Location::Grid(_), _)
                 if !is_changed && history == History::Unmodified(fingerprint) => {}
-            (Location::Grid(directory), NodeVersion::Grid(file, view)) => {
+            (Location::Grid(directory), NodeVersion::Grid(_, view)) => {
                 let base = view.get_status().version;
                 let tag = self.build_tag(Version(base.0 + 1), fingerprint);
                 let edit = properties.build_edit(Some(existing), tag, false).if_version(base);
-                synchronizer.report.steps.record_step();
-                match directory.get_directories().commit_edit(file, edit).await {
+                match self.commit_update(directory, edit).await {
                     // Only the tag is out of date.
-                    Err(Error::Leased { .. }) if !is_changed => {}
-                    result => _ = result?,
+                    Err(DirectoryError::Client(Error::Leased { .. })) if !is_changed => {}
+                    result => result?,
                 }
             }
             (Location::Local(directory), NodeVersion::Local(metadata)) => {
@@ -378,7 +415,7 @@ impl Attempt<'_> {
     ) -> Result<Option<Action>> {
         let (Self { synchronizer, parent, pair }, new, old) =
             (self, &source.description, &existing.description);
-        let is_protected = synchronizer.is_protected(parent, old, history);
+        let is_protected = synchronizer.is_protected(history);
         let has_same_kind = new.attributes.kind == old.attributes.kind;
         let may_be_equal = has_same_kind && new.size == old.size;
         ensure!(may_be_equal || !is_protected, ChangedDestination::default());
@@ -392,17 +429,15 @@ impl Attempt<'_> {
             }))
             .await?;
         let is_equal = may_be_equal && ranges.is_empty();
-        // The other names of a local file would get its new properties too.
-        let is_shared = matches!(&old.version, NodeVersion::Local(metadata) if metadata.nlink() > 1)
-            && (history == History::Unmodified(LINK_FINGERPRINT)
-                || !Properties::from_source(new, true).matches_except_owner(old));
+        let is_shared = changes_other_names(new, old)
+            || (has_hard_links(old) && history == History::Unmodified(LINK_FINGERPRINT));
         if is_equal && is_reusable && !is_shared {
             check_source(&pair.source, source)?;
             return Box::pin(self.sync_properties(new, old, history)).await;
         }
         ensure!(!is_protected, ChangedDestination::default());
         if let Some(owner @ Node::Grid(..)) = &pair.existing {
-            Box::pin(synchronizer.detach_extra_links(owner, existing)).await?;
+            Box::pin(synchronizer.detach_extra_links(owner, existing, Some(&pair.source))).await?;
         }
         match (&parent.location, &old.version) {
             _ if synchronizer.options.dry_run
@@ -421,8 +456,7 @@ impl Attempt<'_> {
                     .stage_ranges((file, Some(view)), source, &ranges, settings)
                     .await?;
                 check_source(&pair.source, source)?;
-                synchronizer.report.steps.record_step();
-                Box::pin(directory.get_directories().commit_edit(file, edit)).await?;
+                self.commit_update(directory, edit).await?;
             }
             (Location::Local(directory), _) => {
                 let (mut pieces, mut position) = (Vec::new(), 0);
@@ -479,7 +513,11 @@ impl Attempt<'_> {
         let prepare_commit = |_: &_| {
             check_source(&pair.source, source).map(|()| synchronizer.report.steps.record_step())
         };
-        synchronizer.engine.create_file(slot, source, encoding, settings, prepare_commit).await
+        synchronizer
+            .engine
+            .create_file(slot, source, encoding, settings, prepare_commit)
+            .await
+            .map(drop)
     }
 
     /// Replaces the local entry with a copy of `source`, whose data is in `pieces`.

@@ -8,7 +8,6 @@ use std::fs;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -17,11 +16,13 @@ use truckee_client::FileId;
 use truckee_directory::{Directory, NewEntry, Precondition, SourceFingerprint};
 
 use super::destination::{DestinationDirectory, LocalDirectory, Location};
+use super::extra_links::is_missing_entry;
+use super::file::compute_local_fingerprint;
 use super::local_records::LocalRecords;
 use super::report::Action;
 use super::{Pair, Synchronizer};
-use crate::copy::node::{Description, GridOrigin};
 use crate::copy::{Ancestors, Node, Walk};
+use crate::exit::ignore_deleted;
 use crate::output::escape_path;
 
 /// The source in the record of a local hard link.
@@ -29,12 +30,12 @@ pub const LINK_FINGERPRINT: SourceFingerprint = [0; _];
 
 /// What all names of one file have in common.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Identity {
+pub enum Identity {
     Local { device: u64, inode: u64 },
     Grid(Option<FileId>),
 }
 
-fn get_identity(node: &Node) -> Identity {
+pub(super) fn get_identity(node: &Node) -> Identity {
     match node {
         Node::Local(_, metadata) => {
             Identity::Local { device: metadata.dev(), inode: metadata.ino() }
@@ -47,53 +48,67 @@ fn may_be_secondary_name(node: &Node) -> bool {
     node.is_link() || matches!(node, Node::Local(_, it) if !it.is_dir() && it.nlink() > 1)
 }
 
-/// A directory that is complete except for its links, each with the path of its primary name.
-struct DeferredDirectory {
-    directory: Arc<DestinationDirectory>,
-    source: Description,
-    links: Vec<(Pair, PathBuf)>,
-}
+/// The names that may be the primary one of each linked file, the preferred first.
+type PrimaryPaths = BTreeMap<Identity, Vec<PathBuf>>;
 
-#[derive(Default)]
-pub struct Links {
-    /// The primary name of each linked file, if it has one in the source. The first link causes its scan.
-    primary_paths: OnceCell<BTreeMap<Identity, Option<PathBuf>>>,
-    deferred_directories: Mutex<Vec<DeferredDirectory>>,
-}
+/// The first link causes the scan.
+pub type Links = OnceCell<PrimaryPaths>;
 
-impl Links {
-    pub fn defer_directory(
-        &self,
-        directory: Arc<DestinationDirectory>,
-        source: Description,
-        links: Vec<(Pair, PathBuf)>,
-    ) {
-        self.deferred_directories.lock().push(DeferredDirectory { directory, source, links });
-    }
-}
-
-/// Finds the owning entry of each linked file below `root`, or the lowest path of a local one.
-async fn find_primary_paths(root: &Node) -> Result<BTreeMap<Identity, Option<PathBuf>>> {
-    let paths = Mutex::new(BTreeMap::from([(get_identity(root), Some(PathBuf::new()))]));
+/// Finds the owning entry of each linked file below `root`, or all names of a local one.
+async fn find_primary_paths(root: &Node) -> Result<PrimaryPaths> {
+    let root_paths = BTreeSet::from([PathBuf::new()]);
+    let paths = Mutex::new(BTreeMap::from([(get_identity(root), root_paths)]));
     // The sync reports a directory that cannot be listed.
     let visit_entry = |path: &Path, node: Result<&Node>| {
-        let (mut paths, Ok(node)) = (paths.lock(), node) else { return Ok(()) };
+        let (mut paths, Ok(node)) = (paths.lock(), node) else { return Ok(false) };
         if may_be_secondary_name(node) {
             paths.entry(get_identity(node)).or_default();
         }
-        if let Some(primary) = paths.get_mut(&get_identity(node)).filter(|_| !node.is_link())
-            && primary.as_deref().is_none_or(|primary| path < primary)
-        {
-            *primary = Some(path.into());
+        if let Some(names) = paths.get_mut(&get_identity(node)).filter(|_| !node.is_link()) {
+            names.insert(path.into());
         }
-        Ok(())
+        Ok(true)
     };
     // An owning entry does not show that it has links, and may precede them.
     let scan_count = if matches!(root, Node::Grid(..)) { 2 } else { 1 };
     for _ in 0..scan_count {
         Walk::default().scan_tree(root, Path::new(""), &Ancestors::default(), &visit_entry).await?;
     }
-    Ok(paths.into_inner())
+    Ok(paths.into_inner().into_iter().map(|(key, names)| (key, Vec::from_iter(names))).collect())
+}
+
+/// Sorts the `paths` of one local file by their entries below the grid's directory `root`. Their owner
+/// stays the primary name, and so keeps its file, with its versions and its links from other trees.
+async fn sort_by_ownership(root: &Directory, paths: &mut Vec<PathBuf>) -> Result<()> {
+    let mut entries = Vec::new();
+    for path in paths.drain(..) {
+        let node = match find_grid_node(root, &path).await {
+            Err(error) if is_missing_entry(&error) => None,
+            result => ignore_deleted(result)?.filter(|node| !node.is_directory()),
+        };
+        entries.push((path, node));
+    }
+    let links = entries.iter().flat_map(|(_, node)| node).filter(|node| node.is_link());
+    let linked_ids = BTreeSet::from_iter(links.map(Node::get_file_id));
+    entries.sort_by_key(|(_, node)| match node {
+        Some(node) if !node.is_link() => u8::from(!linked_ids.contains(&node.get_file_id())),
+        // As the owner, it would give write access to the file of all names.
+        Some(node) if node.is_read_only_link() => 3,
+        _ => 2,
+    });
+    paths.extend(entries.into_iter().map(|(path, _)| path));
+    Ok(())
+}
+
+/// Returns whether two local paths with equal device and inode numbers are different files, as they can
+/// be in an export of several file systems.
+fn is_other_file(first_path: &Path, second_path: &Path) -> bool {
+    let read_fingerprint =
+        |path: &Path| path.symlink_metadata().ok().map(|it| compute_local_fingerprint(&it));
+    // A write between the reads makes one file differ from itself.
+    let (before, second, after) =
+        (read_fingerprint(first_path), read_fingerprint(second_path), read_fingerprint(first_path));
+    before == after && before != second
 }
 
 /// Returns the entry at `path` below the grid's directory `root`.
@@ -118,7 +133,7 @@ pub(super) async fn find_node(root: &Node, path: &Path) -> Result<Node> {
 }
 
 /// Renews the records of the local files at `paths`, whose new links have changed their change times.
-async fn record_linked_files(paths: impl Iterator<Item = PathBuf>) -> Result<()> {
+pub(super) async fn record_linked_files(paths: impl Iterator<Item = PathBuf>) -> Result<()> {
     let mut directories = BTreeMap::<_, Vec<_>>::new();
     for path in paths {
         if let (Some(parent), Some(name), Ok(metadata)) =
@@ -136,10 +151,6 @@ async fn record_linked_files(paths: impl Iterator<Item = PathBuf>) -> Result<()>
     Ok(())
 }
 
-fn is_read_only_link(node: &Node) -> bool {
-    matches!(node, Node::Grid(_, GridOrigin::Entry(entry)) if !entry.has_write_secret())
-}
-
 impl Synchronizer {
     /// Returns the path of the primary name, if `pair` is to become a link.
     pub(super) async fn find_link_target(
@@ -147,16 +158,35 @@ impl Synchronizer {
         parent: &DestinationDirectory,
         pair: &Pair,
     ) -> Result<Option<PathBuf>> {
-        if !may_be_secondary_name(&pair.source) || (parent.is_local && pair.source.is_directory()) {
+        let source = &pair.source;
+        // A local disk has no links to directories, and each hard link gives write access.
+        let needs_copy = parent.is_local && (source.is_directory() || source.is_read_only_link());
+        if !may_be_secondary_name(source) || needs_copy {
             return Ok(None);
         }
-        let scan_source = || Box::pin(find_primary_paths(&self.source_root));
-        let paths = self.links.primary_paths.get_or_try_init(scan_source).await?;
-        let primary = paths.get(&get_identity(&pair.source)).cloned().flatten();
-        Ok(primary.filter(|primary| *primary != parent.path.join(&pair.name)))
+        let paths = self.links.get_or_try_init(|| Box::pin(self.choose_primary_paths())).await?;
+        let is_same_file = |primary: &&PathBuf| match (&self.source_root, source) {
+            (Node::Local(root, _), Node::Local(path, _)) => {
+                !is_other_file(&root.join(primary), path)
+            }
+            _ => true,
+        };
+        let primary = paths.get(&get_identity(source)).into_iter().flatten().find(is_same_file);
+        Ok(primary.filter(|primary| **primary != parent.path.join(&pair.name)).cloned())
     }
 
-    async fn sync_link(
+    async fn choose_primary_paths(&self) -> Result<PrimaryPaths> {
+        let mut paths = find_primary_paths(&self.source_root).await?;
+        if let Some(root) = self.destination_root.get_grid_directory() {
+            let groups = paths.values_mut().filter(|paths| paths.len() > 1).collect();
+            Walk::default()
+                .visit_files(groups, async |it| sort_by_ownership(root, it).await)
+                .await?;
+        }
+        Ok(paths)
+    }
+
+    pub(super) async fn sync_link(
         &self,
         parent: &DestinationDirectory,
         mut pair: Pair,
@@ -179,10 +209,16 @@ impl Synchronizer {
             Err(_) if self.options.dry_run => None,
             result => Some(result?),
         };
+        // The update of its former file may have replaced a link with a copy.
+        pair.existing = parent.refresh_child(&pair.name, pair.existing.as_ref()).await?;
+        // A hard link does not state its access, so an existing link keeps its own.
+        let is_read_only = match &pair.source {
+            Node::Local(..) => pair.existing.as_ref().is_some_and(Node::is_read_only_link),
+            Node::Grid(..) => pair.source.is_read_only_link(),
+        };
         let is_up_to_date = |existing: &&Node| {
             Some(get_identity(existing)) == target.as_ref().map(get_identity)
-                && (parent.is_local
-                    || is_read_only_link(existing) == is_read_only_link(&pair.source))
+                && existing.is_read_only_link() == is_read_only
         };
         if let Some(existing) = pair.existing.as_ref().filter(is_up_to_date) {
             if let (Location::Local(directory), Node::Local(path, _)) = (&parent.location, existing)
@@ -202,7 +238,8 @@ impl Synchronizer {
         let precondition = match &pair.existing {
             Some(existing) => {
                 let precondition = self.check_replaceable(parent, &pair.name, existing).await?;
-                Box::pin(self.detach_links_before_replacement(existing)).await?;
+                Box::pin(self.detach_links_before_replacement(existing, Some(&pair.source)))
+                    .await?;
                 precondition
             }
             None => Precondition::Absent,
@@ -219,8 +256,7 @@ impl Synchronizer {
             }
             (Location::Grid(directory), Some(Node::Grid(_, origin))) => {
                 let capability = origin.get_capability()?;
-                let read_capability =
-                    capability.to_read().filter(|_| is_read_only_link(&pair.source));
+                let read_capability = capability.to_read().filter(|_| is_read_only);
                 let capability = read_capability.unwrap_or(capability);
                 let entry = NewEntry { kind: source.get_kind(), capability, is_owner: false };
                 self.report.steps.record_step();
@@ -229,30 +265,5 @@ impl Synchronizer {
             _ => {}
         }
         Ok(Some(Action::Link))
-    }
-
-    /// Makes the links, and finishes their directories. It fails only if the command must end.
-    pub(super) async fn sync_deferred_links(&self) -> Result<()> {
-        let finish_directory = async |DeferredDirectory { directory, source, links }| {
-            let visit_link = async |(pair, primary): (Pair, PathBuf)| {
-                let path = directory.path.join(&pair.name);
-                self.report_entry(&path, self.sync_link(&directory, pair, &primary).await).await
-            };
-            self.engine.walk.visit_files(links, visit_link).await?;
-            match self.finish_directory(&directory, &source).await {
-                Ok(()) => Ok(()),
-                Err(error) => self.report_entry(&directory.path, Err(error)).await,
-            }
-        };
-        let directories = std::mem::take(&mut *self.links.deferred_directories.lock());
-        let links = directories.iter().flat_map(|directory| &directory.links);
-        let primary_paths = BTreeSet::from_iter(links.map(|(_, primary)| primary.clone()));
-        self.engine.walk.visit_directories(directories, finish_directory).await?;
-        match &self.destination_root.location {
-            Location::Local(root) if !self.options.dry_run => {
-                record_linked_files(primary_paths.iter().map(|path| root.path.join(path))).await
-            }
-            _ => Ok(()),
-        }
     }
 }

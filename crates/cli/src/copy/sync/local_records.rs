@@ -3,8 +3,8 @@
 //! A file's record is appended before the rename that gives the file its name, so a kill loses none.
 //! A record that a power failure loses only makes its file count as changed by someone else.
 
-use std::collections::HashMap;
-use std::ffi::OsStr;
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Metadata, TryLockError};
 use std::io::{self, Read, Write};
 use std::os::unix::ffi::OsStrExt;
@@ -25,7 +25,12 @@ use super::destination::History;
 use super::file::compute_digest;
 use crate::copy::node::{Description, ignore_not_found};
 
+/// The other directories whose records the log of one path keeps, such as disks that share a mount point.
+const MAX_OTHER_DIRECTORIES: usize = 7;
+
 type Digest = SourceFingerprint;
+/// The records of each name.
+type FileRecords = HashMap<Digest, Vec<FileRecord>>;
 
 /// One state in which a sync has left a file.
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -47,10 +52,10 @@ struct FileRecord {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum LogEntry {
-    /// The first entry. It tells the directory from an earlier one at its path.
+    /// The following records are of this directory, and not of another one that has had its path.
     Directory(Digest),
     File(FileRecord),
-    /// A sync has reached the end of the directory.
+    /// Only logs of release 0.3.0 have it.
     Finished,
 }
 
@@ -74,8 +79,9 @@ pub struct LocalRecords {
     log: Option<File>,
     entry_count: usize,
     directory: Digest,
-    files: HashMap<Digest, Vec<FileRecord>>,
-    is_finished: bool,
+    files: FileRecords,
+    /// The most recent is first.
+    other_directories: VecDeque<(Digest, FileRecords)>,
 }
 
 impl LocalRecords {
@@ -87,13 +93,14 @@ impl LocalRecords {
         let metadata = fs::metadata(path)?;
         let birth_time = metadata.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
         let directory = compute_digest(&(metadata.ino(), birth_time.map(|time| time.as_nanos())));
-        let mut records = Self {
-            directory_path: path.into(),
-            log_path: log_path.clone(),
-            directory,
-            ..Self::default()
-        };
-        let result = records.load_log(&log_directory, is_dry_run);
+        let mut records =
+            Self { directory_path: path.into(), log_path: log_path.clone(), ..Self::default() };
+        let result = records.load_log(&log_directory, is_dry_run).and_then(|()| {
+            match records.directory == directory {
+                true => Ok(()),
+                false => Ok(records.append_entry(LogEntry::Directory(directory))?),
+            }
+        });
         result.with_context(|| format!("cannot use the records in {}", log_path.display()))?;
         Ok(records)
     }
@@ -113,9 +120,6 @@ impl LocalRecords {
         log.read_to_end(&mut bytes)?;
         log.set_len(self.replay_entries(&bytes) as u64)?;
         self.log = Some(log);
-        if self.entry_count == 0 {
-            self.append_entry(LogEntry::Directory(self.directory))?;
-        }
         Ok(())
     }
 
@@ -123,8 +127,8 @@ impl LocalRecords {
     fn replay_entries(&mut self, bytes: &[u8]) -> usize {
         let (mut remaining_bytes, mut valid_length) = (bytes, 0);
         while let Ok(entry) = LogEntry::deserialize(&mut remaining_bytes) {
-            let is_header = matches!(entry, LogEntry::Directory(it) if it == self.directory);
-            if is_header != (valid_length == 0) {
+            // A power failure can leave zeros at the end.
+            if matches!(entry, LogEntry::Directory(it) if it == Digest::default()) {
                 break;
             }
             self.apply_entry(entry);
@@ -136,8 +140,8 @@ impl LocalRecords {
     fn apply_entry(&mut self, entry: LogEntry) {
         self.entry_count += 1;
         match entry {
-            LogEntry::Directory(_) => {}
-            LogEntry::Finished => self.is_finished = true,
+            LogEntry::Directory(directory) => self.switch_directory(directory),
+            LogEntry::Finished => {}
             LogEntry::File(record) if record.is_pending => {
                 self.files.entry(record.name).or_default().push(record)
             }
@@ -151,9 +155,14 @@ impl LocalRecords {
         Ok(())
     }
 
-    /// Returns whether a sync has ever reached the end of the directory.
-    pub fn is_finished(&self) -> bool {
-        self.is_finished
+    fn switch_directory(&mut self, directory: Digest) {
+        let others = &mut self.other_directories;
+        others.push_front((self.directory, std::mem::take(&mut self.files)));
+        let index = others.iter().position(|(other, _)| *other == directory);
+        (self.directory, self.files) =
+            index.and_then(|index| others.remove(index)).unwrap_or((directory, FileRecords::new()));
+        others.retain(|(_, files)| !files.is_empty());
+        others.truncate(MAX_OTHER_DIRECTORIES);
     }
 
     fn compute_attribute_digest(&self, name: &OsStr, metadata: &Metadata) -> Option<Digest> {
@@ -194,17 +203,26 @@ impl LocalRecords {
         metadata: &Metadata,
         contents: Option<ContentDigest>,
     ) -> Option<History> {
-        let mut records = self.files.get(&compute_digest(&name.as_bytes())).into_iter().flatten();
-        Some(match self.find_record(name, metadata) {
-            Some(record)
-                if record.change_time == get_change_time(metadata)
-                    || record.contents == Some(contents?) =>
+        let name_digest = compute_digest(&name.as_bytes());
+        if let Some(record) = self.find_record(name, metadata)
+            && (record.change_time == get_change_time(metadata)
+                || record.contents == Some(contents?))
+        {
+            return Some(History::Unmodified(record.source));
+        }
+        // exFAT gives files and directories other inode numbers at each mount.
+        let directories = self.other_directories.iter().map(|(_, files)| files);
+        let records =
+            [&self.files].into_iter().chain(directories).flat_map(|it| it.get(&name_digest));
+        for record in records.flatten().filter(|record| record.attributes.is_some()) {
+            if record.attributes == self.compute_attribute_digest(name, metadata)
+                && record.contents == Some(contents?)
             {
-                History::Unmodified(record.source)
+                return Some(History::Unmodified(record.source));
             }
-            None if records.all(|record| record.is_pending) => History::Unrecorded,
-            _ => History::Modified,
-        })
+        }
+        let mut records = self.files.get(&name_digest).into_iter().flatten();
+        Some(if records.all(|it| it.is_pending) { History::Unrecorded } else { History::Modified })
     }
 
     /// Records that the file with `metadata` is a copy of `source`. If `is_pending`, it is about to get `name`.
@@ -253,14 +271,16 @@ impl LocalRecords {
         })
     }
 
-    /// Records the end of the directory, whose entries now have `names`, and compacts the log if most of
-    /// it is obsolete. No record may follow.
-    pub fn finish_log(&mut self, names: &[std::ffi::OsString]) -> io::Result<()> {
-        if !self.is_finished {
-            self.append_entry(LogEntry::Finished)?;
-        }
+    /// Closes the log of the directory, whose entries now have `names`, and compacts it if most of it is
+    /// obsolete. No record may follow.
+    pub fn finish_log(&mut self, names: &BTreeSet<OsString>) -> io::Result<()> {
         let Some(log) = self.log.take() else { return Ok(()) };
-        let mut entries = vec![LogEntry::Directory(self.directory), LogEntry::Finished];
+        let mut entries = Vec::new();
+        for (directory, files) in self.other_directories.drain(..).rev() {
+            entries.push(LogEntry::Directory(directory));
+            entries.extend(files.into_values().flatten().map(LogEntry::File));
+        }
+        entries.push(LogEntry::Directory(self.directory));
         let records =
             names.iter().filter_map(|it| self.files.remove(&compute_digest(&it.as_bytes())));
         entries.extend(records.flatten().map(LogEntry::File));

@@ -3,6 +3,7 @@
 //! This file walks both trees. `journal/tree-sync.md` has the design.
 
 mod content_digest;
+mod deferred;
 mod destination;
 mod extra_links;
 mod file;
@@ -10,9 +11,12 @@ mod grid_records;
 mod level_cache;
 mod links;
 mod local_records;
+mod mappings;
+mod overlap;
 mod properties;
 mod removal;
 mod report;
+mod user_directory;
 
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStringExt;
@@ -20,19 +24,24 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use truckee_directory::{Directories, Profile};
+use parking_lot::Mutex;
+use truckee_directory::{BulkOperation, Directories, Profile};
 
-use self::destination::DestinationDirectory;
+use self::deferred::{DeferredDirectory, DeferredEntries};
+use self::destination::{DestinationDirectory, Location};
 pub(super) use self::file::is_race;
 pub(super) use self::grid_records::build_tag_for_copy;
 use self::level_cache::LevelCache;
 use self::links::Links;
+use self::overlap::{SourceNodes, check_overlap};
 use self::report::{Action, Report};
-use super::node::{Children, Description};
+use self::user_directory::UserDirectory;
+use super::local_names::{change_case, list_case_changes};
+use super::node::{Children, Description, Listing};
 use super::omissions::{Omissions, Property};
-use super::{Ancestors, Engine, Node, spawn_visit};
+use super::{Ancestors, Engine, Node, Walk, spawn_visit};
 use crate::directories::purge_expired_trash;
-use crate::exit::UsageError;
+use crate::exit::{AppliedSteps, UsageError};
 use crate::profile::build_profile_parser;
 use crate::progress::Progress;
 use crate::target::Target;
@@ -43,7 +52,7 @@ pub struct SyncOptions {
     /// Removes the entries that the source lacks. On a grid they go to the trash
     #[arg(long)]
     pub delete: bool,
-    /// Also replaces or removes files that someone else has changed since the last sync
+    /// Also replaces or removes files that no sync has written, or that someone has changed since
     #[arg(long, short)]
     pub force: bool,
     /// Prints the changes, and makes none
@@ -69,33 +78,16 @@ struct Synchronizer {
     engine: Engine,
     options: SyncOptions,
     source_root: Node,
+    source_nodes: SourceNodes,
+    user_directory: UserDirectory,
     destination_root: Arc<DestinationDirectory>,
     level_cache: LevelCache,
     links: Links,
     destination_links: extra_links::DestinationLinks,
+    deferred_directories: Mutex<Vec<DeferredDirectory>>,
+    /// Limits the checks below a directory that is removed, whose visit holds a permit of the main walk.
+    removal_walk: Walk,
     report: Report,
-}
-
-/// Returns whether the path of `target` leads through `directory`, or ends there.
-async fn is_path_through(target: (&Target, &Directories), directory: &Node) -> Result<bool> {
-    let (target, directories) = target;
-    if let Some(path) = target.to_local_path() {
-        let path = std::path::absolute(path)?;
-        let path = path.ancestors().find_map(|it| it.canonicalize().ok()).unwrap_or_default();
-        let mut ancestors = path.ancestors().flat_map(Node::from_local_path);
-        return Ok(ancestors.any(|ancestor| ancestor.is_same_file(directory)));
-    }
-    let mut current = target.open_names(directories, &[]).await?;
-    for name in target.list_names()? {
-        if Node::from_directory(&current).is_same_file(directory) {
-            break;
-        }
-        match current.find_entry(&name).await? {
-            Some(entry) => current = current.open_directory(&entry).await?,
-            None => break,
-        }
-    }
-    Ok(Node::from_directory(&current).is_same_file(directory))
 }
 
 /// Makes the directory `destination` a copy of the directory `source`, or copies a file into it. Each
@@ -110,24 +102,28 @@ pub async fn sync_tree(
     let build_error = |message: &str| UsageError(message.into());
     ensure!(is_tree || !options.delete, build_error("--delete needs a directory as the source"));
     ensure!(is_tree || name.is_some(), build_error("the source is a file without a name; use cp"));
-    ensure!(
-        !is_path_through(destination, &source_root).await?,
-        build_error("the destination is the source, or is inside it")
-    );
+    let destination = (destination.0, &destination.1.to_bulk(BulkOperation::Mirror));
+    let check_trees = check_overlap((source, &source_root), destination, options.delete);
+    let source_nodes = Box::pin(check_trees).await?;
     let description = source_root.fetch_description().await?;
     let source_mode = is_tree.then_some(description.attributes.mode);
-    let root = DestinationDirectory::open_root(destination, source_mode, options.dry_run).await?;
-    if let Some(root_node) = root.to_node()?.filter(|_| is_tree) {
-        let is_inside = is_path_through(source, &root_node).await?;
-        ensure!(!is_inside, build_error("the source is inside the destination"));
-    }
+    let steps = Arc::new(AppliedSteps::default());
+    let open_root =
+        DestinationDirectory::open_root(destination, source_mode, options.dry_run, steps.clone());
+    let root = open_root.await.map_err(|error| steps.convert_error(error, true))?;
     let progress = Progress::start("Syncing", None);
-    let (report, omissions) =
-        (Report::new(progress.get_bar()), Omissions::with_immediate_warnings(progress.get_bar()));
+    let (report, omissions) = (
+        Report::new(progress.get_bar(), steps),
+        Omissions::with_immediate_warnings(progress.get_bar()),
+    );
     let synchronizer = Arc::new(Synchronizer {
         engine: Engine::new(progress, omissions, options.profile),
         options,
         source_root: source_root.clone(),
+        source_nodes,
+        user_directory: UserDirectory::load(),
+        deferred_directories: Mutex::default(),
+        removal_walk: Walk::default(),
         destination_root: root.into(),
         level_cache: LevelCache::default(),
         links: Links::default(),
@@ -142,13 +138,13 @@ pub async fn sync_tree(
             return root.flush_directory().await;
         }
         let ancestors = Ancestors { copy: root.to_node()?, ..Ancestors::default() };
-        let children = source_root.list_children().await?;
+        let children = source_root.fetch_listing().await?;
         let ancestors = ancestors.enter_directory(&source_root)?;
         synchronizer.record_source_omissions(&root.path, &source_root)?;
         synchronizer
             .sync_directory(root.clone(), (&source_root, description), children, &ancestors)
             .await?;
-        synchronizer.sync_deferred_links().await
+        synchronizer.sync_deferred_entries().await
     };
     let result = Box::pin(sync_root).await;
     synchronizer.level_cache.evict_oldest_levels();
@@ -202,14 +198,14 @@ impl Synchronizer {
     ) -> Result<()> {
         let (path, ancestors) = (parent.path.join(&name), ancestors.enter_directory(&source)?);
         let (description, children) =
-            tokio::try_join!(source.fetch_description(), source.list_children())?;
+            tokio::try_join!(source.fetch_description(), source.fetch_listing())?;
         self.record_source_omissions(&path, &source)?;
         if let Some(node) = existing.take_if(|node| !node.is_directory() || node.is_link()) {
-            self.check_replaceable(parent, &name, &node).await?;
-            Box::pin(self.detach_links_before_replacement(&node)).await?;
-            self.remove_entry(parent, &name, &node).await?;
+            let precondition = self.check_replaceable(parent, &name, &node).await?;
+            Box::pin(self.detach_links_before_replacement(&node, Some(&source))).await?;
+            self.remove_entry((parent, &name, &node), precondition).await?;
         }
-        existing.iter().try_for_each(|node| self.check_not_source(node))?;
+        existing.iter().try_for_each(|node| self.source_nodes.check_not_source(node))?;
         let mode = description.attributes.mode;
         let directory = parent.open_child(&name, existing.as_ref(), Some(mode)).await?;
         if existing.is_none() {
@@ -224,22 +220,60 @@ impl Synchronizer {
         .await
     }
 
+    /// Renames each of the `existing` entries of a local `directory` to which a name in `children`
+    /// resolves although its case differs.
+    fn apply_case_changes(
+        &self,
+        directory: &DestinationDirectory,
+        existing: &mut Children,
+        children: &Children,
+    ) -> Result<()> {
+        let Location::Local(local) = &directory.location else { return Ok(()) };
+        for (old_name, new_name) in list_case_changes(&local.path, existing, children)? {
+            if !self.options.dry_run {
+                change_case(&local.path, &old_name, &new_name)?;
+            }
+            self.report_action(&directory.path.join(&new_name), Action::Rename)?;
+            let path = local.path.join(&new_name);
+            existing.remove(&old_name);
+            existing.insert(new_name, Node::Local(path.clone(), path.symlink_metadata()?.into()));
+        }
+        Ok(())
+    }
+
     /// Makes `directory` a copy of the directory `source`, whose entries are `children`.
     async fn sync_directory(
         self: &Arc<Self>,
         directory: Arc<DestinationDirectory>,
         (source_node, source): (&Node, Description),
-        children: Children,
+        Listing { mut children, failures }: Listing,
         ancestors: &Ancestors,
     ) -> Result<()> {
         let mut extra_children = directory.list_children().await?;
         directory.remove_temporary_files(&mut extra_children, &children)?;
-        let (mut files, mut subdirectories, mut links) = (Vec::new(), Vec::new(), Vec::new());
+        for (name, error) in failures {
+            extra_children.remove(&name);
+            self.report_entry(&directory.path.join(name), Err(error)).await?;
+        }
+        let entries = children.iter().chain(&extra_children);
+        let user_directories = entries.filter(|(_, node)| self.user_directory.matches_node(node));
+        for name in Vec::from_iter(user_directories.map(|(name, _)| name.clone())) {
+            let message = "is skipped, because it is this user's configuration directory";
+            self.report.print_warning(&directory.path.join(&name), message);
+            children.remove(&name);
+            extra_children.remove(&name);
+        }
+        self.apply_case_changes(&directory, &mut extra_children, &children)?;
+        let (mut files, mut subdirectories) = (Vec::new(), Vec::new());
+        let mut deferred = DeferredEntries::default();
         for (name, source) in children {
             let pair = Pair { existing: extra_children.remove::<OsStr>(&name), name, source };
             match self.find_link_target(&directory, &pair).await? {
-                Some(target_path) => links.push((pair, target_path)),
+                Some(target_path) => deferred.links.push((pair, target_path)),
                 None if pair.source.is_directory() => subdirectories.push(pair),
+                None if pair.existing.as_ref().is_some_and(Node::is_owned_directory) => {
+                    deferred.blocked_files.push(pair)
+                }
                 None => files.push(pair),
             }
         }
@@ -254,12 +288,8 @@ impl Synchronizer {
             walk.visit_directories(subdirectories, visit_subdirectory)
         )?;
         if self.options.delete {
-            Box::pin(self.delete_children((source_node, &directory), extra_children)).await?;
+            deferred.extra_children = extra_children;
         }
-        if links.is_empty() {
-            return Box::pin(self.finish_directory(&directory, &source)).await;
-        }
-        self.links.defer_directory(directory, source, links);
-        Ok(())
+        self.finish_or_defer_directory(directory, (source_node.clone(), source), deferred).await
     }
 }

@@ -1,7 +1,7 @@
 //! Gives a copy the mode, owner, times and extended attributes of its source.
 
 use std::ffi::OsStr;
-use std::fs::{self, File, FileTimes, Permissions};
+use std::fs::{File, FileTimes, Permissions};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt, lchown};
@@ -18,6 +18,7 @@ use super::Synchronizer;
 use super::destination::{DestinationDirectory, Location};
 use super::report::Action;
 use crate::copy::extended_attributes::USER_PREFIX;
+use crate::copy::local_names::list_names;
 use crate::copy::node::Description;
 use crate::copy::omissions::{Omissions, Property};
 use crate::transfer::mode::{OWNER_READ_WRITE, SET_ID_BITS};
@@ -80,6 +81,12 @@ impl Properties {
         (expected.mode == actual.mode || expected.kind == FileKind::Symlink)
             && expected.modification_time == actual.modification_time
             && self.extended_attributes == existing.extended_attributes
+    }
+
+    /// Returns whether these properties lack the value of any extended attribute of `existing`.
+    pub fn drops_extended_attribute(&self, existing: &Description) -> bool {
+        let mut attributes = existing.extended_attributes.iter();
+        attributes.any(|(name, value)| self.extended_attributes.get(name) != Some(value))
     }
 
     pub fn matches_description(&self, existing: &Description) -> bool {
@@ -185,7 +192,7 @@ impl Synchronizer {
         })
     }
 
-    /// Gives `directory`, whose entries are final, the properties of `source`, and records that it is synced.
+    /// Gives `directory`, whose entries are final, the properties of `source`.
     pub(super) async fn finish_directory(
         &self,
         directory: &DestinationDirectory,
@@ -198,20 +205,20 @@ impl Synchronizer {
         let properties = Properties::from_source(source, directory.is_local);
         properties.record_omissions(source, &path, &self.engine.omissions);
         let Some(node) = directory.to_node()? else { return Ok(()) };
+        if let Some(grid) = directory.get_grid_directory() {
+            Box::pin(grid.check_path(&directory.names)).await?;
+        }
         let existing = node.fetch_description().await?;
         let mut is_changed = !properties.matches_description(&existing);
         match &directory.location {
             Location::Local(local) if !self.options.dry_run => {
-                let entries = fs::read_dir(&local.path)?.map(|entry| Ok(entry?.file_name()));
-                let names: Vec<_> = entries.collect::<io::Result<_>>()?;
+                let names = list_names(&local.path)?;
                 is_changed =
                     self.apply_local_properties(&properties, (&path, &local.path), &existing)?;
                 directory.flush_directory().await?;
                 local.records.lock().finish_log(&names)?;
             }
-            Location::Grid(grid)
-                if !self.options.dry_run && (is_changed || !directory.was_synced) =>
-            {
+            Location::Grid(grid) if !self.options.dry_run && is_changed => {
                 self.report.steps.record_step();
                 let edit = properties.build_edit(Some(&existing), SyncTag::default(), false);
                 #[expect(

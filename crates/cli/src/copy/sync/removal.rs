@@ -2,64 +2,98 @@
 
 use std::ffi::{OsStr, OsString};
 use std::fs;
+use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use truckee_directory::Precondition;
 
-use super::destination::{DestinationDirectory, History, Location};
+use super::destination::{DestinationDirectory, Location};
+use super::file::build_precondition;
 use super::report::Action;
 use super::{Pair, Synchronizer};
+use crate::copy::leased_files::find_leased_file;
 use crate::copy::node::Children;
 use crate::copy::{Ancestors, Node, Walk};
-use crate::exit::{ChangedDestination, ignore_deleted};
+use crate::exit::{find_cause, ignore_deleted};
 use crate::output::escape_path;
 use crate::transfer::mode::PERMISSION_BITS;
 
+fn describe_failure(name: &OsStr) -> String {
+    format!("cannot delete '{}'", escape_path(name.as_ref()))
+}
+
 impl Synchronizer {
-    /// Fails if the destination's `node` is the root of the source, which another alias or a mount can hide.
-    pub(super) fn check_not_source(&self, node: &Node) -> Result<()> {
-        let is_source = node.is_same_file(&self.source_root);
-        ensure!(!is_source || node.is_link(), "the destination's directory contains the source");
-        Ok(())
+    /// Fails unless the entry `node` of `parent` and everything below it may be removed. Returns the
+    /// condition for that on a grid.
+    async fn check_removable(
+        &self,
+        (parent, name, node): (&DestinationDirectory, &OsStr, &Node),
+        walk: &Walk,
+        ancestors: &Ancestors,
+    ) -> Result<Precondition> {
+        self.source_nodes.check_not_source(node)?;
+        ensure!(
+            !self.user_directory.matches_node(node),
+            "it is this user's configuration directory, which has the aliases"
+        );
+        if !node.is_owned_directory() {
+            Box::pin(self.detach_kept_links(node)).await?;
+            return match self.options.force {
+                true => Ok(build_precondition(Some(node), None)),
+                false => self.check_replaceable(parent, name, node).await,
+            };
+        }
+        let ancestors = ancestors.enter_directory(node)?;
+        let list_children = async {
+            let directory = parent.open_child(name, Some(node), None).await?;
+            Ok((directory.list_children().await?, directory))
+        };
+        let is_denied = |error: &io::Error| error.kind() == ErrorKind::PermissionDenied;
+        let listing = match ignore_deleted(list_children.await) {
+            // The removal makes an unreadable local directory readable, and then checks it.
+            Err(error) if find_cause(&error).is_some_and(is_denied) => None,
+            result => result?,
+        };
+        if let Some((children, directory)) = listing {
+            let check_child = async |(name, child): (OsString, Node)| {
+                let check = self.check_removable((&directory, &name, &child), walk, &ancestors);
+                Box::pin(check).await.map(drop).with_context(|| describe_failure(&name))
+            };
+            let (subdirectories, files) =
+                children.into_iter().partition(|(_, child)| child.is_owned_directory());
+            tokio::try_join!(
+                walk.visit_files(files, &check_child),
+                walk.visit_directories(subdirectories, &check_child)
+            )?;
+        }
+        Ok(build_precondition(Some(node), None))
     }
 
-    /// Removes the entry `node` of `parent`, with everything below it.
+    /// Removes the entry `node` of `parent` with everything below it, if it satisfies `precondition`.
     pub(super) async fn remove_entry(
         &self,
-        parent: &DestinationDirectory,
-        name: &OsStr,
-        node: &Node,
+        (parent, name, node): (&DestinationDirectory, &OsStr, &Node),
+        precondition: Precondition,
     ) -> Result<()> {
-        if node.is_directory() && !node.is_link() {
-            self.check_not_source(node)?;
-            let check_child = |_: &Path, child: Result<&Node>| match ignore_deleted(child) {
-                // The removal makes an unreadable local directory readable, and then checks it.
-                Err(_) if parent.is_local => Ok(()),
-                child => child?.map_or(Ok(()), |child| self.check_not_source(child)),
-            };
-            Walk::default()
-                .scan_tree(node, Path::new(""), &Ancestors::default(), &check_child)
-                .await?;
-        }
-        match (node, parent.get_grid_directory().zip(node.get_file_id())) {
-            (Node::Local(..), _) if node.is_directory() => {
+        match node {
+            _ if self.options.dry_run => return Ok(()),
+            Node::Local(..) if node.is_directory() => {
                 Box::pin(self.remove_local_tree(parent, name, node)).await?
             }
-            _ if self.options.dry_run => {}
-            (Node::Local(path, _), _) => fs::remove_file(path)?,
-            (Node::Grid(..), slot) => {
-                let (directory, file_id) = slot.context("the parent is not on a grid")?;
+            Node::Local(path, _) => fs::remove_file(path)?,
+            Node::Grid(..) => {
+                let directory =
+                    parent.get_grid_directory().context("the parent is not on a grid")?;
                 self.report.steps.record_step();
-                Box::pin(directory.remove_tree(name.as_bytes(), Precondition::File(file_id)))
-                    .await?
+                Box::pin(directory.remove_tree(name.as_bytes(), precondition)).await?
             }
         }
+        self.report.record_removal();
         Ok(())
     }
 
-    /// A local disk has no trash, so each file gets the check of [`Self::delete_entry`].
+    /// A local disk has no trash and no conditional removal, so each file is checked again just before its own.
     async fn remove_local_tree(
         &self,
         parent: &DestinationDirectory,
@@ -68,59 +102,74 @@ impl Synchronizer {
     ) -> Result<()> {
         let directory = parent.open_child(name, Some(node), Some(PERMISSION_BITS)).await?;
         for name in directory.list_children().await?.into_keys() {
-            let result = self.delete_entry(&directory, &name, None).await;
-            result.with_context(|| format!("cannot delete '{}'", escape_path(name.as_ref())))?;
+            let Some(child) = directory.find_child(&name).await? else { continue };
+            let entry = (&directory, name.as_os_str(), &child);
+            let remove_child = async {
+                if !child.is_directory() || self.user_directory.matches_node(&child) {
+                    self.check_removable(entry, &self.removal_walk, &Ancestors::default()).await?;
+                }
+                self.remove_entry(entry, Precondition::Any).await
+            };
+            remove_child.await.with_context(|| describe_failure(&name))?;
         }
-        if let (Location::Local(local), false) = (&directory.location, self.options.dry_run) {
+        if let Location::Local(local) = &directory.location {
             fs::remove_dir(&local.path)?;
             local.records.lock().delete_log()?;
         }
         Ok(())
     }
 
-    /// Removes the entry `name`, unless it is a copy that someone else has changed. Without `listed`, it
-    /// looks the entry up.
-    async fn delete_entry(
-        &self,
-        parent: &DestinationDirectory,
-        name: &OsStr,
-        listed: Option<Node>,
-    ) -> Result<()> {
-        let node = match listed {
-            None => parent.find_child(name).await?,
-            listed => listed,
-        };
-        let Some(node) = node else { return Ok(()) };
-        if !self.options.force {
-            let state = self.describe_existing(parent, name, Some(&node)).await?;
-            ensure!(!matches!(state, Some((_, History::Modified))), ChangedDestination::default());
+    /// Removes the entry `node`, unless it has someone else's work. Returns `false` if it stays only
+    /// because another entry has failed.
+    async fn delete_entry(&self, entry: (&DestinationDirectory, &OsStr, &Node)) -> Result<bool> {
+        let ancestors = Ancestors::default();
+        let precondition = self.check_removable(entry, &self.removal_walk, &ancestors).await?;
+        if !self.report.allows_removals() {
+            return Ok(false);
         }
-        self.remove_entry(parent, name, &node).await
+        self.remove_entry(entry, precondition).await.map(|()| true)
     }
 
     /// Deletes `children`, except the scratch data that `source` omits, and reports each result. It
-    /// fails only if the command must end.
+    /// fails only if the command must end, or if `parent` cannot be checked for leases.
     pub(super) async fn delete_children(
         &self,
         (source, parent): (&Node, &DestinationDirectory),
         children: Children,
     ) -> Result<()> {
-        let delete_child = async |(name, child): (OsString, Node)| {
+        let leased_file = match parent.get_grid_directory() {
+            Some(directory) if !children.is_empty() && self.report.allows_removals() => {
+                find_leased_file(directory).await?
+            }
+            _ => None,
+        };
+        let delete_child = async |(name, listed): (OsString, Node)| {
             let mut path = parent.path.join(&name);
-            path.extend(child.is_directory().then_some(""));
+            path.extend(listed.is_directory().then_some(""));
             let delete = async {
+                // The listing is as old as the walk.
+                let Some(child) = parent.find_child(&name).await? else { return Ok(None) };
                 if source.may_have_snapshot_entry(name.as_bytes()).await?
                     || source.omits_child(&child).await?
                 {
                     return Ok(None);
                 }
-                // The status in a local listing is out of date.
-                self.delete_entry(parent, &name, (!parent.is_local).then_some(child)).await?;
-                Ok(Some(Action::Delete))
+                leased_file.clone().map_or(Ok(()), Err)?;
+                let is_deleted = self.delete_entry((parent, &name, &child)).await?;
+                if !is_deleted {
+                    self.report.print_warning(&path, "is not deleted, because an entry has failed");
+                }
+                Ok(is_deleted.then_some(Action::Delete))
             };
             self.report_entry(&path, delete.await).await
         };
-        self.engine.walk.visit_files(children.into_iter().collect(), delete_child).await
+        let (subdirectories, files) =
+            children.into_iter().partition(|(_, child)| child.is_owned_directory());
+        tokio::try_join!(
+            self.engine.walk.visit_files(files, &delete_child),
+            self.engine.walk.visit_directories(subdirectories, &delete_child)
+        )?;
+        Ok(())
     }
 
     /// Removes a directory that has the name of the file or link `pair.source`.
@@ -130,11 +179,17 @@ impl Synchronizer {
         pair: &mut Pair,
     ) -> Result<()> {
         let Some(node) = pair.existing.take_if(|node| node.is_directory()) else { return Ok(()) };
-        ensure!(
-            self.options.delete || node.is_link(),
-            "the destination has a directory of that name; --delete removes it"
-        );
-        self.remove_entry(parent, &pair.name, &node).await?;
+        let entry = (parent, pair.name.as_os_str(), &node);
+        if node.is_link() {
+            self.remove_entry(entry, build_precondition(Some(&node), None)).await?;
+        } else {
+            let message = "the destination has a directory of that name";
+            ensure!(self.options.delete, "{message}; --delete removes it");
+            ensure!(
+                self.delete_entry(entry).await?,
+                "{message}, which is not deleted because an entry has failed"
+            );
+        }
         self.report_action(&parent.path.join(&pair.name).join(""), Action::Delete)
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -25,6 +26,7 @@ pub enum Action {
     Update,
     SetAttributes,
     Link,
+    Rename,
     Delete,
 }
 
@@ -32,6 +34,11 @@ pub enum Action {
 #[derive(Debug, thiserror::Error)]
 #[error("the sync has stopped; run it again to resume")]
 struct Stopped;
+
+/// The failure of an entry that has no data, so that no removal can lose its only copy.
+#[derive(Debug, thiserror::Error)]
+#[error("it is not a regular file, directory or symbolic link")]
+pub struct UnsupportedType;
 
 #[derive(Default)]
 struct Counts {
@@ -42,6 +49,9 @@ struct Counts {
     compared_bytes: ByteSize,
     conflict_count: usize,
     failed_paths: BTreeSet<PathBuf>,
+    /// Whether the destination lacks data that the source may have.
+    has_failed_copy: bool,
+    allows_removals: bool,
 }
 
 impl fmt::Display for Counts {
@@ -59,12 +69,12 @@ pub struct Report {
     bar: ProgressBar,
     counts: Mutex<Counts>,
     /// Whether a write to the destination has begun.
-    pub steps: AppliedSteps,
+    pub steps: Arc<AppliedSteps>,
 }
 
 impl Report {
-    pub fn new(bar: ProgressBar) -> Self {
-        Self { bar, counts: Mutex::default(), steps: AppliedSteps::default() }
+    pub fn new(bar: ProgressBar, steps: Arc<AppliedSteps>) -> Self {
+        Self { bar, counts: Mutex::default(), steps }
     }
 
     fn update_counts(&self, update: impl FnOnce(&mut Counts)) {
@@ -77,6 +87,26 @@ impl Report {
 
     pub fn add_compared_bytes(&self, byte_count: u64) {
         self.update_counts(|counts| counts.compared_bytes += byte_count);
+    }
+
+    pub fn print_warning(&self, path: &Path, message: &str) {
+        self.bar
+            .suspend(|| print_message(format_args!("warning: '{}' {message}", escape_path(path))));
+    }
+
+    /// Allows the removals of the next step if no entry has failed so far.
+    pub fn decide_removals(&self) {
+        self.update_counts(|counts| counts.allows_removals = !counts.has_failed_copy);
+    }
+
+    pub fn allows_removals(&self) -> bool {
+        self.counts.lock().allows_removals
+    }
+
+    /// Records a removal, which may be only a part of a change that then fails.
+    pub fn record_removal(&self) {
+        self.steps.record_step();
+        self.update_counts(|counts| counts.has_changed_contents = true);
     }
 
     /// Returns whether `path`, or a directory above it, has failed.
@@ -103,6 +133,7 @@ impl Synchronizer {
             Action::Update => "update",
             Action::SetAttributes => "attributes",
             Action::Link => "link",
+            Action::Rename => "rename",
             Action::Delete => "delete",
         };
         let line = format!("{verb} {}", escape_path(path));
@@ -141,6 +172,7 @@ impl Synchronizer {
         bar.suspend(|| print_message(format_args!("error: {}", describe_error(&error))));
         let mut counts = counts.lock();
         counts.conflict_count += usize::from(is_conflict(&error));
+        counts.has_failed_copy |= !error.is::<UnsupportedType>();
         counts.failed_paths.insert(path.into());
         Ok(())
     }

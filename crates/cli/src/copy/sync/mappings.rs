@@ -1,0 +1,35 @@
+//! Makes stores through a mapping of a local file change its times.
+
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::OpenOptionsExt;
+
+use anyhow::Result;
+use nix::libc;
+use tokio::task::spawn_blocking;
+
+use crate::copy::Node;
+
+/// Writes back the dirty pages of a local regular file. Only the first store to a clean page sets the times.
+///
+/// Unlike `fdatasync`, it neither flushes the disk's cache nor makes a mount commit an unfinished save.
+pub async fn write_protect_mappings(node: &Node) -> Result<()> {
+    const FLAGS: u32 = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+        | libc::SYNC_FILE_RANGE_WRITE
+        | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    let path = match node {
+        Node::Local(path, metadata) if metadata.is_file() => path.clone(),
+        _ => return Ok(()),
+    };
+    // The read that follows reports a file that cannot be opened, and needs no successful writeback.
+    let write_pages = move || {
+        if let Ok(file) = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path) {
+            #[expect(unsafe_code, reason = "neither rustix nor nix wraps `sync_file_range`")]
+            // SAFETY: the call takes no pointer, and `file` keeps the descriptor open.
+            unsafe {
+                libc::sync_file_range(file.as_raw_fd(), 0, 0, FLAGS)
+            };
+        }
+    };
+    Ok(spawn_blocking(write_pages).await?)
+}

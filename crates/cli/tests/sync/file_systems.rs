@@ -1,0 +1,143 @@
+//! Local file systems that fold case, renumber inodes or list names that they cannot look up.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::Command;
+
+use crate::common::Grid;
+use crate::harness::*;
+
+/// A file system at `disk` in a grid's directory. Dropping it unmounts.
+struct Disk(PathBuf);
+
+impl Disk {
+    /// Runs the mounting `script`, or returns `None` if this user or kernel cannot.
+    fn mount(grid: &Grid, script: &str) -> Option<Self> {
+        fs::create_dir_all(grid.get_path("disk")).unwrap();
+        let mut command = Command::new("sh");
+        let status = command.args(["-ec", script]).current_dir(grid.get_directory()).status();
+        if !status.unwrap().success() {
+            eprintln!("skipped: this user or kernel cannot run: {script}");
+            return None;
+        }
+        Some(Self(grid.get_path("disk")))
+    }
+
+    fn mount_exfat(grid: &Grid) -> Option<Self> {
+        let script = "test -e image || { truncate -s 32M image; mkfs.exfat image > /dev/null; }
+            mount -o loop -t exfat-fuse image disk";
+        Self::mount(grid, script)
+    }
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        let unmount = |options: &[&str]| Command::new("umount").args(options).arg(&self.0).status();
+        if !unmount(&[]).is_ok_and(|status| status.success()) {
+            drop(unmount(&["--lazy"]));
+        }
+    }
+}
+
+#[test]
+fn listed_name_without_a_status_fails_and_keeps_its_copy() {
+    let grid = start_grid();
+    for name in ["café", "plain"] {
+        write_file(&grid, &format!("tree/{name}"), name);
+    }
+    let script =
+        "LC_ALL=C bindfs -o modules=iconv,from_code=UTF-8,to_code=ASCII//TRANSLIT tree disk";
+    let Some(_disk) = Disk::mount(&grid, script) else { return };
+    run_lines(&grid, &["sync tree main:backup"]);
+    for line in ["sync disk main:backup --delete", "sync disk main:new", "cp -r disk main:copy"] {
+        run_line(&grid, line).expect_failure(1, "is listed, but has no status");
+    }
+    assert_eq!(list_names(&grid, "main:backup"), "café plain");
+    assert_eq!(list_names(&grid, "main:new"), "plain");
+}
+
+#[test]
+fn case_insensitive_disk_follows_renames_and_refuses_collisions() {
+    let grid = start_grid();
+    let Some(_disk) = Disk::mount_exfat(&grid) else { return };
+    run_lines(&grid, &["mkdir main:Shots", "put - main:Shots/scene", "put - main:notes"]);
+    run_lines(
+        &grid,
+        &["sync main: disk/show", "mv main:Shots main:shots", "mv main:notes main:Notes"],
+    );
+    run_lines(&grid, &["sync main: disk/show --delete"]);
+    let entries = fs::read_dir(grid.get_path("disk/show")).unwrap();
+    let mut names = Vec::from_iter(entries.map(|entry| entry.unwrap().file_name()));
+    names.sort();
+    assert_eq!(names, ["Notes", "shots"]);
+    assert_eq!(fs::read(grid.get_path("disk/show/shots/scene")).unwrap(), b"input");
+
+    run_lines(&grid, &["create main:notes", "mkdir main:Shots", "create main:Shots/scene"]);
+    for destination in ["disk/show", "disk/new"] {
+        let line = format!("sync main: {destination} --delete --force");
+        let errors = run_line(&grid, &line).expect_failure(1, "failed entries: 2");
+        assert!(errors.contains("does not distinguish"), "{errors}");
+    }
+    assert_eq!(fs::read(grid.get_path("disk/show/Notes")).unwrap(), b"input");
+    run_line(&grid, "cp -r main: disk/copy").expect_failure(1, "does not distinguish");
+}
+
+#[test]
+fn copies_with_new_inode_numbers_are_no_conflict() {
+    let grid = start_grid();
+    write_file(&grid, "tree/directory/file", "first");
+    run_lines(&grid, &["sync tree main:", "sync main: output"]);
+    fs::rename(grid.get_path("output"), grid.get_path("old")).unwrap();
+    let mut command = Command::new("cp");
+    command.args(["-a", "old", "output"]).current_dir(grid.get_directory());
+    assert!(command.status().unwrap().success());
+    run_lines(&grid, &["put - main:directory/file"]);
+    assert_changes(&grid, "main: output", &["update directory/file"]);
+}
+
+#[test]
+fn disks_that_share_a_path_keep_their_own_records() {
+    let grid = start_grid();
+    let rename = |old, new| fs::rename(grid.get_path(old), grid.get_path(new)).unwrap();
+    write_file(&grid, "later", "later");
+    run_lines(&grid, &["put - main:edited", "put - main:unedited", "sync main: output"]);
+    write_file(&grid, "output/edited", "local work");
+    rename("output", "first");
+    run_lines(&grid, &["put later main:unedited", "sync main: output"]);
+    rename("output", "second");
+    rename("first", "output");
+    run_line(&grid, "sync main: output").expect_failure(1, "failed entries: 1");
+    assert_eq!(fs::read(grid.get_path("output/edited")).unwrap(), b"local work");
+    assert_eq!(fs::read(grid.get_path("output/unedited")).unwrap(), b"later");
+}
+
+#[test]
+fn different_files_with_equal_inode_numbers_stay_different() {
+    let grid = start_grid();
+    let script = "for name in first second; do
+            mkdir -p tree/$name; mount -t tmpfs tmpfs tree/$name
+            echo $name > tree/$name/a; ln tree/$name/a tree/$name/b
+        done; bindfs tree disk";
+    let _volumes = ["tree/first", "tree/second"].map(|name| Disk(grid.get_path(name)));
+    let Some(_disk) = Disk::mount(&grid, script) else { return };
+    run_lines(&grid, &["sync disk main:"]);
+    grid.assert_contents("main:first/b", b"first\n");
+    grid.assert_contents("main:second/b", b"second\n");
+}
+
+#[test]
+fn later_store_to_a_dirty_mapped_page_is_synced() {
+    let grid = start_grid();
+    let script = "truncate -s 16M image; mkfs.ext4 -q image; mount -o loop image disk";
+    let Some(_disk) = Disk::mount(&grid, script) else { return };
+    write_file(&grid, "disk/tree/file", "first");
+    let file = fs::File::options().read(true).write(true).open(grid.get_path("disk/tree/file"));
+    #[expect(unsafe_code, reason = "a mapping has no safe constructor")]
+    // SAFETY: no other process writes the file.
+    let mut mapping = unsafe { memmap2::MmapMut::map_mut(&file.unwrap()) }.unwrap();
+    for data in [b"draft", b"final"] {
+        mapping.copy_from_slice(data);
+        run_lines(&grid, &["sync disk/tree main:"]);
+        grid.assert_contents("main:file", data);
+    }
+}

@@ -1,0 +1,176 @@
+//! `snapshot restore` trashes no file that it needs, and acts only on the files that it has checked.
+
+use std::io::{self, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+
+use crate::common::{Grid, Outcome, wait_until};
+use crate::harness::*;
+
+/// Runs `line`, and `action` while the command is blocked in printing its first change, after which
+/// `condition` holds.
+fn run_with_pause(
+    grid: &Grid,
+    line: &str,
+    condition: impl FnMut() -> bool,
+    action: impl FnOnce(),
+) -> Outcome {
+    let (mut writer, mut reader) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(&[0]).is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    let arguments = Vec::from_iter(line.split(' '));
+    let child = grid.build_command(&arguments).stdout(OwnedFd::from(writer)).spawn().unwrap();
+    wait_until("the first change is applied", condition);
+    action();
+    io::copy(&mut reader, &mut io::sink()).unwrap();
+    Outcome::wait_for_child(child)
+}
+
+#[test]
+fn owner_of_a_restored_link_stays() {
+    let grid = start_grid();
+    run_lines(&grid, &["mkdir main:library", "mkdir main:show"]);
+    let names = ["moved", "nested", "replacing"];
+    for name in names {
+        run_lines(
+            &grid,
+            &[&format!("put - main:library/{name}"), &format!("ln main:library/{name} main:show")],
+        );
+    }
+    run_lines(
+        &grid,
+        &[
+            "snapshot create first",
+            "mv main:library/replacing main:show/replacing",
+            "mv main:library/moved main:show/new",
+            "mkdir main:show/directory",
+            "mv main:library/nested main:show/directory",
+        ],
+    );
+    for target in ["main:show/replacing", "main:show"] {
+        run_line(&grid, &format!("snapshot restore first {target}")).expect_failure(0, "stays");
+    }
+    run_lines(&grid, &["trash purge --all main:"]);
+    names.iter().for_each(|name| grid.assert_contents(&format!("main:show/{name}"), b"input"));
+}
+
+#[test]
+fn files_are_moved_back_from_trashed_and_displaced_directories() {
+    let grid = start_grid();
+    run_lines(&grid, &["mkdir -p main:show/assets", "mkdir -p main:show/work/old"]);
+    run_lines(&grid, &["put - main:show/assets/tree", "ln main:show/assets/tree main:link"]);
+    run_lines(&grid, &["snapshot create first"]);
+    for changes in [
+        &["mv main:show/assets main:show/work/old", "rm -r main:show/work"][..],
+        &["mv main:show main:old", "mkdir main:show", "mv main:old main:show"],
+        &[
+            "mkdir main:new",
+            "mv main:show/assets main:new",
+            "rm -r main:show",
+            "mv main:new main:show",
+        ],
+    ] {
+        run_lines(&grid, changes);
+        run_line(&grid, "snapshot restore first main:show").expect_failure(0, "copied: 0 B");
+        run_lines(&grid, &["trash purge --all main:"]);
+        assert_eq!(list_names(&grid, "main:"), "link show");
+        assert_eq!(list_names(&grid, "main:show"), "assets work");
+        grid.assert_contents("main:link", b"input");
+    }
+}
+
+#[test]
+fn new_file_that_cannot_be_read_is_not_trashed() {
+    let grid = Grid::start_with_options(&["--repair-delay", "1h"]);
+    run_lines(&grid, &["alias create main", "snapshot create first"]);
+    run_lines(&grid, &["put - main:unknown -k 1 -n 4 -f 0"]);
+    grid.kill_servers(&grid.list_share_servers("main:unknown")[..3]);
+    run_line(&grid, "snapshot restore first main: --timeout 3s").expect_failure(1, "'./unknown'");
+    assert_eq!(list_names(&grid, "main:"), "unknown");
+}
+
+#[test]
+fn file_that_takes_a_scanned_name_is_not_moved_back() {
+    let grid = start_grid();
+    write_file(&grid, "work", "work");
+    run_lines(&grid, &["mkdir main:directory", "put - main:scene", "snapshot create first"]);
+    run_lines(&grid, &["mv main:directory main:moved", "mv main:scene main:renamed"]);
+    let is_moved_back = || list_names(&grid, "main:").contains("directory");
+    let save_by_rename = || run_lines(&grid, &["cp work main:renamed"]);
+    run_with_pause(&grid, "snapshot restore first main:", is_moved_back, save_by_rename)
+        .expect_failure(1, "failed entries: 1");
+    grid.assert_contents("main:renamed", b"work");
+    run_lines(&grid, &["snapshot restore first main:"]);
+    grid.assert_contents("main:scene", b"input");
+}
+
+#[test]
+fn replaced_name_never_lacks_a_file() {
+    let grid = start_grid();
+    write_file(&grid, "later", "later");
+    run_lines(&grid, &["put - main:scene", "snapshot create first"]);
+    for purges_original in [false, true] {
+        run_lines(&grid, &["cp later main:scene"]);
+        if purges_original {
+            run_lines(&grid, &["trash purge --all main:"]);
+        }
+        let read_scene = || run_line(&grid, "get main:scene -").expect_text();
+        let has_changed = || read_scene() == "input" || list_names(&grid, "main:") != "scene";
+        run_with_pause(&grid, "snapshot restore first main:", has_changed, || drop(read_scene()))
+            .expect_text();
+        assert_eq!(read_scene(), "input");
+    }
+}
+
+#[test]
+fn private_directory_gets_its_mode_before_its_files() {
+    use std::os::unix::fs::PermissionsExt;
+    let grid = start_grid();
+    let sync_with_mode = |mode| {
+        std::fs::set_permissions(grid.get_path("tree"), PermissionsExt::from_mode(mode)).unwrap();
+        run_lines(&grid, &["sync tree main:private"]);
+    };
+    write_file(&grid, "tree/offer", "confidential");
+    sync_with_mode(0o700);
+    run_lines(&grid, &["snapshot create first"]);
+    sync_with_mode(0o755);
+    run_lines(&grid, &["rm main:private/offer"]);
+    let is_private = || run_line(&grid, "ls -l main:").expect_text().contains("rwx------");
+    let has_changed = || !list_names(&grid, "main:private").is_empty() || is_private();
+    run_with_pause(&grid, "snapshot restore first main:private", has_changed, || {
+        assert!(is_private())
+    })
+    .expect_text();
+}
+
+#[test]
+fn lost_files_are_named_and_prevent_no_removal() {
+    let grid = start_grid();
+    run_lines(&grid, &["mkdir main:show", "put - main:show/lost", "create main:rig --size 2MiB"]);
+    run_lines(&grid, &["ln main:rig main:show/kept", "ln main:rig main:show/removed"]);
+    run_lines(&grid, &["snapshot create first", "put - main:show/new", "rm main:show/removed"]);
+    let capability = run_line(&grid, "cap main:show/lost --verify").expect_text();
+    run_lines(
+        &grid,
+        &[&format!("admin tombstone {capability} --force"), "recode main:rig --profile archive"],
+    );
+    let errors =
+        run_line(&grid, "snapshot restore first main:show").expect_failure(1, "omitted entries: 2");
+    assert!(errors.contains("'show/lost'") && errors.contains("'show/removed'"), "{errors}");
+    assert_eq!(list_names(&grid, "main:show"), "kept lost");
+    run_lines(&grid, &["put - main:rig"]);
+    grid.assert_contents("main:show/kept", b"input");
+}
+
+#[test]
+fn new_directories_stay_with_keep_new() {
+    let grid = start_grid();
+    run_lines(&grid, &["put - main:file", "ln main:file main:link", "snapshot create first"]);
+    run_lines(&grid, &["rm main:link main:file", "mkdir main:file", "mkdir main:link"]);
+    for target in ["main:file", "main:"] {
+        run_lines(&grid, &[&format!("snapshot restore first {target} --keep-new")]);
+    }
+    grid.assert_contents("main:link", b"input");
+    assert_eq!(list_names(&grid, "main:").matches(".displaced-").count(), 2);
+}

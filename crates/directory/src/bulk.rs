@@ -1,0 +1,112 @@
+//! The guards of bulk commands, which remove, replace and move only files that no other client uses.
+//!
+//! No user has asked to displace that particular file, so the rules of POSIX do not apply. The file
+//! gets the "replaced" mark even in a removal, and the label of that transaction makes it refuse locks.
+
+use truckee_client::Error as ClientError;
+
+use crate::file_leases::LeaseWait;
+use crate::tree::Tree;
+use crate::tree_purge::{Pass, TreeWalk};
+use crate::{Directory, Entry, Error, FileKind, Result, TrashId};
+
+/// The bytes after which a name can extend that of its main file, as `db-wal` extends `db`.
+const SUFFIX_SEPARATORS: &[u8] = b"-.";
+
+/// The kind of command that uses a handle from [`crate::Directories::to_bulk`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BulkOperation {
+    /// It makes a tree equal to another one.
+    Mirror,
+    /// It replaces files by equal copies.
+    Recode,
+}
+
+impl BulkOperation {
+    /// Returns the high bits of the ID of a transaction that displaces a file.
+    pub(crate) fn to_label(self) -> u64 {
+        u64::from_be_bytes(match self {
+            Self::Mirror => *b"tkmirror",
+            Self::Recode => *b"tkrecode",
+        })
+    }
+
+    pub(crate) fn from_label(label: u64) -> Option<Self> {
+        [Self::Mirror, Self::Recode].into_iter().find(|it| it.to_label() == label)
+    }
+}
+
+impl Directory {
+    /// Fails with [`ClientError::Leased`] if another client holds any lease on a file that `entry` owns,
+    /// or on a main file of its name, for [`crate::DirectoryOptions::busy_timeout`].
+    pub async fn check_unused(&self, entry: &Entry) -> Result<()> {
+        self.wait_until_unused(&entry.name, Some(entry)).await
+    }
+
+    /// In a bulk command, it is [`Self::check_unused`] for `name` and its `entry`. Otherwise it passes.
+    pub(crate) async fn check_bulk_change(&self, name: &[u8], entry: Option<&Entry>) -> Result<()> {
+        match self.directories.get_bulk_operation() {
+            Some(_) => Box::pin(self.wait_until_unused(name, entry)).await,
+            None => Ok(()),
+        }
+    }
+
+    /// A mount releases its lease just after `close`, so a single check would refuse a finished save.
+    async fn wait_until_unused(&self, name: &[u8], entry: Option<&Entry>) -> Result<()> {
+        let mut lease_wait = LeaseWait::new(self);
+        while let Err(error) = self.check_any_lease(name, entry).await {
+            lease_wait.wait_for_retry(error).await?;
+        }
+        Ok(())
+    }
+
+    /// One attempt of [`Self::check_unused`].
+    pub(crate) async fn check_any_lease(&self, name: &[u8], entry: Option<&Entry>) -> Result<()> {
+        let main_files = self.list_main_files(name).await?;
+        for entry in main_files.iter().chain(entry).filter(|entry| !entry.is_link()) {
+            match self.check_owned_files(entry).await {
+                Err(error) if error.is_deleted() => {}
+                // A forked file can be moved aside.
+                Err(Error::Client(ClientError::Forked { .. })) => {}
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn check_owned_files(&self, entry: &Entry) -> Result<()> {
+        match entry.kind {
+            FileKind::Directory => {
+                let walk = TreeWalk::new(self, TrashId::default(), Pass::CheckAll);
+                Box::pin(walk.visit_tree(entry)).await
+            }
+            FileKind::File => {
+                let holders = self.open_file(entry).await?.list_leases().await?;
+                let holder = holders.into_iter().find(|holder| !holder.is_own);
+                holder.map_or(Ok(()), |holder| Err(ClientError::Leased { holder }.into()))
+            }
+            FileKind::Symlink => Ok(()),
+        }
+    }
+
+    /// Returns the regular files whose names `name` extends. A lock on a database protects its journal,
+    /// which has no lock of its own. The command has just listed the directory, so cached pages suffice.
+    async fn list_main_files(&self, name: &[u8]) -> Result<Vec<Entry>> {
+        let read_entries = |tree: &Tree| {
+            let mut entries = Vec::new();
+            for length in (1..name.len()).filter(|it| SUFFIX_SEPARATORS.contains(&name[*it])) {
+                let stored = tree.get_entry(&name[..length])?;
+                entries.extend(stored.filter(|it| it.kind == FileKind::File).zip(Some(length)));
+            }
+            Ok(entries)
+        };
+        let entries = match self.shared.store.read_cached_tree(read_entries) {
+            Some((_, entries)) => entries,
+            None => self.read_tree(read_entries).await?,
+        };
+        entries
+            .into_iter()
+            .map(|(it, length)| self.build_found_entry(&name[..length], it))
+            .collect()
+    }
+}
