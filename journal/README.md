@@ -113,6 +113,7 @@ Every tester and reviewer that the journal mentions is a model.
 | [busy-directories](busy-directories.md) | One client commits the waiting clients' changes |
 | [file-creation](file-creation.md) | Fewer round trips for a new file, and a bound on the inodes that a mount keeps |
 | [tree-sync](tree-sync.md) | A tag in the copy's metadata records the sync, and hash trees find the differences |
+| [bulk-commands](bulk-commands.md) | A mark that any lease refuses keeps `sync`, a restore and `recode` from displacing files in use |
 | [rekey](rekey.md) | Taking access back would copy each file with its versions under new keys. Not built |
 
 ## The mount
