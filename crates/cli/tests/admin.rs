@@ -498,6 +498,24 @@ fn credentials_that_were_issued_after_the_backup_are_revoked_by_name() {
 }
 
 #[test]
+fn revocation_by_name_ends_an_unlisted_credential_of_another_role() {
+    let grid = Grid::start_with_options(&["--no-manager"]);
+    let target = grid.put_data(b"data");
+    let list_path = grid.get_path("credentials.toml");
+    for (name, option) in [("farm", "--read-history"), ("repair", "--manager")] {
+        let backup = fs::read(&list_path).unwrap();
+        let config = run_admin(&grid, &["credential", "issue", name, option, "--output", name])
+            .expect_text();
+        fs::write(&list_path, backup).unwrap();
+        let read_file = || grid.run(&["--config", &config, "get", &target, "-"]);
+        assert_eq!(read_file().expect_text(), "data");
+        run_admin(&grid, &["credential", "issue", name]).expect_text();
+        run_admin(&grid, &["credential", "revoke", name]).expect_text();
+        read_file().expect_failure(4, "revoked");
+    }
+}
+
+#[test]
 fn roster_counts_as_pushed_only_once_it_is_saved() {
     let grid = Grid::start_with_options(&["--servers=2", "--no-manager"]);
     run_admin(&grid, &["credential", "issue", "ana"]).expect_text();

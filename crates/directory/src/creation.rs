@@ -1,7 +1,7 @@
 //! Creates files and directories.
 //!
 //! A *creation record* owns a new file from before its first byte. The change that adds the name
-//! removes the record, and fails if a reclaimer has claimed it.
+//! removes the record, and fails if it is claimed. Only a client that has claimed it deletes the file.
 
 use std::time::Duration;
 
@@ -30,7 +30,7 @@ pub(crate) const CREATION_LIFETIME_MS: u64 = 3_600_000;
 pub(crate) struct CreationRecord {
     pub(crate) write_secret: [u8; 32],
     pub(crate) expiry_ms: u64,
-    /// Whether a reclaimer has begun to delete the file.
+    /// Whether its creator or a reclaimer has begun to delete the file.
     pub(crate) is_claimed: bool,
 }
 
@@ -40,7 +40,7 @@ pub(crate) fn build_creation_key(file_id: FileId) -> Vec<u8> {
 
 impl Tree<'_> {
     /// Stores a creation record with a new expiry time and a new ciphertext.
-    pub(crate) fn put_creation(
+    fn put_creation(
         &mut self,
         key: &[u8],
         write_secret: [u8; 32],
@@ -417,9 +417,33 @@ impl Directory {
         self.shared.store.change_tree(renew_record).await
     }
 
+    /// Claims the creation record of `file`, and deletes both. A file without a record may have a name.
     async fn delete_pending_file(&self, file: &File) -> Result<()> {
+        let file_id = file.get_capability().get_file_id();
+        if self.claim_creation(build_creation_key(file_id), None).await?.is_none() {
+            return Ok(());
+        }
         delete_file(file).await?;
-        self.remove_creation(file.get_capability().get_file_id()).await
+        self.remove_creation(file_id).await
+    }
+
+    /// Claims the creation record at `key`, if it exists and has any `expected_value`. Returns the key
+    /// of its file, which can then get no name.
+    pub(crate) async fn claim_creation(
+        &self,
+        key: Vec<u8>,
+        expected_value: Option<Bytes>,
+    ) -> Result<Option<WriteKey>> {
+        let (sealer, now_ms) = (self.get_sealer()?.clone(), self.fetch_time_ms().await?);
+        // The claim has a new expiry time, so a failed deletion does not delay every command.
+        let claim_record = move |tree: &mut Tree| {
+            let is_expected = |value: &Bytes| expected_value.as_ref().is_none_or(|it| it == value);
+            let Some(value) = tree.get_value(&key)?.filter(is_expected) else { return Ok(None) };
+            let secret = sealer.unseal_value::<CreationRecord>(&value)?.write_secret;
+            tree.put_creation(&key, secret, true, now_ms, &sealer)?;
+            Ok(Some(WriteKey::from_secret(secret)))
+        };
+        self.apply_change(claim_record).await
     }
 
     pub(crate) async fn remove_creation(&self, file_id: FileId) -> Result<()> {

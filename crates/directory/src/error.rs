@@ -37,8 +37,8 @@ pub enum Error {
     /// `EINVAL`: a rename would replace a file's owning entry, which has this name, with a link.
     #[error("cannot replace '{}' with a link to the same file", escape_name(.0))]
     OntoOwner(Vec<u8>),
-    /// `EXDEV`: a rename would move the scratch file with this name to a directory with snapshots.
-    #[error("'{}' is a scratch file, which no snapshot would keep there; copy it instead", escape_name(.0))]
+    /// `EXDEV`: a rename would move the scratch file or directory with this name to a directory with snapshots.
+    #[error("'{}' is scratch data, which no snapshot would keep there; copy it instead", escape_name(.0))]
     ScratchFile(Vec<u8>),
     /// `ESTALE`: the entry or its file does not satisfy the [`crate::Precondition`].
     #[error("conflict: another client has changed or replaced '{}'", escape_name(.0))]

@@ -32,6 +32,14 @@ fn find_archive_encoding(layout: &RackLayout) -> Option<Encoding> {
 }
 
 impl Profile {
+    /// Returns the encoding of a large file, or `None` if `layout` has too few racks for it.
+    pub fn resolve_encoding(self, layout: &RackLayout) -> Option<Encoding> {
+        match self {
+            Self::Default => layout.resolve_encoding(Encoding::default()).ok(),
+            Self::Archive => find_archive_encoding(layout),
+        }
+    }
+
     /// Returns the encoding for a file of `size` bytes, or `None` if the grid of `client` has too few racks
     /// for it. An unknown size counts as large.
     pub fn find_encoding(self, client: &Client, size: Option<u64>) -> Option<Encoding> {

@@ -77,12 +77,29 @@ impl Directory {
 
     /// Deletes the files of one trash entry now, expired or not. Returns whether it was still there.
     pub async fn purge_entry(&self, id: TrashId) -> Result<bool> {
-        self.purge_after_check(id, Pass::CheckAll).await
+        self.purge_after_check(id, Pass::CheckAll, false).await
     }
 
-    async fn purge_after_check(&self, id: TrashId, check: Pass) -> Result<bool> {
+    /// Like [`Self::purge_entry`] for an entry that has expired. It fails with [`Error::InUse`] at a
+    /// file that has changed within the entry's retention period.
+    pub async fn purge_expired_entry(&self, id: TrashId) -> Result<bool> {
+        self.purge_after_check(id, Pass::CheckAll, true).await
+    }
+
+    async fn purge_after_check(
+        &self,
+        id: TrashId,
+        check: Pass,
+        keeps_recent_changes: bool,
+    ) -> Result<bool> {
         let (sealer, directories) = (self.get_sealer()?.clone(), self.directories.clone());
-        let _lease = Box::pin(self.check_trashed_files(id, check)).await?;
+        let Some(trashed) = self.read_tree(|tree| tree.get_trashed_entry(id, &sealer)).await?
+        else {
+            return Ok(false);
+        };
+        let retention = if keeps_recent_changes { trashed.get_retention() } else { Duration::ZERO };
+        let build_walk = |pass| TreeWalk::new(self, id, pass, retention);
+        let _lease = Box::pin(self.check_trashed_files(&trashed.entry, build_walk(check))).await?;
         // The claim and a restore exclude each other, so a restored file is never deleted.
         let claim_entry = move |tree: &mut Tree| {
             let Some(mut trashed) = tree.get_trashed_entry(id, &sealer)? else { return Ok(None) };
@@ -99,29 +116,25 @@ impl Directory {
         };
         let finish_purge = async {
             if entry.is_owner {
-                Box::pin(TreeWalk::new(self, id, Pass::Delete).visit_tree(&entry)).await?;
+                Box::pin(build_walk(Pass::Delete).visit_tree(&entry)).await?;
             }
             self.apply_change(move |tree| tree.remove_value(&id.to_key())).await
         };
         finish_purge.await.map(|()| true).map_err(Error::into_incomplete)
     }
 
-    /// Fails if a client is using a file of the entry `id`, which can then still be restored. The
-    /// result excludes other clients from a regular file.
-    async fn check_trashed_files(&self, id: TrashId, check: Pass) -> Result<Option<Lease>> {
-        let sealer = self.get_sealer()?;
-        let Some(trashed) = self.read_tree(|tree| tree.get_trashed_entry(id, sealer)).await? else {
-            return Ok(None);
-        };
-        let (entry, mut walk) = (&trashed.entry, TreeWalk::new(self, id, check));
-        if check == Pass::CheckRemaining && !trashed.is_purging {
-            walk.retention = trashed.get_retention();
-        }
+    /// Fails if a client is using a file of `entry`, which can then still be restored. The result
+    /// excludes other clients from a regular file.
+    async fn check_trashed_files(
+        &self,
+        entry: &Entry,
+        walk: TreeWalk<'_>,
+    ) -> Result<Option<Lease>> {
         if entry.kind == FileKind::Directory && entry.is_owner {
             return walk.visit_tree(entry).await.map(|()| None);
         }
         if self.directories.is_held(&entry.file_id) {
-            return Ok(None);
+            return Err(Error::InUse);
         }
         let lease = self.lease_owned_file(entry).await?;
         if let Some(lease) = &lease {
@@ -194,7 +207,7 @@ impl Directory {
             let (expired, retained) =
                 ids.split_at(ids.partition_point(|id| id.get_expiry_ms() <= now_ms));
             let purges = stream::iter(expired.to_vec())
-                .map(|id| self.purge_after_check(id, Pass::CheckRemaining));
+                .map(|id| self.purge_after_check(id, Pass::CheckRemaining, true));
             for result in purges.buffered(MAX_CONCURRENT_FILES).collect::<Vec<_>>().await {
                 retry_ms = retry_ms.or(result.is_err().then_some(now_ms + 1));
                 report.record_result(result.map(usize::from));

@@ -8,13 +8,11 @@ use std::time::Duration;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tokio::time::sleep;
 use truckee_client::{Capability, Error as ClientError, Unavailable};
-use truckee_format::WriteKey;
 
 use crate::creation::{CreationRecord, RENEWAL_INTERVAL};
 use crate::entry::KeySpace;
 use crate::page::Record;
 use crate::purge::{MAX_CONCURRENT_FILES, delete_file};
-use crate::tree::Tree;
 use crate::{Directory, MAX_LIST_ENTRIES, Result};
 
 /// A creator that renews nothing for this long counts as dead.
@@ -81,19 +79,10 @@ impl Directory {
 
     /// Frees the file of `record`, unless the record has been renewed or removed.
     async fn reclaim_record(&self, record: Record) -> Result<bool> {
-        let (sealer, now_ms) = (self.get_sealer()?.clone(), self.fetch_time_ms().await?);
-        let secret = sealer.unseal_value::<CreationRecord>(&record.value)?.write_secret;
-        // The claim has a new expiry time, so a failure below does not delay every command.
-        let claim_record = move |tree: &mut Tree| {
-            if tree.get_value(&record.key)?.as_ref() != Some(&record.value) {
-                return Ok(false);
-            }
-            tree.put_creation(&record.key, secret, true, now_ms, &sealer).map(|()| true)
-        };
-        if !self.apply_change(claim_record).await? {
+        let Some(key) = self.claim_creation(record.key.to_vec(), Some(record.value)).await? else {
             return Ok(false);
-        }
-        let capability = Capability::Write(WriteKey::from_secret(secret));
+        };
+        let capability = Capability::Write(key);
         self.delete_unfinished_file(&capability).await?;
         self.remove_creation(capability.get_file_id()).await.map(|()| true)
     }

@@ -31,17 +31,20 @@ impl Directory {
         Ok(results.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
 
-    /// Fails if `entry` owns a scratch file, and the users of `destination` expect snapshots.
+    /// Fails if `entry` owns a scratch file or directory, and the users of `destination` expect snapshots.
     pub(crate) async fn check_scratch_move(&self, entry: &Entry, destination: &Self) -> Result<()> {
-        if entry.kind != FileKind::File
-            || entry.is_link()
-            || !self.is_scratch().await?
-            || destination.is_scratch().await?
-        {
+        if entry.is_link() || !self.is_scratch().await? || destination.is_scratch().await? {
             return Ok(());
         }
-        let file = self.open_file(entry).await?;
-        file.get_status().await?;
-        if file.is_scratch() { Err(Error::ScratchFile(entry.name.clone())) } else { Ok(()) }
+        let is_scratch = match entry.kind {
+            FileKind::File => {
+                let file = self.open_file(entry).await?;
+                file.get_status().await?;
+                file.is_scratch()
+            }
+            FileKind::Directory => self.open_directory(entry).await?.is_scratch().await?,
+            FileKind::Symlink => false,
+        };
+        if is_scratch { Err(Error::ScratchFile(entry.name.clone())) } else { Ok(()) }
     }
 }

@@ -9,9 +9,10 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tokio::time::Instant;
-use truckee_client::{Error as ClientError, File};
+use truckee_client::{Edit, Error as ClientError, File};
 use truckee_format::encode_to_vec;
 
+use crate::backoff::Backoff;
 use crate::entry::{KeySpace, decode_value};
 use crate::ownership::OWNING_KEY_SPACES;
 use crate::page::DirectoryState;
@@ -35,8 +36,8 @@ pub(crate) enum Pass {
     /// Fails at a file that is leased or held. It also settles the markers of format 1, which a
     /// frozen directory cannot.
     CheckAll,
-    /// The same for an expired entry. It skips the files that an earlier walk found unused, since
-    /// those could have been deleted then. Once a lease has stopped it, it checks all files again.
+    /// The same for an expired entry. It skips the files that an earlier walk found unused, which
+    /// the deletion checks again. Once a lease has stopped it, it checks all files again.
     CheckRemaining,
     /// Freezes each directory, so that no entry can be renamed away, and deletes children before
     /// their parents.
@@ -114,13 +115,13 @@ pub(crate) struct TreeWalk<'a> {
     pass: Pass,
     /// Only positions of this generation count.
     generation: u64,
-    /// A check fails at a file that has changed within this period.
+    /// Each pass fails at a file that has changed within this period.
     pub(crate) retention: Duration,
 }
 
 impl<'a> TreeWalk<'a> {
-    pub(crate) fn new(home: &'a Directory, id: TrashId, pass: Pass) -> Self {
-        Self { home, id, pass, generation: 0, retention: Duration::ZERO }
+    pub(crate) fn new(home: &'a Directory, id: TrashId, pass: Pass, retention: Duration) -> Self {
+        Self { home, id, pass, generation: 0, retention }
     }
 
     /// Visits the file that `entry` owns, and all below it.
@@ -261,9 +262,26 @@ impl<'a> TreeWalk<'a> {
             (Pass::Delete, Owner::Creation) => {
                 self.home.delete_unfinished_file(&file.capability).await
             }
-            (Pass::Delete, _) => delete_file(&open_file().await?).await,
+            (Pass::Delete, Owner::Schedule) => delete_file(&open_file().await?).await,
+            (Pass::Delete, _) => self.delete_unchanged_file(&open_file().await?).await,
             (_, Owner::Creation | Owner::Schedule) => Ok(()),
             _ => self.check_unused(&open_file().await?).await,
+        }
+    }
+
+    /// Deletes `file` at a version that is older than the retention period. Its check may be days old.
+    async fn delete_unchanged_file(&self, file: &File) -> Result<()> {
+        if self.retention.is_zero() {
+            return delete_file(file).await;
+        }
+        let mut backoff = Backoff::new(self.home.get_entropy());
+        loop {
+            let status = file.get_status().await?;
+            self.home.check_change_time(&status, self.retention).await?;
+            match file.commit(Edit::new().delete_file().if_version(status.version)).await {
+                Err(ClientError::Conflict { .. }) => backoff.wait_for_retry().await?,
+                result => return Ok(result.map(drop)?),
+            }
         }
     }
 

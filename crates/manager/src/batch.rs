@@ -37,13 +37,12 @@ impl Manager {
     pub async fn recover_files(&self) -> BatchReport {
         let is_selected = |file: &FileState| {
             let (quorums, voters) = (file.placement.quorums, file.select_voters());
-            // A deleted file that is beyond recovery is readable from its remaining shares.
+            // A deleted file without data that is beyond recovery is readable from its remaining shares.
             let is_recoverable = quorums.is_read_quorum(voters.union(file.select_lagging()));
             (!quorums.is_write_quorum(voters)
                 || !quorums.is_decisive_quorum(&file.placement.encoding, voters))
                 && !file.has_revoked_signer
-                && (file.kind == FileKind::Live
-                    || (file.kind == FileKind::Deleted && is_recoverable))
+                && (file.has_data() || (file.kind == FileKind::Deleted && is_recoverable))
         };
         self.run_batch(Goal::Recover, is_selected).await
     }
@@ -116,6 +115,7 @@ impl Manager {
             && file.is_signed_by(key)
         {
             let is_movable = file.kind != FileKind::Deleted
+                || file.has_data()
                 || file.is_repairable_deletion(&self.pool.get_roster());
             return if is_movable { result.and(Err(MoveError::NoTarget)) } else { Ok(false) };
         }

@@ -48,6 +48,14 @@ pub enum MoveError {
         /// k + f.
         needed_count: usize,
     },
+    /// Fewer than k servers have the data, although enough members vote.
+    #[error("{intact_count} shares are intact, and the data needs {needed_count}")]
+    TooFewShares {
+        /// The reachable members and former members that have a share.
+        intact_count: usize,
+        /// k.
+        needed_count: usize,
+    },
     /// No choice of targets gives a valid placement.
     #[error("too few usable servers have room in racks that the rack rule allows")]
     NoTarget,

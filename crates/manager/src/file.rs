@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use truckee_format::{PublicKey, ShareIndex, Version};
 use truckee_protocol::{
-    RackLayout, ServerId, ServerState, ShareSet, SignedPlacement, VerifiedRoster, count_rack_sizes,
+    Quorums, RackLayout, ServerId, ServerState, ShareSet, SignedPlacement, VerifiedRoster,
+    count_rack_sizes,
 };
 
 use crate::retained::RetainedVersion;
@@ -129,6 +130,12 @@ impl FileState {
         self.kind == FileKind::Deleted && self.version > Version(0)
     }
 
+    /// Returns whether the file is live, or is deleted and retains a version for a snapshot.
+    pub(crate) fn has_data(&self) -> bool {
+        let has_retained_version = self.retained_bytes > 0 || !self.retained_versions.is_empty();
+        self.kind == FileKind::Live || (self.has_final_root() && has_retained_version)
+    }
+
     /// Returns whether the file has a deleting root, and a quorum for a move once its live servers answer.
     pub(crate) fn is_deletion_with_quorum(&self, roster: &VerifiedRoster) -> bool {
         let (placement, live) = (&self.placement, self.placement.get_live_shares(roster));
@@ -160,10 +167,9 @@ impl FileState {
             && !self.is_oversized(roster)
     }
 
-    /// Returns whether only a revoked signer keeps clients from a live file or a deletion with a quorum.
+    /// Returns whether only a revoked signer keeps clients from a file with data or a deletion with a quorum.
     pub(crate) fn is_unopenable(&self, roster: &VerifiedRoster) -> bool {
-        self.has_revoked_signer
-            && (self.kind == FileKind::Live || self.is_deletion_with_quorum(roster))
+        self.has_revoked_signer && (self.has_data() || self.is_deletion_with_quorum(roster))
     }
 
     /// Returns the sound shares on servers that are not quarantined.
@@ -233,6 +239,13 @@ impl FileState {
     pub(crate) fn has_stale_racks(&self, roster: &VerifiedRoster) -> bool {
         let mut indexes = self.placement.get_all_shares().iter();
         indexes.any(|index| self.placement.get_member(index).rack != self.get_rack(roster, index))
+    }
+
+    /// Returns the placement's quorums, with the shares that two racks of `roster` hold.
+    pub(crate) fn get_current_quorums(&self, roster: &VerifiedRoster) -> Quorums {
+        let shares = self.placement.get_all_shares();
+        let two_rack_shares = shares.count_shares() - self.count_after_two_racks(roster, shares);
+        Quorums { two_rack_shares: two_rack_shares as u8, ..self.placement.quorums }
     }
 
     /// Returns the rack of each member according to `roster`.

@@ -16,7 +16,7 @@ const MAX_DURABILITY_CLASSES: usize = 64;
 /// Counts of files. A share counts if it votes, is current, and its server is not quarantined.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FileCounts {
-    /// The files that have a version and are not deleted. The fields before `deleted` describe these.
+    /// The files that have a version and are not deleted, or are in a snapshot. The fields before `deleted` describe these.
     pub total: u64,
     /// Those with fewer than N shares of their latest or of a retained version, and the deleted files
     /// with fewer that can be repaired.
@@ -110,6 +110,7 @@ impl FileCounts {
     ) {
         *match file.kind {
             _ if file.is_unopenable(roster) => &mut self.unopenable,
+            FileKind::Deleted if file.has_data() => &mut self.total,
             FileKind::Live => &mut self.total,
             FileKind::Deleted => &mut self.deleted,
             FileKind::Unfinished => &mut self.unfinished,
@@ -118,9 +119,7 @@ impl FileCounts {
         if file.kind == FileKind::Live || file.has_final_root() {
             self.versions.add_file(roster, servers, file);
         }
-        if file.has_revoked_signer
-            || (file.kind != FileKind::Live && !file.is_repairable_deletion(roster))
-        {
+        if file.has_revoked_signer || (!file.has_data() && !file.is_repairable_deletion(roster)) {
             return;
         }
         let (placement, trusted) = (&file.placement, file.select_trusted(servers));
@@ -129,7 +128,7 @@ impl FileCounts {
         let count_remaining = |shares| file.count_after_two_racks(roster, shares);
         let incomplete = file.select_incomplete();
         self.degraded += u64::from(trusted.difference(incomplete) != placement.get_all_shares());
-        if file.kind == FileKind::Deleted {
+        if !file.has_data() {
             let remaining_count = count_remaining(trusted);
             // Nobody can give a deleted file another encoding, so it counts only if it lacks shares.
             let expected_count =
@@ -168,8 +167,7 @@ impl FileCounts {
             u64::from(reader_count < needed_count || !is_readable(reader_count));
         self.unwritable_after_two_racks +=
             u64::from(count_remaining(trusted.intersection(writable)) < quorums.write.into());
-        let two_rack_shares = (share_count - count_remaining(placement.get_all_shares())) as u8;
-        self.add_durability(encoding, Quorums { two_rack_shares, ..quorums });
+        self.add_durability(encoding, file.get_current_quorums(roster));
         let is_on_healthy_server = |index: &ShareIndex| {
             let server = file.get_server(*index);
             roster.get_server(&server).is_some_and(|entry| entry.state == ServerState::Active)

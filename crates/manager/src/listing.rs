@@ -14,6 +14,8 @@ use crate::{GridStatus, Manager};
 pub enum ListedKind {
     /// It has a version and is not deleted.
     Live,
+    /// Its writer has deleted it, and a snapshot still has its data.
+    DeletedWithData,
     /// Like `Live` or `Deleted`, but a revoked manager signed its placement.
     Unopenable,
     /// It has no version, and a connected client is uploading the first.
@@ -39,6 +41,8 @@ pub struct ListedFile {
     pub version: Version,
     /// The disk space of one share.
     pub stored_bytes: u64,
+    /// The placement's quorums, with the racks of the roster.
+    pub quorums: Quorums,
     /// The members that answered and vote.
     pub voting_shares: ShareSet,
     /// The members that still need the state of the previous placement's members.
@@ -77,13 +81,28 @@ impl ListedFile {
         is_joining || is_fetching || (is_catching_up && may_hold_version(self.current_shares))
     }
 
-    /// Returns whether the loss of `servers` takes a retained version below k shares on members.
+    /// Returns whether the loss of `servers` leaves a retained version with fewer than k shares on members.
+    /// One that does not answer may hold it.
     pub fn loses_retained_version(&self, servers: &BTreeSet<ServerId>) -> bool {
-        let lost = servers.iter().filter_map(|id| self.placement.find_share_index(id)).collect();
-        self.version_holders.iter().any(|holders| {
-            let kept = holders.difference(lost);
-            kept != *holders && kept.count_shares() < self.placement.encoding.needed_shares()
-        })
+        let lost = self.select_shares(servers);
+        let is_lost = |holders: &ShareSet| {
+            holders.difference(lost).count_shares() < self.placement.encoding.needed_shares()
+        };
+        !lost.is_empty() && self.version_holders.iter().any(is_lost)
+    }
+
+    /// Returns whether fewer than k shares of the latest version remain without `servers`. A read
+    /// quorum can be below k, and a member that votes can lack the version.
+    pub fn loses_latest_version(&self, servers: &BTreeSet<ServerId>) -> bool {
+        let member_count =
+            self.current_shares.difference(self.select_shares(servers)).count_shares();
+        let former_count = self.former_holders.iter().filter(|it| !servers.contains(it)).count();
+        member_count + former_count < self.placement.encoding.needed_shares()
+    }
+
+    /// Returns the shares that the placement assigns to `servers`.
+    pub fn select_shares(&self, servers: &BTreeSet<ServerId>) -> ShareSet {
+        servers.iter().filter_map(|id| self.placement.find_share_index(id)).collect()
     }
 }
 
@@ -98,6 +117,7 @@ impl Manager {
                 FileKind::Unfinished if file.has_data_or_upload => ListedKind::FirstUpload,
                 // An unconfirmed file may be real, with all but two of its shares destroyed.
                 FileKind::Live | FileKind::Unconfirmed => ListedKind::Live,
+                _ if file.has_data() => ListedKind::DeletedWithData,
                 _ if file.is_repairable_deletion(&roster) => ListedKind::Deleted,
                 _ if file.is_deletion_with_quorum(&roster) => ListedKind::OversizedDeleted,
                 _ if file.has_final_root() => ListedKind::UnrepairableDeleted,
@@ -107,6 +127,7 @@ impl Manager {
             let current_shares = file.select_shares(&[ShareCondition::Sound]);
             visit_file(ListedFile {
                 kind,
+                quorums: file.get_current_quorums(&roster),
                 voting_shares: file.select_voters(),
                 joining_shares: file.select_shares(&[ShareCondition::Joining]),
                 current_shares,

@@ -79,13 +79,18 @@ impl Manager {
         let deadline = Instant::now() + MANAGER_WATCH_TIME;
         loop {
             let is_last_probe = Instant::now() >= deadline;
-            self.probe_grid(false).await;
-            let is_running = self.state.lock().managers.contains_key(&key);
+            let is_running = self.is_manager_announced(key).await;
             if is_running || is_last_probe {
                 return is_running;
             }
             sleep(MANAGER_WATCH_INTERVAL).await;
         }
+    }
+
+    /// Like [`Self::is_manager_running`] with one probe, which misses a manager after a restart of the servers.
+    pub async fn is_manager_announced(&self, key: PublicKey) -> bool {
+        self.probe_grid(false).await;
+        self.state.lock().managers.contains_key(&key)
     }
 
     /// Returns the facts whose change calls for a new scan.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use truckee_format::{Entropy, FileId};
 
-use crate::file::{FileKind, FileState, LARGE_SHARE_BYTES};
+use crate::file::{FileState, LARGE_SHARE_BYTES};
 
 /// The least urgent files beyond this many are dropped. A later scan finds them again.
 const MAX_QUEUED_FILES: usize = 16384;
@@ -124,7 +124,7 @@ impl RepairQueue {
     /// Adds `file` or updates its entry, unless it is being repaired.
     pub(crate) fn push_file(&mut self, urgency: Urgency, file: FileState, entropy: &Entropy) {
         let file_id = file.placement.file_id;
-        let key = (urgency, file.kind == FileKind::Deleted, entropy.generate_u128());
+        let key = (urgency, !file.has_data(), entropy.generate_u128());
         let is_queued = self.keys.contains_key(&file_id);
         if self.active_files.contains_key(&file_id) || (is_queued && urgency == Urgency::Optional) {
             return;

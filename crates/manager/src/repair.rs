@@ -221,6 +221,12 @@ impl Manager {
         if is_done {
             return Ok(false);
         }
+        let intact_count = file.select_voters().union(file.select_lagging()).count_shares()
+            + file.former_holders.len();
+        let needed_count = current.encoding.needed_shares();
+        if intact_count < needed_count && file.has_data() && file.has_data_or_upload {
+            return Err(MoveError::TooFewShares { intact_count, needed_count });
+        }
         let is_interrupted = inspection.reports.iter().any(|(_, report)| {
             let accepted = report.register.accepted.as_ref();
             accepted.is_some_and(|proposal| roster.is_valid_placement_proposal(current, proposal))
@@ -237,7 +243,7 @@ impl Manager {
         };
         // A catch-up asks only two placements. A target's copy shows that this one has the data.
         let current_count = file.select_shares(&[ShareCondition::Sound]).count_shares();
-        let needed_count = current.encoding.needed_shares() + current.encoding.tolerated_liars();
+        let needed_count = needed_count + current.encoding.tolerated_liars();
         if plan.is_empty() && current_count < needed_count {
             return Err(MoveError::TooFewCurrentShares { current_count, needed_count });
         }

@@ -128,11 +128,12 @@ impl Manager {
             }
             let is_live = file.kind == FileKind::Live;
             let is_repairable_deletion = file.is_repairable_deletion(&self.pool.get_roster());
-            blocked_count +=
-                u64::from(assessment == Assessment::Blocked && (is_live || is_repairable_deletion));
+            blocked_count += u64::from(
+                assessment == Assessment::Blocked && (file.has_data() || is_repairable_deletion),
+            );
             if is_live {
                 sample.offer_file(file, &self.entropy);
-            } else if is_repairable_deletion {
+            } else if is_repairable_deletion || file.has_data() {
                 deleted_sample.offer_file(file, &self.entropy);
             }
         };
@@ -163,7 +164,9 @@ impl Manager {
             (file.select_trusted(&state.servers), file.count_spare_shares(&state.servers));
         let urgency = match file.kind {
             // Only the deletion has to reach its members.
-            FileKind::Deleted if !file.has_final_root() || !file.has_intact_quorum() => {
+            FileKind::Deleted
+                if !file.has_data() && (!file.has_final_root() || !file.has_intact_quorum()) =>
+            {
                 Urgency::Required { spare_count: i32::MAX }
             }
             _ if trusted.count_shares() <= file.placement.quorums.write.into() => {
@@ -208,18 +211,16 @@ impl Manager {
             let roster = self.pool.get_roster();
             for file in files {
                 baseline_check.add_file(&file);
-                if file.is_unopenable(&roster)
-                    || (file.kind == FileKind::Live && file.has_stale_racks(&roster))
+                if file.is_unopenable(&roster) || (file.has_data() && file.has_stale_racks(&roster))
                 {
                     matching_roster = None;
                 }
                 counts.add_file(&roster, &self.state.lock().servers, &file);
                 // Members are roster servers, except in a placement that a liar has invented.
                 let members = file.placement.members.iter().zip(&file.conditions);
-                let is_deleted = file.is_repairable_deletion(&roster);
+                let is_deleted = !file.has_data() && file.is_repairable_deletion(&roster);
                 let members = members.filter(|(member, _)| {
-                    (file.kind == FileKind::Live || is_deleted)
-                        && roster.get_server(&member.server).is_some()
+                    (file.has_data() || is_deleted) && roster.get_server(&member.server).is_some()
                 });
                 for (member, condition) in members {
                     let totals: &mut AssignedShares = assignments.entry(member.server).or_default();

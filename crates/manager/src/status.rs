@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use truckee_protocol::{ServerEntry, ServerState};
 
 use crate::rollbacks::{assess_sync_status, describe_sync_problem};
@@ -112,6 +113,9 @@ pub struct ServerSummary {
     pub assigned_shares: u64,
     /// Those of them that it says are missing, do not vote, are not current or lack a retained version.
     pub lagging_shares: u64,
+    /// Whether the scan lacks its listing, so that `lagging_shares` is unknown.
+    #[serde(default)]
+    pub has_failed_listing: bool,
     /// Why it is quarantined.
     pub evidence: Option<String>,
     /// Why it cannot checkpoint, catch up or vote, in its own words.
@@ -161,6 +165,28 @@ impl std::fmt::Display for ServerHealth {
 }
 
 impl GridStatus {
+    /// Returns whether a scan of most servers, in their present state, has made the counts.
+    pub fn has_current_counts(&self) -> bool {
+        self.is_inventory_complete && !self.is_outdated
+    }
+
+    /// Returns the JSON for scripts. An unknown count is `null` there, so that no wait for 0 ends.
+    pub fn to_json(&self) -> Value {
+        let mut json = serde_json::to_value(self).expect("a status serializes");
+        for (index, server) in self.servers.iter().enumerate() {
+            if self.is_outdated || server.has_failed_listing {
+                json["servers"][index]["lagging_shares"] = Value::Null;
+            }
+            if !self.has_current_counts() {
+                json["servers"][index]["assigned_shares"] = Value::Null;
+            }
+        }
+        if !self.has_current_counts() {
+            json["files"] = Value::Null;
+        }
+        json
+    }
+
     /// Says how much is left to rebuild, and how long that takes at the current rate.
     pub fn describe_repair(&self) -> String {
         let size = ByteSize(self.files.unrepaired_bytes);
@@ -283,6 +309,7 @@ impl Manager {
                     + record.deleted_shares
                     + record.pinned_shares,
                 lagging_shares: record.lagging_shares,
+                has_failed_listing: record.has_failed_listing,
                 evidence: record.get_evidence().cloned(),
                 problem: record
                     .health

@@ -52,7 +52,7 @@ impl Arguments {
         };
         let status = run_future(Threading::Multiple, repeat_if_paused(survey_grid))?;
         if self.json {
-            print_json(&status)?;
+            print_json(&status.to_json())?;
         } else {
             print_status(&status)?;
         }
@@ -75,6 +75,9 @@ fn print_status(status: &GridStatus) -> Result<()> {
     let managers = if managers.is_empty() { "none running".into() } else { managers.join(", ") };
     print_line(format_args!("Managers: {managers}"))?;
     print_line(format_args!("Capacity: {}", status.describe_capacity()))?;
+    if !status.has_current_counts() {
+        print_line("\nThe counts below are outdated or incomplete.")?;
+    }
     print_line(format_args!("Repair:   {}", status.describe_repair()))?;
     print_line(format_args!(
         "Files:    {} in total, {} degraded, {} not readable now, {} not writable now",

@@ -142,7 +142,6 @@ impl PageStore {
                 }
                 return self.requeue_changes(batch);
             }
-            Err(error) if error.is_deleted() => return plan.send_results(batch, &Err(error)),
             Ok(Verdict::Expired) => Error::Contended { attempt_count: 1 },
             Err(error) => error,
         };

@@ -425,3 +425,48 @@ fn committer_with_an_old_grid_time_applies_a_request() {
         assert_eq!(submission_count.load(Ordering::Relaxed), 1);
     });
 }
+
+#[test]
+fn paused_creator_keeps_a_named_file_after_its_directory_is_purged() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (root, network) = (&fixture.root, fixture.grid.get_network().clone());
+        let incoming = create_directory(root, "incoming").await;
+        let connect_writer = |_| fixture.open_capability(incoming.get_capability(), LONG_RETENTION);
+        let writers = join_all((0..4).map(connect_writer)).await;
+        let (client, creator) = &writers[0];
+        let creation = creator.begin_creation(b"scene", FileKind::File, Absent).await.unwrap();
+        let file = creation.get_file().clone();
+        file.write(0, "data").await.unwrap();
+
+        let toggle_links = |index: usize| toggle_link(&writers[index].1, format!("{index}"), 40);
+        let (key, node) = (client.key.get_public_key(), client.process.get_node());
+        let link_file = async {
+            sleep(Duration::from_millis(100)).await;
+            toggle_link(creator, "0".into(), 3).await;
+            let network = network.clone();
+            intercept_relays(&fixture, fixture.grid.list_servers(), move |caller, request, _| {
+                if caller.key == key {
+                    network.set_paused(node, true);
+                }
+                matches!(request, RelayRequest::Answer { .. }).then_some(Reply::Done)
+            });
+            let link_task = client.process.spawn_task(creation.link_file());
+            sleep(Duration::from_millis(100)).await;
+            intercept_relays(&fixture, fixture.grid.list_servers(), |_, _, _| None);
+            (link_task,)
+        };
+        let (_, (link_task,)) = tokio::join!(biased; join_all((1..4).map(toggle_links)), link_file);
+        assert!(!link_task.is_finished(), "the creator has not forwarded its change");
+
+        incoming.rename_entry(b"scene", root, b"scene", Absent).await.unwrap();
+        root.remove_directory(b"incoming").await.unwrap();
+        purge_trash(root).await;
+        assert!(is_deleted(incoming.get_file()).await);
+        network.set_paused(node, false);
+        let result = link_task.await.unwrap();
+        sleep(Duration::from_secs(30)).await;
+        assert!(!is_deleted(&file).await, "the creator has deleted a named file");
+        assert!(result.as_ref().err().is_none_or(Error::is_indeterminate), "{result:?}");
+    });
+}

@@ -247,3 +247,18 @@ fn creation_with_a_spare_fails_if_its_name_exists() {
         }
     });
 }
+
+#[test]
+fn creator_without_its_record_deletes_no_file() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let directory = create_directory(&fixture.root, "shots").await;
+        let creation = directory.begin_creation(b"scene", FileKind::File, Absent).await.unwrap();
+        let file = creation.get_file().clone();
+        file.write(0, "data").await.unwrap();
+        // Without its directory, the creator cannot tell whether the file has got a name.
+        directory.get_file().delete().await.unwrap();
+        creation.discard_file().await;
+        assert!(!is_deleted(&file).await);
+    });
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use truckee_client::{Error as ClientError, LeaseMode};
 use truckee_directory::Precondition::{Absent, Any};
-use truckee_directory::{Error, FileKind, find_rename_id};
+use truckee_directory::{Attributes, Error, FileKind, find_rename_id};
 use truckee_protocol::ServerState;
 use truckee_testkit::run_simulation;
 
@@ -105,5 +105,25 @@ fn transactions_continue_while_a_server_of_a_minimal_grid_drains() {
         pool.get_roster_cell().offer_roster(roster).unwrap();
         root.rename_entry(b"scene", &destination, b"scene", Any).await.unwrap();
         root.remove_tree(b"destination", Any).await.unwrap();
+    });
+}
+
+#[test]
+fn scratch_subdirectory_cannot_move_into_an_ordinary_directory() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let root = &fixture.root;
+        let attributes = Attributes::new(FileKind::Directory);
+        let attributes = Attributes { is_scratch_directory: true, ..attributes };
+        let (_, cache) = root.create_directory(b"cache", attributes).await.unwrap();
+        let (shots, take) =
+            (create_directory(root, "shots").await, create_directory(&cache, "take").await);
+        create_directory(&take, "frames").await;
+        assert_error!(cache.rename_entry(b"take", root, b"take", Any).await, Error::ScratchFile(_));
+        take.rename_entry(b"frames", &cache, b"frames", Any).await.unwrap();
+        // An ordinary directory moves in and out, and the top scratch directory moves anywhere.
+        root.rename_entry(b"shots", &cache, b"shots", Any).await.unwrap();
+        cache.rename_entry(b"shots", root, b"shots", Any).await.unwrap();
+        root.rename_entry(b"cache", &shots, b"cache", Any).await.unwrap();
     });
 }

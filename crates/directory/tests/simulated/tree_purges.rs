@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::timeout;
-use truckee_client::{Error as ClientError, File, LeaseMode};
+use truckee_client::{Edit, Error as ClientError, File, LeaseMode};
 use truckee_directory::Precondition::Any;
-use truckee_directory::{Directory, Error};
-use truckee_testkit::run_simulation;
+use truckee_directory::{Attributes, Directory, Error};
+use truckee_testkit::{WallClock, run_simulation};
 
 use crate::support::*;
 
@@ -110,5 +110,81 @@ fn check_that_a_lease_has_stopped_starts_again() {
             run_short_purge(&fixture).await;
         }
         assert_eq!(fixture.root.list_restorable_entries().await.unwrap().len(), 1);
+    });
+}
+
+/// Writes `file` with the grid's time as its change time.
+async fn write_file(fixture: &Fixture, file: &File) {
+    let change_time = fixture.grid.get_wall_clock().get_time();
+    let set_time = move |attributes: &mut Attributes| attributes.change_time = change_time;
+    let edit = Attributes::update_in_edit(Edit::new().write(0, "work"), set_time);
+    file.commit(edit.retry_on_conflict()).await.unwrap();
+}
+
+async fn advance_time(fixture: &Fixture, duration: Duration) {
+    fixture.grid.get_network().suspend_machines(duration);
+    fixture.grid.get_wall_clock().advance_time(duration);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+}
+
+/// Removes a tree, and writes its first file between two purges. Returns that file.
+async fn write_after_partial_check(fixture: &Fixture) -> File {
+    let (_client, root) = fixture.connect_client(LONG_RETENTION).await;
+    let mut files = create_files(&create_directory(&fixture.root, "tree").await, 600).await;
+    write_file(fixture, &files[0]).await;
+    root.remove_tree(b"tree", Any).await.unwrap();
+    advance_time(fixture, 2 * LONG_RETENTION).await;
+    run_short_purge(fixture).await;
+    assert_eq!(fixture.root.list_restorable_entries().await.unwrap().len(), 1);
+    write_file(fixture, &files[0]).await;
+    let _ = fixture.root.purge_expired_trash().await;
+    files.swap_remove(0)
+}
+
+#[test]
+fn resumed_purge_keeps_a_file_that_was_written_after_its_check() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let file = write_after_partial_check(&fixture).await;
+        assert!(!is_deleted(&file).await, "the purge has deleted a recent write");
+        advance_time(&fixture, 2 * LONG_RETENTION).await;
+        purge_trash(&fixture.root).await;
+        assert!(is_deleted(&file).await);
+    });
+}
+
+/// Bug 172: the purge has claimed the tree, so only a link or a capability reaches the file.
+#[test]
+#[should_panic(expected = "the written file cannot be restored")]
+fn tree_stays_restorable_if_a_file_was_written_after_its_check() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        write_after_partial_check(&fixture).await;
+        let entries = fixture.root.list_restorable_entries().await.unwrap();
+        assert!(!entries.is_empty(), "the written file cannot be restored");
+    });
+}
+
+#[test]
+fn file_that_is_written_and_closed_during_a_purge_stays_restorable() {
+    run_simulation(async {
+        for delay_ms in (0..600).step_by(25) {
+            let fixture = Fixture::start(0).await;
+            let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+            let network = fixture.grid.get_network();
+            network.set_extra_delay(client.process.get_node(), Duration::from_millis(25));
+            let file = create_file(&root, "scene").await;
+            let hold = root.get_directories().hold_file(get_file_id(&file));
+            root.remove_file(b"scene", Any).await.unwrap();
+            advance_time(&fixture, 2 * LONG_RETENTION).await;
+            write_file(&fixture, &file).await;
+            let close_file = async {
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                drop(hold);
+            };
+            tokio::join!(biased; root.purge_expired_trash(), close_file);
+            let entries = root.list_restorable_entries().await.unwrap();
+            assert_eq!(entries.len(), 1, "delay_ms={delay_ms}");
+        }
     });
 }

@@ -150,6 +150,27 @@ fn status_is_unknown_after_an_outage_that_no_scan_has_covered() {
 }
 
 #[test]
+fn runbook_conditions_hold_only_once_a_replaced_disk_is_rebuilt() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let _files = ModeledFile::create_many(&grid, FILE_COUNT, 100).await;
+        let options = ManagerOptions { large_grid_shares: 0, ..build_manager_options() };
+        let _manager = SimulatedManager::start_with_options(&grid, options);
+        sleep(Duration::from_secs(21)).await;
+        assert_eq!(fetch_status(&grid).await.to_json()["files"]["degraded"], 0);
+        wipe_server(&grid, 0);
+        let is_rebuilt = async || {
+            let json = fetch_status(&grid).await.to_json();
+            let is_current = json["servers"][0]["lagging_shares"] == 0;
+            is_current || json["files"]["degraded"] == 0
+        };
+        assert!(!is_rebuilt().await, "the counts precede the replacement");
+        wait_until("the disk is rebuilt", is_rebuilt).await;
+        assert_eq!(survey_grid(&grid).await.files.degraded, 0);
+    });
+}
+
+#[test]
 fn status_covers_an_outage_that_takes_the_grid_below_large_grid_shares() {
     run_simulation(async {
         let grid = start_grid(10, 10, 0);

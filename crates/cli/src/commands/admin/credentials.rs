@@ -251,23 +251,52 @@ async fn revoke_credential(
     if !is_forced {
         check_earlier_managers(session, issued, name, key).await?;
     }
+    let listed = credential.filter(|listed| listed.name == name);
+    let unlisted_keys = match listed {
+        Some(listed) => list_unlisted_keys(session, &base, listed, is_forced).await?,
+        None => Vec::new(),
+    };
     let was_revoked = base.is_revoked(&key);
-    revoke_key(session, &base, key, may_be_manager, is_forced).await?;
+    revoke_key(session, &base, (key, &unlisted_keys), may_be_manager, is_forced).await?;
     if !was_revoked {
         print_message(format_args!("The credential {name:?} is revoked."));
-    } else if let Some(listed) = credential.filter(|listed| listed.name == name) {
+    } else if let Some(listed) = listed {
         let base = session.pool.get_roster();
-        let next_key = session.authority.derive_credential_key(listed.role, name, &base);
-        revoke_key(session, &base, next_key.get_public_key(), may_be_manager, is_forced).await?;
+        let next_key =
+            session.authority.derive_credential_key(listed.role, name, &base).get_public_key();
+        revoke_key(session, &base, (next_key, &[]), may_be_manager, is_forced).await?;
         print_message(format_args!(
             "The listed credential {name:?} was already revoked. A directory from a backup does not \
-             list its successor, so that key has now been revoked too. A successor with another \
-             role, or from an earlier release, must be revoked by the key in its configuration file."
+             list its successor, so that key has now been revoked too. A credential from an earlier \
+             release must be revoked by the key in its configuration file."
         ));
     } else {
         print_message(format_args!("The key {key} was already revoked."));
     }
     Ok(())
+}
+
+/// Returns the valid keys of the name of `listed` in the other roles. A restored list may lack a
+/// credential with one of them. Unless `is_forced`, it fails if that is a running manager's.
+async fn list_unlisted_keys(
+    session: &AdminSession,
+    roster: &VerifiedRoster,
+    listed: &Credential,
+    is_forced: bool,
+) -> Result<Vec<PublicKey>> {
+    let derive_key =
+        |role| session.authority.derive_credential_key(role, &listed.name, roster).get_public_key();
+    let manager_key = derive_key(Role::Manager);
+    ensure!(
+        is_forced
+            || listed.role == Role::Manager
+            || !session.manager.is_manager_announced(manager_key).await,
+        "a running manager is called {:?} too. Nothing was changed. Stop it, and revoke its key \
+         {manager_key} first",
+        listed.name
+    );
+    let roles = [Role::Client, Role::HistoryClient, Role::Manager];
+    Ok(roles.into_iter().filter(|role| *role != listed.role).map(derive_key).collect())
 }
 
 /// Fails if `name` may mean an earlier manager than that of `key`, whose files are to be restored. Its
@@ -295,10 +324,11 @@ async fn check_earlier_managers(
     Ok(())
 }
 
+/// Revokes `key` and `unlisted_keys` in one roster.
 async fn revoke_key(
     session: &AdminSession,
     base: &VerifiedRoster,
-    key: PublicKey,
+    (key, unlisted_keys): (PublicKey, &[PublicKey]),
     may_be_manager: bool,
     is_forced: bool,
 ) -> Result<()> {
@@ -309,6 +339,7 @@ async fn revoke_key(
         }
         changed.revoked_keys.push(key);
     }
+    changed.revoked_keys.extend(unlisted_keys);
     session.commit_roster(base, changed)?;
     let report = session.push_roster().await?;
     let renewal = session.manager.renew_catalog().await;

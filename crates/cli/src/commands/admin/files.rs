@@ -34,6 +34,8 @@ pub fn describe_listing_gap(status: &GridStatus) -> Option<String> {
 struct FileRow {
     file_id: String,
     version: u64,
+    /// Whether only a snapshot shows it.
+    is_deleted: bool,
     stored_bytes: u64,
     voting_share_count: usize,
     total_share_count: usize,
@@ -42,23 +44,25 @@ struct FileRow {
     survived_liars: usize,
 }
 
-/// Prints the files that have a version and are not deleted, as the servers report them.
+/// Prints the files that are live or in a snapshot, as the servers report them.
 pub async fn print_files(session: &AdminSession, is_json: bool) -> Result<()> {
     session.fetch_roster().await?;
     let mut rows = Vec::new();
     let add_row = |file: ListedFile| {
-        if !matches!(file.kind, ListedKind::Live | ListedKind::Unopenable) {
+        let is_deleted = file.kind == ListedKind::DeletedWithData;
+        if !is_deleted && !matches!(file.kind, ListedKind::Live | ListedKind::Unopenable) {
             return;
         }
         let encoding = file.placement.encoding;
         rows.push(FileRow {
             file_id: file.placement.file_id.to_string(),
             version: file.version.0,
+            is_deleted,
             stored_bytes: compute_total_bytes(&file),
             voting_share_count: file.voting_shares.count_shares(),
             total_share_count: encoding.total_shares(),
             encoding: encoding.format_counts(),
-            survived_liars: file.placement.quorums.count_survived_liars(&encoding),
+            survived_liars: file.quorums.count_survived_liars(&encoding),
         });
     };
     if let Some(gap) = describe_listing_gap(&session.manager.visit_files(add_row).await) {
@@ -70,7 +74,7 @@ pub async fn print_files(session: &AdminSession, is_json: bool) -> Result<()> {
     let cells = rows.into_iter().map(|row| {
         [
             row.file_id,
-            row.version.to_string(),
+            if row.is_deleted { "snapshot".into() } else { row.version.to_string() },
             format_size(row.stored_bytes),
             format!("{}/{}", row.voting_share_count, row.total_share_count),
             row.encoding,
@@ -121,8 +125,8 @@ impl TombstoneArguments {
         if !self.force {
             let file = found.ok_or_else(|| build_absent_error(file_id))?;
             bail!(
-                "file {file_id} has version {} and takes {}. A tombstone deletes it for everyone \
-                 and cannot be undone. Nothing was changed; pass --force to proceed.",
+                "file {file_id} has version {} and takes {}. A tombstone deletes it for everyone, \
+                 in snapshots too, and cannot be undone. Nothing was changed; pass --force to proceed.",
                 file.version,
                 format_size(compute_total_bytes(&file))
             );

@@ -30,8 +30,15 @@ pub async fn recover_files(session: &AdminSession) -> Result<()> {
          few shares needs `truckee salvage`",
         report.failures.len()
     );
+    let status = session.manager.get_status();
     ensure!(
-        session.manager.get_status().is_inventory_complete,
+        status.files.unopenable == 0,
+        "{} files have a revoked signer, and stay unreadable; run `truckee admin credential revoke` \
+         for that manager's key again",
+        status.files.unopenable
+    );
+    ensure!(
+        status.is_inventory_complete,
         "{} servers did not answer, so files may have been missed; start them or mark them lost",
         report.unlisted_server_count
     );

@@ -1,5 +1,6 @@
 //! Reports what files cost and survive on a roster's racks.
 
+use truckee_directory::Profile;
 use truckee_format::Encoding;
 use truckee_inventory::list_spelling_conflicts;
 use truckee_protocol::{PlacementError, RackLayout, Roster};
@@ -73,10 +74,13 @@ pub fn print_rack_report(roster: &Roster) {
 /// Like [`print_rack_report`], and warns if the files that were created under `base` get weaker.
 pub fn print_rack_change(base: &Roster, changed: &Roster) {
     print_rack_report(changed);
-    let Ok(encoding) = RackLayout::from_roster(base).resolve_encoding(Encoding::default()) else {
-        return;
-    };
-    let consequence = match RackLayout::from_roster(changed).compute_quorums(&encoding) {
+    let (base, changed) = (RackLayout::from_roster(base), RackLayout::from_roster(changed));
+    let encodings = [Profile::Default, Profile::Archive].map(|it| it.resolve_encoding(&base));
+    encodings.into_iter().flatten().for_each(|encoding| warn_if_weak(encoding, &changed));
+}
+
+fn warn_if_weak(encoding: Encoding, layout: &RackLayout) {
+    let consequence = match layout.compute_quorums(&encoding) {
         Ok(quorums) if quorums.is_fully_durable(&encoding) => return,
         Ok(quorums) => format!(
             "will survive two racks and only {} of {} lying servers",

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use truckee_manager::{ListedFile, ListedKind};
-use truckee_protocol::{Roster, ServerId, ServerState, ShareSet, VerifiedRoster};
+use truckee_protocol::{Roster, ServerId, ServerState, VerifiedRoster};
 
 use super::files::describe_listing_gap;
 use super::racks::print_rack_change;
@@ -55,8 +55,7 @@ impl Risk {
         active_count: usize,
     ) -> Option<Self> {
         let placement = &file.placement;
-        let revoked: ShareSet =
-            servers.iter().filter_map(|id| placement.find_share_index(id)).collect();
+        let revoked = file.select_shares(servers);
         let is_handing_over = file.may_need_former_members(servers);
         let remaining = file.voting_shares.union(file.joining_shares).difference(revoked);
         let is_oversized = file.kind == ListedKind::OversizedDeleted;
@@ -87,14 +86,14 @@ impl Risk {
             Some(Self::Moving)
         } else if revoked.is_empty() && !is_handing_over {
             file.pin_holders.iter().any(|it| servers.contains(it)).then_some(Self::PinnedReadFails)
+        } else if file.loses_latest_version(servers) {
+            Some(Self::Unreadable)
         } else if placement.quorums.is_write_quorum(remaining) {
             Some(Self::Degraded)
         } else if placement.quorums.is_read_quorum(remaining) {
             Some(Self::NeedsRecovery)
-        } else if remaining.count_shares() >= placement.encoding.needed_shares() {
-            Some(Self::NeedsSalvage)
         } else {
-            Some(Self::Unreadable)
+            Some(Self::NeedsSalvage)
         }
     }
 

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use truckee_directory::{
-    Directories, Directory, FileKind, Owner, TrashId, TrashedEntry, escape_name,
+    Directories, Directory, Error, FileKind, Owner, TrashId, TrashedEntry, escape_name,
 };
 
 use self::list::print_trash;
@@ -116,10 +116,17 @@ async fn find_item(directories: &Directories, target: &Target, id: TrashId) -> R
         .with_context(describe_failure)
 }
 
-async fn purge_items(items: &[Item], steps: &AppliedSteps) -> Result<()> {
+/// Unless `includes_unexpired`, it skips an entry with a change within its retention period.
+async fn purge_items(items: &[Item], includes_unexpired: bool, steps: &AppliedSteps) -> Result<()> {
     let purges = stream::iter(items).map(async |item| {
-        let result = item.directory.purge_entry(item.trashed.id).await;
-        if let Ok(true) = result {
+        let result = match includes_unexpired {
+            true => item.directory.purge_entry(item.trashed.id).await,
+            false => match item.directory.purge_expired_entry(item.trashed.id).await {
+                Err(Error::InUse) => Ok(false),
+                result => result,
+            },
+        };
+        if result.as_ref().map_or_else(Error::is_indeterminate, |is_purged| *is_purged) {
             steps.record_step();
         }
         result.with_context(|| format!("cannot purge '{}'", item.format_path()))
@@ -135,7 +142,7 @@ async fn purge_tree(root: Directory, includes_unexpired: bool, steps: &AppliedSt
     let now = root.fetch_grid_time().await?;
     let (mut items, directories) = collect_trash(root, false).await?;
     items.retain(|item| includes_unexpired || item.trashed.get_expiry_time() <= now);
-    let purge_result = purge_items(&items, steps).await;
+    let purge_result = purge_items(&items, includes_unexpired, steps).await;
     // Each reclamation waits for renewals, so all run at once, on the few directories that need one.
     let candidates = stream::iter(directories).map(async |directory| {
         let files = directory.list_owned_files().await?;
@@ -194,7 +201,7 @@ impl Arguments {
                     Ok(())
                 }
                 Action::Purge { target, id: Some(id), .. } => {
-                    purge_items(&[find_item(&directories, &target, id).await?], steps).await
+                    purge_items(&[find_item(&directories, &target, id).await?], true, steps).await
                 }
                 Action::Purge { target, all, id: None } => {
                     purge_tree(target.open_directory(&directories).await?, all, steps).await
