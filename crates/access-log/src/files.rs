@@ -13,6 +13,10 @@ use crate::AccessRecord;
 /// The extension of a log's files.
 pub const LOG_EXTENSION: &str = "jsonl";
 const NAME_PREFIX: &str = "access-";
+/// It has the `lost` line that the log has yet to get, or else only spaces.
+const GAP_FILE_NAME: &str = "gap.jsonl";
+/// The constant size of that file, so that a full disk can take a new line.
+const GAP_FILE_BYTES: usize = 512;
 /// A file has up to this fraction of the log's size.
 const FILE_SIZE_DIVISOR: u64 = 16;
 /// Longer than any line of an honest server.
@@ -32,7 +36,27 @@ impl LogFiles {
         Self { config, current: None }
     }
 
-    pub(crate) fn create_directory(&self) -> io::Result<()> {
+    /// Returns the record of [`Self::save_gap`], also from an earlier process.
+    pub(crate) fn load_gap(&self) -> io::Result<Option<AccessRecord>> {
+        let mut gap = None;
+        match read_records(&self.config.directory.join(GAP_FILE_NAME), |it| it.add_to_gap(&mut gap))
+        {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Ok(gap),
+        }
+    }
+
+    /// Overwrites the gap file in place.
+    pub(crate) fn save_gap(&self, gap: Option<&AccessRecord>) -> io::Result<()> {
+        self.create_directory()?;
+        let line = gap.map(serde_json::to_string).transpose()?.unwrap_or_default();
+        let path = self.config.directory.join(GAP_FILE_NAME);
+        let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
+        file.write_all(format!("{line:width$}\n", width = GAP_FILE_BYTES - 1).as_bytes())?;
+        file.sync_data()
+    }
+
+    fn create_directory(&self) -> io::Result<()> {
         DirBuilder::new().recursive(true).mode(0o750).create(&self.config.directory)
     }
 
@@ -139,6 +163,7 @@ mod tests {
     fn build_record(request_count: u64) -> AccessRecord {
         AccessRecord {
             time: SystemTime::UNIX_EPOCH,
+            end_time: None,
             credential: Some("a\n\"b".into()),
             key: None,
             file: None,

@@ -9,10 +9,9 @@ use truckee_transport::Handler;
 
 use crate::files::LogFiles;
 use crate::handler::LoggingHandler;
+use crate::record::{PERIOD, get_period_start};
 use crate::table::SharedTable;
-use crate::{AccessKind, AccessRecord, AccessTotals};
 
-const PERIOD: Duration = Duration::from_secs(60);
 /// The longest wait for the last write, whose disk may have stalled.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -60,28 +59,66 @@ fn run_flushes(table: &SharedTable, config: AccessLogConfig) {
         let directory = config.directory.display();
         tracing::error!(%error, %directory, "cannot write the access log; see access_log_directory");
     };
-    let (mut files, mut lost) = (LogFiles::new(config.clone()), None::<AccessRecord>);
-    files.create_directory().unwrap_or_else(report_error);
+    let mut files = LogFiles::new(config.clone());
+    let mut gap = files.load_gap().map_err(report_error).unwrap_or_default();
+    files.save_gap(gap.as_ref()).unwrap_or_else(report_error);
     let mut is_closed = false;
     while !is_closed {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let start = Duration::from_secs(now.as_secs() - now.as_secs() % PERIOD.as_secs());
-        is_closed = table.wait_for_flush(start + PERIOD - now);
-        let mut records = Vec::from_iter(lost.take());
-        records.extend(table.take_records(SystemTime::UNIX_EPOCH + start));
+        let now = SystemTime::now();
+        let timeout = (get_period_start(now) + PERIOD).duration_since(now).unwrap_or_default();
+        is_closed = table.wait_for_flush(timeout);
+        let had_gap = gap.is_some();
+        let records = Vec::from_iter(gap.take().into_iter().chain(table.take_records()));
         if let Err(error) = files.append_records(&records) {
             report_error(error);
-            let (access, mut totals) = (AccessKind::Lost, AccessTotals::default());
-            records.iter().for_each(|record| totals.add_totals(record.totals));
-            totals.versions = None;
-            lost = records.first().map(|it| AccessRecord {
-                time: it.time,
-                credential: None,
-                key: None,
-                file: None,
-                access,
-                totals,
-            });
+            records.iter().for_each(|record| record.add_to_gap(&mut gap));
         }
+        if had_gap || gap.is_some() {
+            files.save_gap(gap.as_ref()).unwrap_or_else(report_error);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use truckee_format::{FileId, PublicKey};
+
+    use super::*;
+    use crate::{AccessKind, AccessTotals, read_records};
+
+    #[test]
+    fn gap_outlasts_a_restart_and_has_an_end() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = AccessLogConfig { directory: directory.path().into(), size_bytes: 64 << 10 };
+        let run_process = || {
+            let (table, key) = (SharedTable::new(), PublicKey([1; 32]));
+            let totals = AccessTotals { request_count: 1, ..Default::default() };
+            table.add_access(key, FileId(key), (AccessKind::Read, totals));
+            table.close_table();
+            run_flushes(&table, config.clone());
+        };
+        let list_gaps = || {
+            let mut records = Vec::new();
+            for path in std::fs::read_dir(&directory).unwrap().map(|it| it.unwrap().path()) {
+                _ = read_records(&path, |record| records.push(record));
+            }
+            records.retain(|record| record.access == AccessKind::Lost);
+            records
+        };
+        // The log fails to delete this entry, which exceeds its size.
+        let obstacle = directory.path().join("access-000001-old.jsonl");
+        let newer_path = directory.path().join("access-000002-old.jsonl");
+        std::fs::create_dir(&obstacle).unwrap();
+        for _ in 0..2 {
+            std::fs::write(&newer_path, vec![b' '; 64 << 10]).unwrap();
+            run_process();
+        }
+        let gaps = list_gaps();
+        assert!(gaps.len() == 1 && gaps[0].totals.request_count == 2, "{gaps:?}");
+        assert!(gaps[0].ends_after(gaps[0].time));
+        assert!(!gaps[0].ends_after(SystemTime::now() + PERIOD));
+        std::fs::remove_dir(&obstacle).unwrap();
+        run_process();
+        assert_eq!(list_gaps(), gaps);
     }
 }

@@ -1,8 +1,17 @@
 //! One line of the log.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
+
+/// The time that one line covers.
+pub(crate) const PERIOD: Duration = Duration::from_secs(60);
+
+/// Returns the start of the period that contains `time`.
+pub(crate) fn get_period_start(time: SystemTime) -> SystemTime {
+    let seconds = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+    SystemTime::UNIX_EPOCH + Duration::from_secs(seconds - seconds % PERIOD.as_secs())
+}
 
 /// What a request did to a file.
 #[derive(
@@ -79,6 +88,9 @@ pub struct AccessRecord {
     /// The start of the minute.
     #[serde(with = "humantime_serde")]
     pub time: SystemTime,
+    /// For [`AccessKind::Lost`], the end of the last minute. Release 0.3.0 wrote none.
+    #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    pub end_time: Option<SystemTime>,
     /// The name in the caller's credential. A server has none.
     pub credential: Option<String>,
     /// The public key that the caller proved.
@@ -90,4 +102,30 @@ pub struct AccessRecord {
     /// Their sum.
     #[serde(flatten)]
     pub totals: AccessTotals,
+}
+
+impl AccessRecord {
+    /// Returns whether it may count requests from `time` or later.
+    pub fn ends_after(&self, time: SystemTime) -> bool {
+        match self.access {
+            AccessKind::Lost => self.end_time.is_none_or(|end_time| end_time > time),
+            _ => self.time + PERIOD > time,
+        }
+    }
+
+    /// Adds the requests and the period of this record to the [`AccessKind::Lost`] record `gap`.
+    pub(crate) fn add_to_gap(&self, gap: &mut Option<Self>) {
+        let gap = gap.get_or_insert(Self {
+            time: self.time,
+            end_time: None,
+            credential: None,
+            key: None,
+            file: None,
+            access: AccessKind::Lost,
+            totals: AccessTotals::default(),
+        });
+        gap.time = gap.time.min(self.time);
+        gap.end_time = gap.end_time.max(self.end_time.or(Some(self.time + PERIOD)));
+        gap.totals.add_totals(AccessTotals { versions: None, ..self.totals });
+    }
 }

@@ -182,3 +182,36 @@ fn log_is_written_each_minute_and_counts_lines_that_it_could_not_write() {
     assert!(rows.len() == 1 && rows[0]["access"] == "lost", "{rows:?}");
     assert!(rows[0]["requests"].as_u64() > Some(0));
 }
+
+#[test]
+fn audit_enters_links_counts_a_server_once_and_shows_an_earlier_gap() {
+    let grid = Grid::start_with_options(&["--no-manager"]);
+    let [root, assets] = [(); 2].map(|()| grid.run(&["mkdir"]).expect_text());
+    let plate = format!("{assets}/plate");
+    grid.run_with_input(&["put", "-", &plate], b"plate").expect_text();
+    grid.run(&["ln", &assets, &format!("{root}/assets")]).expect_text();
+    grid.run(&["ln", &root, &format!("{assets}/cycle")]).expect_text();
+    let file_id = grid.run(&["stat", "--json", &plate]).expect_json::<Value>()["file_id"].take();
+    let write_log = |directory: &str, line: &Value| {
+        let directory = grid.get_path(directory);
+        fs::create_dir_all(&directory).unwrap();
+        fs::write(directory.join("access.jsonl"), line.to_string()).unwrap();
+    };
+    let write = json!({ "time": "2026-01-01T10:00:00Z", "credential": "ana", "file": file_id,
+        "access": "write", "requests": 1, "bytes": 1 });
+    for directory in ["logs/honest", "logs/liar/a", "logs/liar/b", "logs/liar/b/c"] {
+        write_log(directory, &write);
+    }
+    let gap = json!({ "time": "2026-01-01T11:00:00Z", "end_time": "2026-01-01T13:00:00Z",
+        "access": "lost", "requests": 9, "bytes": 0 });
+    write_log("logs/full", &gap);
+
+    for logs in [&["logs"][..], &["logs/honest", "logs/liar"]] {
+        let rows = run_audit(&grid, &[&[&root[..]], logs].concat());
+        let rows = select_rows(&rows, ["ana", "write", "assets/plate"]);
+        assert_eq!((rows.len(), rows[0]["logs"].as_array().unwrap().len()), (1, 2));
+    }
+    for (since, row_count) in [("2026-01-01T12:00:00Z", 1), ("2026-01-01T13:00:00Z", 0)] {
+        assert_eq!(run_audit(&grid, &[&root, "logs", "--since", since]).len(), row_count);
+    }
+}

@@ -5,7 +5,7 @@ mod paths;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -27,7 +27,8 @@ const MAX_ROW_COUNT: usize = 2_000_000;
 /// Shows which credentials read and changed a file or a tree, from the servers' access logs
 ///
 /// A row has one credential's accesses of one kind to one file in one minute. LOGS counts the
-/// directories whose logs report it, so keep each server's and site cache's files in their own.
+/// sources that report it: the directories in LOGS, or the subdirectories of a single one. Keep each
+/// server's and site cache's files in their own.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// A read or write capability, @FILE or ALIAS:path
@@ -59,6 +60,7 @@ pub struct Arguments {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct RowKey {
     time: SystemTime,
+    end_time: Option<SystemTime>,
     credential: Option<String>,
     key: Option<String>,
     /// The file's path, and whether it is in the trash.
@@ -67,8 +69,39 @@ struct RowKey {
     access: AccessKind,
 }
 
-/// The totals of each row, and the directories of the logs that report it.
-type Rows<'a> = BTreeMap<RowKey, (AccessTotals, BTreeSet<&'a Path>)>;
+/// The totals of each row, and for each source that reports it the directory of one such log.
+type Rows<'a> = BTreeMap<RowKey, (AccessTotals, BTreeMap<&'a Path, &'a Path>)>;
+
+/// Returns the log files in `arguments`, each with its source. A server controls all below its own
+/// directory, so a source is an argument, or a child of the only one.
+fn find_log_sources(arguments: &[PathBuf]) -> Result<BTreeMap<PathBuf, PathBuf>> {
+    let mut sources = BTreeMap::new();
+    for argument in arguments {
+        let mut files = BTreeSet::new();
+        collect_log_files(argument, &mut files)?;
+        let top = fs::canonicalize(argument)?;
+        let depth = top.components().count() + usize::from(arguments.len() == 1);
+        for file in files {
+            let source = get_log_directory(&file).components().take(depth).collect::<PathBuf>();
+            sources.entry(file).or_insert(source);
+        }
+    }
+    let directories: BTreeMap<_, _> =
+        sources.iter().map(|(file, source)| (get_log_directory(file), source)).collect();
+    let mut directory_counts = BTreeMap::<_, usize>::new();
+    directories.into_values().for_each(|source| *directory_counts.entry(source).or_default() += 1);
+    for (source, count) in directory_counts.into_iter().filter(|(_, count)| *count > 1) {
+        print_message(format_args!(
+            "warning: {count} directories in {} count as one log; if they are different servers', pass each as LOGS",
+            escape_path(source)
+        ));
+    }
+    Ok(sources)
+}
+
+fn get_log_directory(file: &Path) -> &Path {
+    file.parent().expect("a canonical file path has a parent")
+}
 
 /// Adds the log files at or below `path` to `files`, without following links below it.
 fn collect_log_files(path: &Path, files: &mut BTreeSet<PathBuf>) -> Result<()> {
@@ -98,11 +131,12 @@ fn collect_log_files(path: &Path, files: &mut BTreeSet<PathBuf>) -> Result<()> {
 fn print_rows(rows: Rows, roster: &VerifiedRoster, is_json: bool) -> Result<()> {
     if is_json {
         return rows.into_iter().try_for_each(|(row_key, (totals, directories))| {
-            let RowKey { time, credential, key, location, file, access } = row_key;
-            let mut row = json!(AccessRecord { time, credential, key, file, access, totals });
+            let RowKey { time, end_time, credential, key, location, file, access } = row_key;
+            let mut row =
+                json!(AccessRecord { time, end_time, credential, key, file, access, totals });
             let (path, is_in_trash) = location.unzip();
             (row["path"], row["in_trash"]) = (json!(path), json!(is_in_trash));
-            row["logs"] = directories.into_iter().map(escape_path).collect();
+            row["logs"] = directories.into_values().map(escape_path).collect();
             print_json(&row)
         });
     }
@@ -123,7 +157,10 @@ fn print_rows(rows: Rows, roster: &VerifiedRoster, is_json: bool) -> Result<()> 
             match row.location {
                 Some((path, true)) => format!("{path} (in the trash)"),
                 Some((path, false)) => path,
-                None => escape_text(row.file),
+                None => match row.end_time {
+                    Some(end_time) => format!("(any, until {})", format_time(end_time)),
+                    None => escape_text(row.file),
+                },
             },
         ]
     });
@@ -135,30 +172,32 @@ impl Arguments {
         let has_credential = self.credential.is_none()
             || [&record.credential, &record.key].contains(&&self.credential);
         let has_access = self.access.is_empty() || self.access.contains(&record.access);
-        self.since.is_none_or(|since| record.time + Duration::from_mins(1) > since)
+        self.since.is_none_or(|since| record.ends_after(since))
             && self.until.is_none_or(|until| record.time < until)
             && (record.access == AccessKind::Lost || has_credential && has_access)
     }
 
     fn join_logs<'a>(
         &self,
-        log_paths: &'a BTreeSet<PathBuf>,
+        sources: &'a BTreeMap<PathBuf, PathBuf>,
         locations: &HashMap<String, Location>,
     ) -> Result<Rows<'a>> {
-        let mut rows = Rows::new();
-        for log_path in log_paths {
+        let (mut rows, mut has_record) = (Rows::new(), false);
+        for (log_path, source) in sources {
             let add_record = |record: AccessRecord| {
+                has_record = true;
                 let location = record.file.as_ref().and_then(|file| locations.get(file));
                 // A record without a file may concern the target.
                 let is_in_scope = location.is_some() || record.file.is_none() || self.all_files;
                 if is_in_scope && self.matches_filters(&record) && rows.len() <= MAX_ROW_COUNT {
-                    let AccessRecord { time, credential, key, file, access, totals } = record;
+                    let AccessRecord { time, end_time, credential, key, file, access, totals } =
+                        record;
                     let location = location.map(|it| (it.path.clone(), it.is_in_trash));
                     let (sum, directories) = rows
-                        .entry(RowKey { time, credential, key, location, file, access })
+                        .entry(RowKey { time, end_time, credential, key, location, file, access })
                         .or_default();
                     sum.add_totals(totals);
-                    directories.extend(log_path.parent());
+                    directories.entry(source).or_insert(get_log_directory(log_path));
                 }
             };
             let name = escape_path(log_path);
@@ -174,19 +213,18 @@ impl Arguments {
                 "over {MAX_ROW_COUNT} rows match, at {name}; use --since, --credential, --access or a smaller target"
             );
         }
+        ensure!(
+            has_record,
+            "LOGS has no line in a *.{LOG_EXTENSION} file; a server writes its access log at the end of each minute"
+        );
         Ok(rows)
     }
 
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
-        let mut log_paths = BTreeSet::new();
-        self.logs.iter().try_for_each(|path| collect_log_files(path, &mut log_paths))?;
-        ensure!(
-            !log_paths.is_empty(),
-            "LOGS has no *.{LOG_EXTENSION} file; a server writes its access log at the end of each minute"
-        );
+        let sources = find_log_sources(&self.logs)?;
         let (locations, roster) = run_client(options, Workload::Query, async |client| {
             Ok((find_locations(client, &self.target).await?, client.get_pool().get_roster()))
         })?;
-        print_rows(self.join_logs(&log_paths, &locations)?, &roster, self.json)
+        print_rows(self.join_logs(&sources, &locations)?, &roster, self.json)
     }
 }

@@ -6,7 +6,7 @@ use std::collections::hash_map::Entry as MapEntry;
 use anyhow::{Context, Result};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
-use truckee_client::{Capability, Client};
+use truckee_client::{Capability, Client, FileId};
 use truckee_directory::{Attributes, Directories, Entry, FileKind, escape_name};
 
 use crate::directories::build_directories;
@@ -38,7 +38,21 @@ async fn list_entries(
     Ok(entries)
 }
 
-/// Returns the location of each file identifier in `target`. It reads only directories, and enters no link.
+/// Adds a directory to `locations` and to `pending`, unless it has a location.
+fn add_directory(
+    capability: Capability,
+    mut location: Location,
+    locations: &mut HashMap<FileId, Location>,
+    pending: &mut Vec<(Capability, Location)>,
+) {
+    if let MapEntry::Vacant(slot) = locations.entry(capability.get_file_id()) {
+        location.path.push('/');
+        pending.push((capability, slot.insert(location).clone()));
+    }
+}
+
+/// Returns the location of each file identifier in `target`. It reads only directories. It enters
+/// links last, so a file has its owning path if the tree has one.
 pub async fn find_locations(client: &Client, target: &Target) -> Result<HashMap<String, Location>> {
     let (file, directories) = (open_target(client, target).await?, &build_directories(client));
     let (capability, root) =
@@ -49,8 +63,14 @@ pub async fn find_locations(client: &Client, target: &Target) -> Result<HashMap<
     );
     let (mut owned, mut linked) =
         (HashMap::from([(capability.get_file_id(), root)]), HashMap::new());
-    let mut listings = FuturesUnordered::new();
+    let (mut listings, mut linked_directories) = (FuturesUnordered::new(), Vec::new());
     loop {
+        while listings.is_empty()
+            && pending.is_empty()
+            && let Some((capability, location)) = linked_directories.pop()
+        {
+            add_directory(capability, location, &mut owned, &mut pending);
+        }
         while listings.len() < MAX_CONCURRENT_DIRECTORIES
             && let Some((capability, parent)) = pending.pop()
         {
@@ -61,15 +81,14 @@ pub async fn find_locations(client: &Client, target: &Target) -> Result<HashMap<
             ignore_deleted(listing).with_context(|| format!("cannot read './{}'", parent.path))?;
         for (entry, is_in_trash) in listing.unwrap_or_default() {
             let path = format!("{}{}", parent.path, escape_name(&entry.name));
-            let mut location = Location { path, is_in_trash: is_in_trash || parent.is_in_trash };
-            if entry.is_link() {
-                linked.entry(entry.file_id).or_insert(location);
-            } else if let MapEntry::Vacant(slot) = owned.entry(entry.file_id) {
-                if entry.kind == FileKind::Directory {
-                    location.path.push('/');
-                    pending.push((entry.get_capability()?, location.clone()));
+            let location = Location { path, is_in_trash: is_in_trash || parent.is_in_trash };
+            match (entry.kind == FileKind::Directory, entry.is_link()) {
+                (true, true) => linked_directories.push((entry.get_capability()?, location)),
+                (true, false) => {
+                    add_directory(entry.get_capability()?, location, &mut owned, &mut pending)
                 }
-                slot.insert(location);
+                (false, true) => _ = linked.entry(entry.file_id).or_insert(location),
+                (false, false) => _ = owned.entry(entry.file_id).or_insert(location),
             }
         }
     }
