@@ -13,7 +13,7 @@ use crate::creation::{CreationRecord, RENEWAL_INTERVAL};
 use crate::entry::KeySpace;
 use crate::page::Record;
 use crate::purge::{MAX_CONCURRENT_FILES, delete_file};
-use crate::{Directory, MAX_LIST_ENTRIES, Result};
+use crate::{Directory, Error, MAX_LIST_ENTRIES, Result};
 
 /// A creator that renews nothing for this long counts as dead.
 const OBSERVATION_PERIOD: Duration = RENEWAL_INTERVAL.saturating_mul(3);
@@ -93,7 +93,16 @@ impl Directory {
             Err(ClientError::Unavailable(cause)) if is_discarded(&cause) => Ok(()),
             Err(ClientError::Deleted) => Ok(()),
             Ok(file) if file.is_creation_abandoned().await => Ok(()),
-            file => delete_file(&file?).await,
+            Ok(file) => match delete_file(&file).await {
+                // Servers that were down at its creation have no share, so it can never get a version.
+                Err(Error::Client(ClientError::Unavailable(cause)))
+                    if is_discarded(&cause) && file.has_no_version().await =>
+                {
+                    Ok(())
+                }
+                result => result,
+            },
+            Err(error) => Err(error.into()),
         }
     }
 }

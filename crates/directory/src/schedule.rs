@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::stream::{self, StreamExt};
 use tokio::time::timeout;
 use truckee_format::encode_to_vec;
@@ -21,6 +22,8 @@ use crate::{Directory, Error, PurgeReport, Result, TrashId};
 
 /// How long after the start of a tree's removal or restoration a collector checks its state.
 const CLOSURE_DELAY_MS: u64 = 30_000;
+/// Follows the key of a record that also passes its directory's state down.
+const CLOSURE_TAG: u8 = 1;
 /// The directories that are visited at once, so that one slow purge does not block the others.
 const MAX_CONCURRENT_DIRECTORIES: usize = 8;
 const SCHEDULE_PAGE_RECORD_COUNT: usize = 256;
@@ -29,6 +32,14 @@ const ROOT_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 fn build_schedule_key(due_ms: u64, suffix: &[u8]) -> Vec<u8> {
     KeySpace::PurgeSchedule.build_key(&[&due_ms.to_be_bytes(), suffix].concat())
+}
+
+/// Returns the due time of a key from [`Directory::build_closure_key`].
+fn parse_closure_key(key: &[u8]) -> Option<u64> {
+    match key[1..].split_first_chunk()? {
+        (due_ms, [_, _, _, _, _, _, _, _, CLOSURE_TAG]) => Some(u64::from_be_bytes(*due_ms)),
+        _ => None,
+    }
 }
 
 impl Directory {
@@ -95,7 +106,12 @@ impl Directory {
         let capability = self.get_sealer()?.unseal_capability(&record.value)?;
         let directory = self.directories.open_below_root(&capability, Some(&self.shared)).await?;
         let visit_directory = async {
-            Box::pin(directory.close_removed_tree()).await?;
+            if let Some(due_ms) = parse_closure_key(&record.key) {
+                let remaining = Box::pin(directory.resume_propagation()).await?;
+                let additions =
+                    remaining.iter().map(|it| it.add_to_schedule(it.build_closure_key(due_ms)));
+                try_join_all(additions).await?;
+            }
             directory.free_expired_files(now_ms, report).await
         };
         let next_ms = match visit_directory.await {
@@ -115,6 +131,10 @@ impl Directory {
     /// Builds the key that every client uses for this directory and the future time `due_ms`.
     fn build_shared_key(&self, due_ms: u64) -> Vec<u8> {
         build_schedule_key(due_ms, &self.get_id_prefix())
+    }
+
+    fn build_closure_key(&self, due_ms: u64) -> Vec<u8> {
+        [self.build_shared_key(due_ms), vec![CLOSURE_TAG]].concat()
     }
 
     fn get_id_prefix(&self) -> [u8; 8] {
@@ -150,10 +170,10 @@ impl Directory {
         Ok(())
     }
 
-    /// Makes a collector close the directories below this one, if it is in the trash by then.
+    /// Makes a collector give the directories below this one the state that it has by then.
     pub(crate) async fn schedule_closure(&self) -> Result<()> {
         let due_ms = self.fetch_time_ms().await? + CLOSURE_DELAY_MS;
-        self.add_to_schedule(self.build_shared_key(due_ms)).await
+        self.add_to_schedule(self.build_closure_key(due_ms)).await
     }
 
     async fn add_to_schedule(&self, key: Vec<u8>) -> Result<()> {

@@ -4,10 +4,13 @@
 //! paused remover cannot close a directory that has been restored since.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::{self, StreamExt, TryStreamExt};
+use tokio::time::Instant;
 
+use crate::ancestry::MAX_PATH_DEPTH;
 use crate::backoff::Backoff;
 use crate::entry::KeySpace;
 use crate::intent::check_plan;
@@ -16,6 +19,9 @@ use crate::purge::MAX_CONCURRENT_FILES;
 use crate::transaction::{Attempt, Transaction};
 use crate::tree::{Tree, TreeResult};
 use crate::{Directory, Entry, Error, FileKind, Result};
+
+/// A command's purge has 3 s, in which it must also save where this one has stopped.
+const MAX_PROPAGATION_TIME: Duration = Duration::from_secs(1);
 
 impl Directory {
     /// Fails with [`Error::Removed`] if the directory is in the trash. If the version that the last
@@ -26,6 +32,7 @@ impl Directory {
         }
         match self.read_tree(|tree| tree.check_active()).await {
             Err(Error::Removed) if self.is_writable() => self.reactivate_directory().await,
+            Err(Error::Removed) => self.list_closed_ancestry().await.map(drop),
             result => result,
         }
     }
@@ -42,19 +49,23 @@ impl Directory {
         self.set_descendant_states(entry, DirectoryState::Active, None).await
     }
 
-    /// Closes all below this directory if it is in the trash, as an interrupted removal leaves it.
-    pub(crate) async fn close_removed_tree(&self) -> Result<()> {
+    /// Passes this directory's state down, as an interrupted removal or restore has failed to. After
+    /// [`MAX_PROPAGATION_TIME`] it returns the directories that have yet to pass it on.
+    pub(crate) async fn resume_propagation(&self) -> Result<Vec<Self>> {
+        let deadline = Instant::now() + MAX_PROPAGATION_TIME;
         match self.read_settled_tree(None, |tree| tree.get_state()).await? {
-            state @ DirectoryState::Removed => self.set_subtree_state(state, Some(state)).await,
-            _ => Ok(()),
+            DirectoryState::Purging => Ok(Vec::new()),
+            state => self.set_subtree_state(state, Some(state), Some(deadline)).await,
         }
     }
 
+    /// Returns the directories whose children it has not visited by `deadline`.
     async fn set_subtree_state(
         &self,
         state: DirectoryState,
         parent_state: Option<DirectoryState>,
-    ) -> Result<()> {
+        deadline: Option<Instant>,
+    ) -> Result<Vec<Self>> {
         let (mut visited, mut pending) = (BTreeSet::from([self.get_file_id()]), vec![self.clone()]);
         while let Some(parent) = pending.pop() {
             let mut entries = parent.list_owning_entries(None).await?;
@@ -64,8 +75,11 @@ impl Directory {
                 .map(|entry| parent.set_child_state(entry, state, parent_state));
             let children: Vec<_> = steps.buffered(MAX_CONCURRENT_FILES).try_collect().await?;
             pending.extend(children.into_iter().flatten());
+            if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+                break;
+            }
         }
-        Ok(())
+        Ok(pending)
     }
 
     async fn set_descendant_states(
@@ -78,8 +92,11 @@ impl Directory {
             let top = self.open_directory(entry).await?;
             if parent_state.is_none() && top.read_tree(|tree| tree.has_entries()).await? {
                 top.schedule_closure().await?;
+                top.set_subtree_state(state, parent_state, None).await?;
+                // A collector may have used the first record to close them again.
+                return top.schedule_closure().await;
             }
-            top.set_subtree_state(state, parent_state).await
+            top.set_subtree_state(state, parent_state, None).await.map(drop)
         };
         if entry.kind == FileKind::Directory
             && entry.is_owner
@@ -136,18 +153,31 @@ impl Directory {
     /// restore leaves it. Any other directory gives [`Error::Removed`].
     pub(crate) fn reactivate_directory(&self) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move {
-            let location = self.shared.location.lock().clone().ok_or(Error::Removed)?;
-            let parent = self.with_shared(location.parent);
-            let entry = parent.find_entry(&location.name).await?;
-            let entry = entry.filter(|entry| entry.is_owner && entry.file_id == self.get_file_id());
-            let entry = entry.ok_or(Error::Removed)?;
-            if parent.read_tree(|tree| tree.get_state()).await? != DirectoryState::Active {
-                parent.reactivate_directory().await?;
+            for (parent, entry) in self.list_closed_ancestry().await?.into_iter().rev() {
+                let state = DirectoryState::Active;
+                let result = parent.set_child_state(entry, state, Some(state)).await;
+                result.map_err(Error::into_definite)?.ok_or(Error::Removed)?;
             }
-            let result = parent
-                .set_child_state(entry, DirectoryState::Active, Some(DirectoryState::Active))
-                .await;
-            result.map_err(Error::into_definite)?.map(drop).ok_or(Error::Removed)
+            Ok(())
         })
+    }
+
+    /// Returns the owning entries, each with its directory, that lead up from this directory to an
+    /// active one. It fails with [`Error::Removed`] if the last lookups have found no such path.
+    async fn list_closed_ancestry(&self) -> Result<Vec<(Self, Entry)>> {
+        let (mut ancestry, mut child) = (Vec::new(), self.clone());
+        while ancestry.len() < MAX_PATH_DEPTH {
+            let location = child.shared.location.lock().clone().ok_or(Error::Removed)?;
+            let parent = child.with_shared(location.parent);
+            let entry = parent.find_entry(&location.name).await?;
+            let entry =
+                entry.filter(|entry| entry.is_owner && entry.file_id == child.get_file_id());
+            ancestry.push((parent.clone(), entry.ok_or(Error::Removed)?));
+            if parent.read_tree(|tree| tree.get_state()).await? == DirectoryState::Active {
+                return Ok(ancestry);
+            }
+            child = parent;
+        }
+        Err(Error::Removed)
     }
 }

@@ -73,6 +73,10 @@ impl SparseFile {
             _ => {
                 let path = self.path_prefix.with_extension(format!("{index}.{EXTENT_EXTENSION}"));
                 let file = open_cache_file(&path, self.is_writable)?;
+                // XFS keeps the space that it preallocates for a file that grows in several opens.
+                if self.is_writable && file.metadata()?.len() < EXTENT_BYTES {
+                    file.set_len(EXTENT_BYTES)?;
+                }
                 // A read-only cache is still useful.
                 let _ = touch_extent(&file);
                 (index, file)
@@ -100,5 +104,19 @@ impl SparseFile {
             (offset, bytes) = (offset + part.len() as u64, rest);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_write_extends_an_extent() {
+        let directory = tempfile::tempdir().unwrap();
+        let file_id = FileId(truckee_format::PublicKey([1; 32]));
+        SparseFile::new(directory.path(), &file_id, "records", true).write_bytes(0, b"1").unwrap();
+        let extent = std::fs::read_dir(&directory).unwrap().next().unwrap().unwrap();
+        assert_eq!(extent.metadata().unwrap().len(), EXTENT_BYTES);
     }
 }

@@ -154,8 +154,15 @@ impl Gateway {
         }
         if length <= MAX_SMALL_BODY_BYTES {
             let has_bytes = bytes == (offset..offset.saturating_add(data.len() as u64));
-            let data = if has_bytes { data } else { view.read(bytes.start, length).await? };
-            return Ok(response.map(|_| build_response(StatusCode::OK, data).into_body()));
+            match if has_bytes { Ok(data) } else { view.read(bytes.start, length).await } {
+                Ok(data) => {
+                    return Ok(response.map(|_| build_response(StatusCode::OK, data).into_body()));
+                }
+                // Servers keep a replaced version only for a pin.
+                Err(Error::Unavailable(_))
+                    if resource.file.get_status().await?.version > status.version => {}
+                Err(error) => return Err(error.into()),
+            }
         }
         let permit = self.acquire_transfer_permit()?;
         let reader = resource.file.pin_latest().await?;

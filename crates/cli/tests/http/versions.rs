@@ -1,6 +1,8 @@
 //! Retained versions through the gateway.
 
-use crate::common::generate_data;
+use rustix::process::Signal;
+
+use crate::common::{Grid, generate_data, send_signal};
 use crate::harness::Gateway;
 
 #[test]
@@ -37,4 +39,27 @@ fn overwritten_versions_are_listed_and_read() {
     send("PUT", "?version=1", &[], b"refused").expect_status(400);
     let capability = gateway.grid.run(&["cap", "main:scene", "--read"]).expect_text();
     gateway.send_request(&format!("GET /cap/{capability}?version=1"), &[], &[]).expect_status(403);
+}
+
+#[test]
+fn download_that_waits_for_a_site_cache_during_a_save_has_one_version() {
+    let gateway = Gateway::start_on_grid(Grid::start_with_options(&["--site-caches", "1"]), &[]);
+    let (grid, versions) = (&gateway.grid, [(); 2].map(|()| generate_data(512 << 10)));
+    let save_version =
+        |data: &[u8]| grid.run_with_input(&["put", "-", "main:scene"], data).expect_text();
+    save_version(&versions[0]);
+    let capability = grid.run(&["cap", "main:scene", "--write"]).expect_text();
+    let line = format!("GET /cap/{capability}");
+    gateway.send_request(&line, &["Range: bytes=0-65535"], &[]).expect_status(206);
+    let status: serde_json::Value = grid.run(&["local", "status", ".", "--json"]).expect_json();
+    let cache_pid = status["site_caches"][0]["pid"].as_u64().unwrap() as u32;
+    send_signal(cache_pid, Signal::STOP);
+    let reply = std::thread::scope(|scope| {
+        let download = scope.spawn(|| gateway.send_request(&line, &[], &[]));
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        grid.run_with_input(&["put", "-", &capability], &versions[1]).expect_text();
+        download.join()
+    });
+    send_signal(cache_pid, Signal::CONT);
+    assert!(versions.contains(&reply.unwrap().expect_status(200).body));
 }

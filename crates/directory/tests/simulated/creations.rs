@@ -1,6 +1,7 @@
 //! Creators that fail, die, pause, are slow or are many.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -8,7 +9,9 @@ use tokio::time::sleep;
 use truckee_client::{Edit, Error as ClientError, File};
 use truckee_directory::Precondition::Absent;
 use truckee_directory::{Attributes, Directory, Error, FileKind};
+use truckee_protocol::{Refusal, Request};
 use truckee_testkit::run_simulation;
+use truckee_transport::{Caller, Handler, Outcome};
 
 use crate::faults::run_until_crash;
 use crate::support::*;
@@ -260,5 +263,28 @@ fn creator_without_its_record_deletes_no_file() {
         directory.get_file().delete().await.unwrap();
         creation.discard_file().await;
         assert!(!is_deleted(&file).await);
+    });
+}
+
+#[test]
+fn record_of_a_file_that_lacks_a_write_quorum_of_shares_is_removed() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+        let creation = root.begin_creation(b"scene", FileKind::File, Absent).await.unwrap();
+        let (file_id, holders) =
+            (get_file_id(creation.get_file()), fixture.grid.list_holders(creation.get_file()));
+        client.process.kill_process();
+        drop(creation);
+        let deny_share =
+            Arc::new(move |handler: &dyn Handler, caller: &Caller, request| match request {
+                Request::File(id, _) if id == file_id => Outcome::Ready(Err(Refusal::NoSuchShare)),
+                request => handler.handle_request(caller, request),
+            });
+        holders[..4]
+            .iter()
+            .for_each(|it| fixture.grid.set_interceptor(*it, Some(deny_share.clone())));
+        assert_eq!(fixture.root.reclaim_creations().await.unwrap(), 1);
+        assert!(list_creations(&fixture.root).await.is_empty());
     });
 }

@@ -15,6 +15,7 @@ mod saves;
 mod scale;
 mod schedules;
 mod snapshots;
+mod subtree_states;
 mod support;
 mod transactions;
 mod trash;

@@ -489,3 +489,73 @@ fn pause_of_the_survey_marks_no_server_as_down() {
         });
     }
 }
+
+/// Bug 180: clients do not report the servers that fail them.
+#[test]
+#[should_panic(expected = "the answer is yes although a client cannot write without two racks")]
+fn answer_is_no_beside_servers_that_withhold_replies_from_a_client() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let client = grid.create_client();
+        let (file, key) = (
+            client.create_file(Encoding::THREE_OF_TEN, 0).await.unwrap(),
+            client.key.get_public_key(),
+        );
+        let withhold_reply = Arc::new(move |handler: &dyn Handler, caller: &Caller, request| {
+            match caller.key == key {
+                true => Outcome::Pending(Box::pin(std::future::pending())),
+                false => handler.handle_request(caller, request),
+            }
+        });
+        (0..2).for_each(|server| grid.set_interceptor(server, Some(withhold_reply.clone())));
+        file.write(0, "first").await.unwrap();
+        sleep(Duration::from_secs(3600)).await;
+        let status = survey_grid(&grid).await;
+        (2..4).for_each(|server| grid.kill_server(server));
+        assert!(
+            !status.can_lose_two_racks || file.write(0, "second").await.is_ok(),
+            "the answer is yes although a client cannot write without two racks"
+        );
+    });
+}
+
+/// Bug 180: four empty shares do not prove that the other six have no version.
+#[test]
+#[should_panic(expected = "an unused allocation counts as an unreadable file")]
+fn unused_allocation_on_dead_servers_is_no_unreadable_file() {
+    run_simulation(async {
+        let grid = start_grid(22, 22, 0);
+        let client = grid.create_client();
+        let file = client.allocate_file(Encoding::THREE_OF_TEN).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        grid.list_holders(&file)[..6].iter().for_each(|server| grid.kill_server(*server));
+        let status = survey_grid(&grid).await;
+        assert_eq!(status.files.unreadable, 0, "an unused allocation counts as an unreadable file");
+    });
+}
+
+/// Bug 184: nothing tells a server that has missed a write of it before the next sweep.
+#[test]
+#[should_panic(expected = "a reader has salvaged the replaced version")]
+fn reader_cannot_salvage_a_version_from_servers_that_missed_its_successor() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let (writer, reader) = (grid.create_client(), grid.create_client());
+        let file = writer.create_file(Encoding::THREE_OF_TEN, 0).await.unwrap();
+        let version = file.write(0, "cut").await.unwrap().version;
+        sleep(Duration::from_secs(3)).await;
+        let key = writer.key.get_public_key();
+        let drop_request = Arc::new(move |handler: &dyn Handler, caller: &Caller, request| {
+            match caller.key == key {
+                true => Outcome::Pending(Box::pin(std::future::pending())),
+                false => handler.handle_request(caller, request),
+            }
+        });
+        (0..3).for_each(|server| grid.set_interceptor(server, Some(drop_request.clone())));
+        file.write(0, "new").await.unwrap();
+        sleep(Duration::from_secs(40)).await;
+        let result =
+            reader.salvage_version(&file.get_capability().to_read().unwrap(), version).await;
+        assert!(result.is_err(), "a reader has salvaged the replaced version");
+    });
+}
