@@ -3,6 +3,8 @@
 //! No user has asked to displace that particular file, so the rules of POSIX do not apply. The file
 //! gets the "replaced" mark even in a removal, and the label of that transaction makes it refuse locks.
 
+use std::time::Duration;
+
 use truckee_client::Error as ClientError;
 
 use crate::file_leases::LeaseWait;
@@ -77,7 +79,7 @@ impl Directory {
     async fn check_owned_files(&self, entry: &Entry) -> Result<()> {
         match entry.kind {
             FileKind::Directory => {
-                let walk = TreeWalk::new(self, TrashId::default(), Pass::CheckAll);
+                let walk = TreeWalk::new(self, TrashId::default(), Pass::CheckAll, Duration::ZERO);
                 Box::pin(walk.visit_tree(entry)).await
             }
             FileKind::File => {
