@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::process::Signal;
 use truckee_client::{Error, Unavailable};
-use truckee_directory::Error as DirectoryError;
+use truckee_directory::{Error as DirectoryError, PendingChange};
 use truckee_manager::SnapshotError;
 pub use truckee_target::UsageError;
 
@@ -51,6 +51,11 @@ impl LostRace {
         }
     }
 }
+
+/// `resolve` has found that this change of a directory is not applied.
+#[derive(Debug, thiserror::Error)]
+#[error("conflict: {0} is not applied")]
+pub struct UnappliedChange(pub PendingChange);
 
 /// The target is not the file that `--if-version` names.
 #[derive(Debug, thiserror::Error)]
@@ -123,7 +128,7 @@ pub fn report_error(error: &anyhow::Error) -> ExitCode {
             "Do not repeat the write yet. To learn its outcome, run: truckee resolve TARGET {pending}"
         ));
     }
-    if let Some(DirectoryError::Client(Error::Indeterminate { pending, .. })) = find_cause(error) {
+    if let Some(pending) = find_cause(error).and_then(DirectoryError::get_pending_change) {
         print_message(format_args!(
             "To learn its outcome, run this on the directory that was being changed (for mv, the \
              destination): truckee resolve DIRECTORY {pending}"
@@ -205,6 +210,7 @@ fn get_exit_code(error: &anyhow::Error) -> u8 {
         {
             Some(INDETERMINATE)
         }
+        _ if cause.is::<UnappliedChange>() => Some(CONFLICT),
         _ if cause.is::<Unavailable>() => Some(UNAVAILABLE),
         _ if cause.is::<LostRace>() || cause.is::<ChangedBase>() || cause.is::<OtherFile>() => {
             Some(CONFLICT)

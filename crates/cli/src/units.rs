@@ -5,7 +5,8 @@ use std::time::{Duration, SystemTime};
 
 use bytesize::ByteSize;
 use truckee_client::{MAX_CACHE_BYTES, MAX_TIMEOUT};
-use truckee_config::{check_duration_text, check_size_text};
+use truckee_config::check_size_text;
+pub use truckee_config::parse_duration;
 
 const MAX_THREAD_COUNT: usize = 1024;
 const MAX_INTERVAL: Duration = Duration::from_secs(365 * 24 * 60 * 60);
@@ -17,13 +18,6 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
     let has_bare_prefix = text.to_ascii_lowercase().ends_with(['k', 'm', 'g', 't']);
     let size = format!("{text}{}", if has_bare_prefix { "iB" } else { "" }).parse::<ByteSize>();
     size.map(|size| size.0).map_err(|_| "expected a size such as 4096, 4KiB or 60GiB".into())
-}
-
-/// Parses a duration such as `250ms`, `2s` or `10m`.
-pub fn parse_duration(text: &str) -> Result<Duration, String> {
-    check_duration_text(text)?;
-    humantime::parse_duration(text)
-        .map_err(|_| "expected a duration such as 250ms, 2s or 10m".into())
 }
 
 /// Parses a duration that is above zero and at most a day.
@@ -114,8 +108,10 @@ mod tests {
 
     #[test]
     fn malformed_sizes_are_rejected() {
-        for text in ["", "k", "-1", "-4KiB", "1.5", "1,024", "0x10", "4XB", "1e3", "9.000MB", "9Gb"]
-        {
+        for text in [
+            "", "k", "+4096", " +4KiB", "-1", "-4KiB", "1.5", "1,024", "0x10", "4XB", "1e3",
+            "9.000MB", "9Gb",
+        ] {
             assert!(parse_size(text).is_err(), "{text}");
         }
     }

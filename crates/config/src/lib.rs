@@ -27,4 +27,4 @@ pub use renewal::describe_near_expiry;
 pub use roster::{load_roster, open_roster, save_roster, save_roster_if_newer};
 pub use server::{DEFAULT_LOG_BYTES, MaintenanceConfig, ServerConfig};
 pub use site_cache::{MAX_SITE_CACHE_COUNT, MIN_DISK_CACHE_BYTES, SiteCacheConfig, SiteCacheEntry};
-pub use values::{check_duration_text, check_size_text};
+pub use values::{check_duration_text, check_size_text, parse_duration};

@@ -13,7 +13,9 @@ pub fn check_size_text(text: &str) -> Result<(), String> {
     let text = text.trim();
     let number = text.trim_end_matches(|character: char| !character.is_ascii_digit());
     let unit = text[number.len()..].trim_start();
-    if let Some((integer, fraction)) = number.split_once('.')
+    if text.starts_with('+') {
+        Err("a size is absolute, and takes no sign".into())
+    } else if let Some((integer, fraction)) = number.split_once('.')
         && fraction.len() == 3
         && (1..=3).contains(&integer.len())
         && integer != "0"
@@ -34,6 +36,13 @@ pub fn check_duration_text(text: &str) -> Result<(), String> {
         true => Err("the unit \"M\" is ambiguous; write \"m\" for minutes, or \"months\"".into()),
         false => Ok(()),
     }
+}
+
+/// Parses a duration such as `250ms`, `2s` or `10m`.
+pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    check_duration_text(text)?;
+    humantime::parse_duration(text)
+        .map_err(|_| "expected a duration such as 250ms, 2s or 10m".into())
 }
 
 /// Fails if `path`, the value of `key`, would name another directory than it appears to.

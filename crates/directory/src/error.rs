@@ -1,6 +1,6 @@
 //! The failures of directory operations.
 
-use crate::escape_name;
+use crate::{PendingChange, escape_name};
 
 /// The result of a directory operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -57,8 +57,18 @@ pub enum Error {
     /// `EBUSY`: a file to purge has a [`crate::FileHold`], or a change within its retention period.
     #[error("a file to purge is still open, or was changed after its removal")]
     InUse,
-    /// `EIO`: either the grid failed during the decision of a transaction, which is applied wholly or
-    /// not at all, or an operation of several steps has applied only some, and repeating it resumes it.
+    /// `EIO`: the grid failed during the decision of a change, which is applied wholly or not at all.
+    #[error("indeterminate: the change may or may not be applied: {cause}")]
+    Undecided {
+        /// The argument of [`crate::Directory::resolve_change`].
+        pending: PendingChange,
+        /// The failure.
+        cause: Box<Error>,
+    },
+    /// `EIO`: a pending change can no longer be applied, but the record of its outcome has ended.
+    #[error("the outcome of the change is no longer recorded; list the directory or its trash")]
+    OutcomeUnknown,
+    /// `EIO`: an operation of several steps has applied only some, and repeating it resumes it.
     #[error(
         "indeterminate: the change is unfinished; list the directory or its trash, and repeat it if needed: {0}"
     )]
@@ -75,13 +85,20 @@ pub enum Error {
 }
 
 impl Error {
-    /// Returns whether the change may have been applied. For an indeterminate write,
-    /// `resolve_write` on the file of the changed directory tells.
+    /// Returns whether the change may have been applied.
     pub fn is_indeterminate(&self) -> bool {
-        matches!(
-            self,
-            Self::Incomplete(_) | Self::Client(truckee_client::Error::Indeterminate { .. })
-        )
+        matches!(self, Self::Incomplete(_)) || self.get_pending_change().is_some()
+    }
+
+    /// Returns what [`crate::Directory::resolve_change`] needs to decide an indeterminate change.
+    pub fn get_pending_change(&self) -> Option<PendingChange> {
+        match self {
+            Self::Undecided { pending, .. } => Some(pending.clone()),
+            Self::Client(truckee_client::Error::Indeterminate { pending, .. }) => {
+                Some(PendingChange::Write(*pending))
+            }
+            _ => None,
+        }
     }
 
     /// Returns whether the file or directory is deleted, as that of a link can be.
@@ -102,7 +119,7 @@ impl Error {
     pub(crate) fn into_definite(self) -> Self {
         match self {
             Self::Client(error) => Self::Client(error.into_definite()),
-            Self::Incomplete(cause) => *cause,
+            Self::Incomplete(cause) | Self::Undecided { cause, .. } => *cause,
             error => error,
         }
     }

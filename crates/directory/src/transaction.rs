@@ -19,6 +19,7 @@ use crate::ancestry::DirectoryMove;
 use crate::creation::PendingFile;
 use crate::decision::{CommitKey, Decision, Outcome};
 use crate::file_intent::{add_rename_label, apply_file_intent, derive_record_key};
+use crate::pending_change::UndecidedChange;
 use crate::tree::{Tree, TreeResult};
 use crate::{BulkOperation, Directory, Error, Result};
 
@@ -261,7 +262,13 @@ impl Transaction {
         let result = match decision.propose_before(proposed, self.home.expiry.clone()).await {
             Err(ClientError::Indeterminate { cause, .. }) => {
                 let result = decision.propose_before(proposed, self.home.expiry.clone()).await;
-                Ok(result.map_err(|_| Error::Incomplete(Box::new(Error::Client(cause.into()))))?)
+                Ok(result.map_err(|_| {
+                    let key = decision.file.get_capability().get_write_key();
+                    let record_secret = *key.expect("the coordinator has the key").expose_secret();
+                    let (home, cause) = (&self.home, Error::Client(cause.into()));
+                    let change = UndecidedChange::Transaction { record_secret };
+                    change.build_error(home.get_file(), home.get_entropy(), cause)
+                })?)
             }
             result => result,
         };

@@ -130,8 +130,10 @@ impl From<ClientError> for Failure {
 impl From<DirectoryError> for Failure {
     fn from(error: DirectoryError) -> Self {
         let (status, code) = match error {
-            DirectoryError::Client(error @ ClientError::Indeterminate { .. }) => {
-                return Self::from(error).with_header(PENDING_TARGET, "parent");
+            _ if let Some(pending) = error.get_pending_change() => {
+                let failure = Self::new(StatusCode::GATEWAY_TIMEOUT, "indeterminate", &error);
+                return (failure.with_header(PENDING_WRITE, pending))
+                    .with_header(PENDING_TARGET, "parent");
             }
             DirectoryError::Client(error) => return error.into(),
             DirectoryError::InvalidName(_) | DirectoryError::NameTooLong(_) => {
@@ -149,7 +151,10 @@ impl From<DirectoryError> for Failure {
             | DirectoryError::EntryChanged(_)
             | DirectoryError::Contended { .. }
             | DirectoryError::InUse => (StatusCode::CONFLICT, CONFLICT_CODE),
-            DirectoryError::Incomplete(_) => (StatusCode::GATEWAY_TIMEOUT, "indeterminate"),
+            DirectoryError::Incomplete(_) | DirectoryError::Undecided { .. } => {
+                (StatusCode::GATEWAY_TIMEOUT, "indeterminate")
+            }
+            DirectoryError::OutcomeUnknown => (StatusCode::UNPROCESSABLE_ENTITY, "outcome_unknown"),
             DirectoryError::Malformed(_) | DirectoryError::UnsupportedFormat(_) => {
                 (StatusCode::BAD_GATEWAY, "malformed_directory")
             }

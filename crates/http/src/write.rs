@@ -10,7 +10,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_blocking;
 use truckee_client::{Edit, Error, File, StreamPosition};
 use truckee_directory::{
-    Entry, FileKind, Precondition, check_modifiable, mark_modified, mark_rewritten,
+    Entry, FileKind, PendingChange, Precondition, check_modifiable, mark_modified, mark_rewritten,
 };
 
 use crate::body::{MAX_SMALL_BODY_BYTES, Upload, check_content_headers, require_length};
@@ -268,7 +268,13 @@ impl Gateway {
         let (pending, resource) =
             (parse_value("resolve", &pending)?, self.open_resource(&target).await?);
         Conditions::parse(request)?.check_latest(&resource).await?;
-        let is_applied = resource.file.resolve_write(pending).await?;
+        let is_applied = match pending {
+            PendingChange::Write(pending) => resource.file.resolve_write(pending).await?,
+            pending => {
+                let directory = self.directories.open_root(resource.file.get_capability()).await?;
+                directory.resolve_change(&pending).await?
+            }
+        };
         Ok(build_json_response(StatusCode::OK, &json!({ "is_applied": is_applied })))
     }
 }

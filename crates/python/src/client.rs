@@ -6,11 +6,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::anyhow;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use tokio_util::task::AbortOnDropHandle;
 use truckee_client::{ClientOptions, FileId, PrefetchBudget};
-use truckee_config::{ClientConfig, ConfigError};
+use truckee_config::{ClientConfig, parse_duration};
 use truckee_directory::{Directories, Directory, DirectoryOptions};
 use truckee_format::Entropy;
 use truckee_target::redact::redact_capabilities;
@@ -19,27 +20,37 @@ use crate::error::{Result, TruckeeError};
 use crate::location::{GridPath, Location};
 use crate::lock::LockTable;
 use crate::runtime::{Executor, ProcessBound};
+use crate::unsettled::UnsettledChanges;
 
 /// The roots whose expired trash one client frees. Other clients free that of further roots.
 const MAX_TRASH_COLLECTORS: usize = 64;
+const RETENTION_VARIABLE: &str = "TRUCKEE_TRASH_RETENTION";
 
 /// What all paths and files of one client share.
 pub(crate) struct Connection {
     pub(crate) directories: Directories,
     pub(crate) locks: LockTable,
+    pub(crate) unsettled: UnsettledChanges,
     pub(crate) prefetch_budget: PrefetchBudget,
     trash_collectors: Mutex<HashMap<FileId, AbortOnDropHandle<()>>>,
 }
 
 impl Connection {
-    fn open(config_path: Option<PathBuf>, options: ClientOptions) -> Result<Self, ConfigError> {
+    fn open(config_path: Option<PathBuf>, options: ClientOptions) -> anyhow::Result<Self> {
         let config = ClientConfig::load(&ClientConfig::find_path(config_path.as_deref())?)?;
         let client =
             truckee_client::Client::new(config.connect_pool()?, Entropy::from_system(), options)
                 .with_read_leases(config.read_leases);
+        let mut options = DirectoryOptions::default();
+        if let Some(text) = std::env::var_os(RETENTION_VARIABLE) {
+            options.trash_retention = parse_duration(&text.to_string_lossy())
+                .map_err(|message| anyhow!("{RETENTION_VARIABLE} is {text:?}: {message}"))?;
+            client.set_version_retention(options.trash_retention);
+        }
         Ok(Self {
-            directories: Directories::new(client, DirectoryOptions::default()),
+            directories: Directories::new(client, options),
             locks: LockTable::default(),
+            unsettled: UnsettledChanges::default(),
             prefetch_budget: PrefetchBudget::default(),
             trash_collectors: Mutex::default(),
         })
@@ -68,8 +79,7 @@ impl Client {
         options.timeout = timeout.unwrap_or(options.timeout);
         let connection = executor.run_future(python, async {
             let connection = Connection::open(config, options).map_err(|error| {
-                let message = format!("{:#}", anyhow::Error::new(error));
-                TruckeeError::new_err(redact_capabilities(&message))
+                TruckeeError::new_err(redact_capabilities(&format!("{error:#}")))
             })?;
             let pool = connection.directories.get_client().get_pool();
             pool.set_bulk_runtime(executor.get_transfer_runtime());

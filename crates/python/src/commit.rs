@@ -3,13 +3,16 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use truckee_client::{Edit, Error as ClientError, File, FileStatus, Retention, WriteReceipt};
+use truckee_client::{
+    Edit, Error as ClientError, File, FileStatus, Retention, Version, WriteReceipt,
+};
 use truckee_directory::{
     Directory, Entry, Error as DirectoryError, check_modifiable, mark_modified,
 };
 
 use crate::client::Connection;
 use crate::error::{ConflictError, IndeterminateError, Result};
+use crate::unsettled::Subject;
 
 /// How often a commit is repeated after it loses to a version that keeps the contents.
 const MAX_RETRY_COUNT: usize = 16;
@@ -72,6 +75,12 @@ impl OpenFile {
         Self { connection, file, required_entry: None, has_retained: AtomicBool::new(false) }
     }
 
+    /// Returns the file, once no interrupted write of this client can change it.
+    pub(crate) async fn settle_file(&self) -> Result<&File> {
+        self.connection.unsettled.settle_changes(self.file.get_capability().get_file_id()).await?;
+        Ok(&self.file)
+    }
+
     /// Fails unless the capability and the mode in `status` allow writing.
     pub(crate) fn check_writable(&self, status: &FileStatus) -> Result<()> {
         check_modifiable(&status.metadata)?;
@@ -97,7 +106,12 @@ impl OpenFile {
         base: Option<&FileStatus>,
         edit: Edit,
     ) -> Result<WriteReceipt> {
-        let receipt = match self.connection.locks.find_fence(&self.file) {
+        let (locks, file) = (&self.connection.locks, self.settle_file().await?);
+        locks.check_other_threads(file)?;
+        let fence = locks.find_fence(file);
+        let fenced_id = fence.as_ref().map(|_| file.get_capability().get_file_id());
+        let edit = edit.set_expiry(locks.verify_locks(fenced_id).await?);
+        let receipt = match fence {
             None => self.commit_on_contents(base, edit).await?,
             Some(fence) => {
                 let commit = |locked: FileStatus| async move {
@@ -124,7 +138,24 @@ impl OpenFile {
         }
         let file =
             base.map_or_else(|| self.file.clone(), |base| self.file.to_content_exclusive(base));
-        Ok(self.connection.directories.commit_edit(&file, edit).await?)
+        self.commit_to_file(file, edit).await
+    }
+
+    async fn commit_to_file(&self, file: File, edit: Edit) -> Result<WriteReceipt> {
+        let (directories, subject) = (self.connection.directories.clone(), self.to_subject());
+        let commit = async move { Ok(directories.commit_edit(&file, edit).await?) };
+        Ok(self.connection.unsettled.run_change(subject, commit).await?)
+    }
+
+    fn to_subject(&self) -> Subject {
+        Subject::File(self.file.clone())
+    }
+
+    /// Frees the retained `version`, or all of them for `None`.
+    pub(crate) async fn delete_versions(&self, version: Option<Version>) -> Result<()> {
+        let expiry = self.connection.locks.verify_locks(None).await?;
+        let edit = Edit::from_version_deletion(version).set_expiry(expiry);
+        self.commit_to_file(self.file.clone(), edit).await.map(drop)
     }
 
     /// Commits an append without locking the entry, since concurrent appenders abort each other's locks.
@@ -136,7 +167,7 @@ impl OpenFile {
         if !required_entry.is_current().await? {
             return Err(DirectoryError::EntryChanged(required_entry.entry.name.clone()).into());
         }
-        let receipt = self.connection.directories.commit_edit(&self.file, edit).await?;
+        let receipt = self.commit_to_file(self.file.clone(), edit).await?;
         if !matches!(required_entry.is_current().await, Ok(true)) {
             let message = "indeterminate: the append is in the opened file, but that file may have been \
                            renamed or removed first";
@@ -147,7 +178,7 @@ impl OpenFile {
 
     async fn commit_to_entry(
         &self,
-        RequiredEntry { parent, parent_names, entry }: &RequiredEntry,
+        required_entry: &RequiredEntry,
         base: &FileStatus,
         edit: Edit,
     ) -> Result<WriteReceipt> {
@@ -156,14 +187,19 @@ impl OpenFile {
             let status = self.file.get_status().await?;
             check_unchanged(base, &status)?;
             let attempt = edit.clone().if_version(status.version);
-            match parent.commit_to_entry(parent_names, entry, attempt).await {
+            let RequiredEntry { parent, parent_names, entry } = required_entry.clone();
+            let commit =
+                async move { parent.commit_to_entry(&parent_names, &entry, attempt).await };
+            match self.connection.unsettled.run_change(self.to_subject(), commit).await {
                 Err(DirectoryError::Client(ClientError::Conflict { .. }))
                     if retry_count < MAX_RETRY_COUNT =>
                 {
                     retry_count += 1
                 }
                 Err(DirectoryError::Removed | DirectoryError::Client(ClientError::Deleted)) => {
-                    return Err(DirectoryError::EntryChanged(entry.name.clone()).into());
+                    return Err(
+                        DirectoryError::EntryChanged(required_entry.entry.name.clone()).into()
+                    );
                 }
                 result => return Ok(result?),
             }

@@ -1,12 +1,16 @@
 //! A writable file object: a base version, and changes that become its successor at once.
 
+use std::io;
+use std::ops::Range;
+
 use bytes::Bytes;
-use futures::stream::{self, StreamExt};
+use futures::FutureExt;
+use futures::stream::{self, BoxStream, StreamExt};
 use pyo3::prelude::*;
 use rustix::io::Errno;
 use tokio::sync::Mutex;
 use truckee_client::{
-    Edit, Error as ClientError, File, MAX_FILE_BYTES, MAX_UNSTAGED_BYTES, WriteReceipt,
+    Edit, Error as ClientError, File, MAX_FILE_BYTES, MAX_UNSTAGED_BYTES, VersionView, WriteReceipt,
 };
 use truckee_directory::{Error as DirectoryError, FileKind, Precondition, mark_rewritten};
 
@@ -16,17 +20,41 @@ use crate::location::GridPath;
 use crate::overlay::{Extent, Overlay};
 use crate::reader::{VersionReader, allocate_buffer, clip_range};
 use crate::runtime::ProcessBound;
+use crate::unsettled::Subject;
 
 /// Any this many ranges fit the limit on an edit's runs of segments.
 const MAX_UNSTAGED_RANGES: usize = 32;
 /// The separate ranges that a file object holds between two commits.
 const MAX_RANGES: usize = 1 << 20;
+/// The extents that are read at once.
+const READ_WINDOW: usize = 16;
 
 fn check_limit(subject: &'static str, actual: u64, limit: u64) -> Result<()> {
     match actual > limit {
         true => Err(ClientError::TooLarge { subject, actual, limit }.into()),
         false => Ok(()),
     }
+}
+
+/// Yields `extents` and the ranges `gaps` of `base`, which are both ascending, in one order.
+fn merge_base_ranges<'a>(
+    extents: impl Iterator<Item = io::Result<Extent>> + Send + 'a,
+    gaps: Vec<Range<u64>>,
+    base: &'a VersionView,
+) -> BoxStream<'a, io::Result<Extent>> {
+    let read_gap = move |gap: Range<u64>| async move {
+        let data = base.read(gap.start, gap.end - gap.start).await.map_err(io::Error::other)?;
+        Ok((gap, data.iter().any(|byte| *byte != 0).then_some(data)))
+    };
+    let (mut extents, mut gaps) = (extents.peekable(), gaps.into_iter().peekable());
+    let reads = std::iter::from_fn(move || {
+        let next_extent = extents.peek().and_then(|extent| extent.as_ref().ok());
+        match gaps.next_if(|gap| next_extent.is_none_or(|(bytes, _)| gap.start < bytes.start)) {
+            Some(gap) => Some(read_gap(gap).boxed()),
+            None => Some(std::future::ready(extents.next()?).boxed()),
+        }
+    });
+    stream::iter(reads).buffered(READ_WINDOW).boxed()
 }
 
 pub(crate) struct DraftState {
@@ -36,6 +64,8 @@ pub(crate) struct DraftState {
     overlay: Overlay,
     has_changes: bool,
     may_exist: bool,
+    /// Whether the next commit has the size by which a new file's encoding is chosen.
+    is_size_final: bool,
 }
 
 impl DraftState {
@@ -65,10 +95,12 @@ impl DraftState {
             overlay,
             has_changes: is_truncating,
             may_exist,
+            is_size_final: false,
         }))
     }
 
     async fn read_range(&self, offset: u64, length: u64) -> Result<Bytes> {
+        self.overlay.check_intact()?;
         let bytes = clip_range(offset, length, self.overlay.get_size());
         let mut buffer = allocate_buffer(&bytes)?;
         if let Some((_, reader)) = &self.base {
@@ -111,7 +143,9 @@ impl DraftState {
         };
         let pin = file.pin_latest().await?;
         check_unchanged(&reader.status, pin.get_status())?;
-        Ok(file.stage_extents(&pin.to_view(), size, stream::iter(extents).boxed(), edit).await?)
+        let gaps = self.overlay.list_joining_ranges(file.get_encoding().segment_bytes() as u64);
+        let base = pin.to_view();
+        Ok(file.stage_extents(&base, size, merge_base_ranges(extents, gaps, &base), edit).await?)
     }
 
     async fn create_file(&self) -> Result<(OpenFile, WriteReceipt)> {
@@ -122,7 +156,7 @@ impl DraftState {
             }
             error => error,
         };
-        let size = Some(self.overlay.get_size());
+        let size = self.is_size_final.then(|| self.overlay.get_size());
         let creation =
             parent.begin_creation_with_size(name, FileKind::File, Precondition::Absent, size).await;
         let creation =
@@ -135,7 +169,10 @@ impl DraftState {
         };
         match write_contents.await {
             Ok(receipt) => {
-                let entry = creation.link_file().await.map_err(convert_lost_race)?;
+                let (unsettled, subject) =
+                    (&self.path.connection.unsettled, Subject::Directory(parent.clone(), None));
+                let result = unsettled.run_change(subject, creation.link_file()).await;
+                let entry = result.map_err(convert_lost_race)?;
                 open.required_entry = Some(self.path.require_entry(parent, entry));
                 Ok((open, receipt))
             }
@@ -150,6 +187,7 @@ impl DraftState {
         if !self.has_changes {
             return Ok(());
         }
+        self.overlay.check_intact()?;
         let (open, receipt) = match &self.base {
             None => Box::pin(self.create_file()).await?,
             Some((open, reader)) => {
@@ -205,6 +243,17 @@ impl Draft {
             let mut state = state.lock().await;
             state.has_changes |= size != state.overlay.get_size();
             state.overlay.set_size(size);
+            Ok(())
+        })
+    }
+
+    fn has_changes(&self, python: Python) -> Result<bool> {
+        self.0.run_operation(python, |state| async { Ok(state.lock().await.has_changes) })
+    }
+
+    fn mark_size_final(&self, python: Python) -> Result<()> {
+        self.0.run_operation(python, |state| async {
+            state.lock().await.is_size_final = true;
             Ok(())
         })
     }

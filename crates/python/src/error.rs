@@ -3,7 +3,7 @@
 use pyo3::exceptions::{PyOSError, PyValueError};
 use pyo3::{PyErr, import_exception};
 use rustix::io::Errno;
-use truckee_client::Error as ClientError;
+use truckee_client::{Error as ClientError, Expiry};
 use truckee_directory::{Error as DirectoryError, READ_ONLY_REASON};
 use truckee_target::redact::redact_capabilities;
 
@@ -41,7 +41,10 @@ impl From<PyErr> for Exception {
 
 impl From<std::io::Error> for Exception {
     fn from(error: std::io::Error) -> Self {
-        Self(error.into())
+        match Errno::from_io_error(&error) {
+            Some(errno) => Self::from_errno(errno, error),
+            None => Self(error.into()),
+        }
     }
 }
 
@@ -49,6 +52,13 @@ impl From<ClientError> for Exception {
     fn from(error: ClientError) -> Self {
         let message = error.to_string();
         let errno = match error {
+            // A staging has failed to read the base version.
+            ClientError::Source(ref cause)
+                if let Some(cause) =
+                    cause.get_ref().and_then(|it| it.downcast_ref::<ClientError>()) =>
+            {
+                return cause.clone().into();
+            }
             ClientError::Deleted => Errno::NOENT,
             ClientError::DiskFull { .. } => Errno::NOSPC,
             ClientError::TooLarge { .. } => Errno::FBIG,
@@ -68,6 +78,9 @@ fn convert_grid_error(error: &ClientError, message: String) -> PyErr {
         ClientError::Conflict { .. } | ClientError::Contended { .. } | ClientError::Replaced => {
             ConflictError::new_err(message)
         }
+        ClientError::Rejected { reason: Expiry::REASON } => ConflictError::new_err(
+            "conflict: a lock may have expired before the change reached the servers; nothing was written",
+        ),
         ClientError::Leased { .. } => LockedError::new_err(message),
         ClientError::Unavailable(_) | ClientError::Overloaded => UnavailableError::new_err(message),
         ClientError::Indeterminate { pending, .. } | ClientError::OutcomeUnknown { pending } => {
@@ -97,7 +110,12 @@ impl From<DirectoryError> for Exception {
             DirectoryError::EntryChanged(_) | DirectoryError::Contended { .. } => {
                 return Self(ConflictError::new_err(message));
             }
-            DirectoryError::Incomplete(_) => return Self(IndeterminateError::new_err(message)),
+            DirectoryError::Undecided { pending, .. } => {
+                return Self(IndeterminateError::new_err((message, pending.to_string())));
+            }
+            DirectoryError::Incomplete(_) | DirectoryError::OutcomeUnknown => {
+                return Self(IndeterminateError::new_err(message));
+            }
             DirectoryError::Client(error) => return error.into(),
             _ => return Self(TruckeeError::new_err(message)),
         };

@@ -46,7 +46,9 @@ impl File {
 #[pymethods]
 impl File {
     fn get_status(&self, python: Python) -> Result<StatusFields> {
-        self.0.run_operation(python, |open| async { Ok(open.file.get_status().await?.into()) })
+        self.0.run_operation(python, |open| async {
+            Ok(open.settle_file().await?.get_status().await?.into())
+        })
     }
 
     fn expose_capability(&self) -> Result<String> {
@@ -56,14 +58,14 @@ impl File {
     /// Returns the bytes, their version and its size.
     fn read_range(&self, python: Python, offset: u64, length: u64) -> Result<(Bytes, u64, u64)> {
         self.0.run_operation(python, |open| async move {
-            let result = open.file.read(offset, length).await?;
+            let result = open.settle_file().await?.read(offset, length).await?;
             Ok((result.data, result.version.0, result.size))
         })
     }
 
     fn read_bytes(&self, python: Python, offset: u64, length: u64) -> Result<Bytes> {
         self.0.run_operation(python, |open| async move {
-            Ok(open.file.read_bytes(offset, length).await?.0)
+            Ok(open.settle_file().await?.read_bytes(offset, length).await?.0)
         })
     }
 
@@ -98,6 +100,7 @@ impl File {
 
     fn open_reader(&self, python: Python, version: Option<u64>, is_pinned: bool) -> Result<Reader> {
         let result = self.0.derive_value(python, |open| async move {
+            open.settle_file().await?;
             Ok(match version {
                 Some(version) => {
                     VersionReader::from_pin(open, open.file.open_version(Version(version)).await?)
@@ -135,7 +138,14 @@ impl File {
 
     fn list_versions(&self, python: Python) -> Result<Vec<VersionFields>> {
         self.0.run_operation(python, |open| async {
-            Ok(open.file.list_versions().await?.into_iter().map(Into::into).collect())
+            Ok(open
+                .settle_file()
+                .await?
+                .list_versions()
+                .await?
+                .into_iter()
+                .map(Into::into)
+                .collect())
         })
     }
 
@@ -154,18 +164,10 @@ impl File {
     }
 
     fn delete_version(&self, python: Python, version: u64) -> Result<()> {
-        self.0.run_operation(python, |open| async move {
-            Ok(open
-                .connection
-                .directories
-                .delete_versions(&open.file, Some(Version(version)))
-                .await?)
-        })
+        self.0.run_operation(python, |open| open.delete_versions(Some(Version(version))))
     }
 
     fn delete_all_versions(&self, python: Python) -> Result<()> {
-        self.0.run_operation(python, |open| async {
-            Ok(open.connection.directories.delete_versions(&open.file, None).await?)
-        })
+        self.0.run_operation(python, |open| open.delete_versions(None))
     }
 }

@@ -14,6 +14,7 @@ mod overlay;
 mod reader;
 mod runtime;
 mod status;
+mod unsettled;
 
 #[pyo3::pymodule(name = "_native")]
 mod native {

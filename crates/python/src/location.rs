@@ -8,9 +8,10 @@ use futures::{StreamExt, TryStreamExt};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use rustix::io::Errno;
-use truckee_client::{Error as ClientError, FileStatus};
+use truckee_client::{Error as ClientError, FileId, FileStatus};
 use truckee_directory::{
-    Attributes, Directory, Entry, Error as DirectoryError, FileKind, Precondition, split_path,
+    Attributes, Directory, Entry, Error as DirectoryError, FileKind, PendingChange, Precondition,
+    split_path,
 };
 use truckee_target::redact::redact_capabilities;
 use truckee_target::target::Target;
@@ -22,6 +23,7 @@ use crate::error::{Exception, Result};
 use crate::file::File;
 use crate::runtime::ProcessBound;
 use crate::status::StatusFields;
+use crate::unsettled::Subject;
 
 /// The entries of a listing whose attributes are fetched at once.
 const STATUS_WINDOW: usize = 32;
@@ -44,7 +46,43 @@ impl GridPath {
     }
 
     async fn open_names(&self, names: &[Vec<u8>]) -> Result<Directory> {
-        Ok(self.origin.open_names(&self.connection.directories, names).await?)
+        let directory = self.origin.open_names(&self.connection.directories, names).await?;
+        self.connection.unsettled.settle_changes(directory.get_file_id()).await?;
+        Ok(directory)
+    }
+
+    /// Runs `change` on the parent directory and the last name, while the client's locks hold. The
+    /// directory `source_id` changes too.
+    async fn change_entry<T: Send + 'static, F>(
+        &self,
+        source_id: Option<FileId>,
+        change: impl FnOnce(Directory, Vec<u8>) -> F,
+    ) -> Result<()>
+    where
+        F: Future<Output = Result<T, DirectoryError>> + Send + 'static,
+    {
+        let (parent, name) = self.open_parent().await?;
+        let expiry = self.connection.locks.verify_locks(None).await?;
+        let change = change(parent.to_expiring(expiry), name.to_vec());
+        self.connection.unsettled.run_change(Subject::Directory(parent, source_id), change).await?;
+        Ok(())
+    }
+
+    /// Decides `pending`, which is a change of this name or a write of its file.
+    async fn resolve_change(&self, pending: PendingChange) -> Result<bool> {
+        if !self.names.is_empty() {
+            let directories = &self.connection.directories;
+            let parent = self.origin.open_names(directories, self.get_parent_names()).await?;
+            match parent.resolve_change(&pending).await {
+                Err(DirectoryError::Client(ClientError::Rejected { .. })) => {}
+                result => return Ok(result?),
+            }
+        }
+        let PendingChange::Write(pending) = pending else {
+            let message = "the pending change belongs to another directory";
+            return Err(PyValueError::new_err(message).into());
+        };
+        Ok(self.require_file().await?.0.file.resolve_write(pending).await?)
     }
 
     /// Opens the parent directory in order to change it, and returns the path's last name.
@@ -74,7 +112,7 @@ impl GridPath {
         };
         let mut open = OpenFile::new(self.connection.clone(), client.open_file(&capability).await?);
         open.required_entry = required_entry;
-        let status = open.file.get_status().await?;
+        let status = open.settle_file().await?.get_status().await?;
         Ok(Some((open, status)))
     }
 
@@ -113,7 +151,7 @@ async fn fetch_entry_status(
     let fetch_status = async { Ok(directory.open_file(&entry).await?.get_status().await?) };
     let status = match fetch_status.await {
         Err(DirectoryError::Client(ClientError::Deleted)) => None,
-        result => Some(result?.into()),
+        result => Some(StatusFields::from_entry(Some(&entry), result?)),
     };
     Ok((OsString::from_vec(entry.name), status))
 }
@@ -150,7 +188,15 @@ impl Location {
     }
 
     fn get_status(&self, python: Python) -> Result<StatusFields> {
-        self.0.run_operation(python, |path| async { Ok(path.require_file().await?.1.into()) })
+        self.0.run_operation(python, |path| async {
+            let (open, status) = path.require_file().await?;
+            Ok(StatusFields::from_entry(open.required_entry.as_ref().map(|it| &it.entry), status))
+        })
+    }
+
+    fn resolve_write(&self, python: Python, pending_write: &str) -> Result<bool> {
+        let pending = pending_write.parse()?;
+        self.0.run_operation(python, |path| path.resolve_change(pending))
     }
 
     fn open_file(&self, python: Python) -> Result<File> {
@@ -198,31 +244,31 @@ impl Location {
             if path.names.is_empty() {
                 return Err(path.build_error(Errno::EXIST, "is a root"));
             }
-            let (parent, name) = path.open_parent().await?;
-            parent.create_directory(name, Attributes::new(FileKind::Directory)).await?;
-            Ok(())
+            let create = |parent: Directory, name: Vec<u8>| async move {
+                parent.create_directory(&name, Attributes::new(FileKind::Directory)).await
+            };
+            path.change_entry(None, create).await
         })
     }
 
     fn remove_file(&self, python: Python) -> Result<()> {
-        self.0.run_operation(python, |path| async {
-            let (parent, name) = path.open_parent().await?;
-            Ok(parent.remove_file(name, Precondition::Any).await.map(drop)?)
-        })
+        let remove = |parent: Directory, name: Vec<u8>| async move {
+            parent.remove_file(&name, Precondition::Any).await
+        };
+        self.0.run_operation(python, |path| path.change_entry(None, remove))
     }
 
     fn remove_directory(&self, python: Python) -> Result<()> {
-        self.0.run_operation(python, |path| async {
-            let (parent, name) = path.open_parent().await?;
-            Ok(parent.remove_directory(name).await.map(drop)?)
-        })
+        let remove =
+            |parent: Directory, name: Vec<u8>| async move { parent.remove_directory(&name).await };
+        self.0.run_operation(python, |path| path.change_entry(None, remove))
     }
 
     fn remove_tree(&self, python: Python) -> Result<()> {
-        self.0.run_operation(python, |path| async {
-            let (parent, name) = path.open_parent().await?;
-            Ok(parent.remove_tree(name, Precondition::Any).await?)
-        })
+        let remove = |parent: Directory, name: Vec<u8>| async move {
+            parent.remove_tree(&name, Precondition::Any).await
+        };
+        self.0.run_operation(python, |path| path.change_entry(None, remove))
     }
 
     fn rename_entry(&self, python: Python, destination: &Self, may_replace: bool) -> Result<()> {
@@ -232,9 +278,12 @@ impl Location {
         }
         let precondition = if may_replace { Precondition::Any } else { Precondition::Absent };
         self.0.run_operation(python, |source| async move {
-            let ((parent, name), (new_parent, new_name)) =
-                tokio::try_join!(source.open_parent(), destination.open_parent())?;
-            Ok(parent.rename_entry(name, &new_parent, new_name, precondition).await?)
+            let (parent, name) = source.open_parent().await?;
+            let (source_id, name) = (parent.get_file_id(), name.to_vec());
+            let rename = |new_parent: Directory, new_name: Vec<u8>| async move {
+                parent.rename_entry(&name, &new_parent, &new_name, precondition).await
+            };
+            destination.change_entry(Some(source_id), rename).await
         })
     }
 }

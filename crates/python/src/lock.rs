@@ -1,16 +1,17 @@
 //! Locks on whole files. A lease excludes other clients, and a local lock this client's threads.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::thread::{self, ThreadId};
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 use truckee_client::{
-    Error as ClientError, File, FileId, FileStatus, Lease, LeaseMode, WriteReceipt,
+    Error as ClientError, Expiry, File, FileId, FileStatus, Lease, LeaseMode, WriteReceipt,
 };
 
 use crate::commit::describe_contents;
@@ -51,7 +52,7 @@ impl Drop for ReentrancyGuard<'_> {
 }
 
 fn check_held(is_held: bool) -> Result<()> {
-    let message = "conflict: the lock was broken or has expired; nothing was written";
+    let message = "conflict: a lock of this client was broken or has expired; nothing was written";
     is_held.then_some(()).ok_or_else(|| ConflictError::new_err(message).into())
 }
 
@@ -83,6 +84,19 @@ impl Fence {
 struct FileLock {
     permits: Arc<Semaphore>,
     fence: parking_lot::Mutex<Option<Arc<Fence>>>,
+    holders: parking_lot::Mutex<Vec<Weak<Holder>>>,
+}
+
+impl FileLock {
+    fn list_holders(&self) -> Vec<Arc<Holder>> {
+        self.holders.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+}
+
+/// It lasts as long as its [`HeldLock`].
+struct Holder {
+    thread_id: ThreadId,
+    lease: Weak<Lease>,
 }
 
 /// It has an entry for each file on which a lock is held or awaited.
@@ -104,6 +118,7 @@ impl Drop for LocalGuard {
 pub(crate) struct HeldLock {
     lease: Arc<Lease>,
     local_guard: LocalGuard,
+    holder: Arc<Holder>,
 }
 
 impl LockTable {
@@ -111,12 +126,36 @@ impl LockTable {
         self.0.lock().get(&file.get_capability().get_file_id())?.fence.lock().clone()
     }
 
+    /// Fails if another thread has locked `file`.
+    pub(crate) fn check_other_threads(&self, file: &File) -> Result<()> {
+        let file_lock = self.0.lock().get(&file.get_capability().get_file_id()).cloned();
+        let holders = file_lock.map_or(Vec::new(), |lock| lock.list_holders());
+        if holders.iter().any(|holder| holder.thread_id != thread::current().id()) {
+            let message = "conflict: another thread has locked the file; nothing was written";
+            return Err(LockedError::new_err(message).into());
+        }
+        Ok(())
+    }
+
+    /// Fails if the client has lost a lock, since any lock may protect any file. Otherwise returns the
+    /// expiry of a change. It skips the lock of `fenced_id`, which its [`Fence`] checks.
+    pub(crate) async fn verify_locks(&self, fenced_id: Option<FileId>) -> Result<Option<Expiry>> {
+        let leases: Vec<_> = (self.0.lock().iter())
+            .filter(|(file_id, _)| Some(**file_id) != fenced_id)
+            .flat_map(|(_, file_lock)| file_lock.list_holders())
+            .filter_map(|holder| holder.lease.upgrade())
+            .collect();
+        let results = try_join_all(leases.iter().map(|lease| lease.verify_with_renewal())).await;
+        check_held(!results.map_err(ClientError::into_definite)?.contains(&false))?;
+        Ok(Expiry::from_leases(leases.iter()))
+    }
+
     fn get_file_lock(&self, file: &File) -> Arc<FileLock> {
         let mut locks = self.0.lock();
         locks.retain(|_, lock| Arc::strong_count(lock) > 1);
         let build_lock = || {
             let permits = Arc::new(Semaphore::new(PERMIT_COUNT as usize));
-            Arc::new(FileLock { permits, fence: Default::default() })
+            Arc::new(FileLock { permits, fence: Default::default(), holders: Default::default() })
         };
         locks.entry(file.get_capability().get_file_id()).or_insert_with(build_lock).clone()
     }
@@ -144,7 +183,14 @@ impl LockTable {
             };
             *local_guard.file_lock.fence.lock() = Some(Arc::new(fence));
         }
-        Ok(HeldLock { lease, local_guard })
+        let holder =
+            Arc::new(Holder { thread_id: thread::current().id(), lease: Arc::downgrade(&lease) });
+        {
+            let mut holders = local_guard.file_lock.holders.lock();
+            holders.retain(|holder| holder.strong_count() > 0);
+            holders.push(Arc::downgrade(&holder));
+        }
+        Ok(HeldLock { lease, local_guard, holder })
     }
 }
 
@@ -164,8 +210,8 @@ impl Lock {
 
     fn release_lock(&self, python: Python) -> Result<()> {
         self.0.run_operation(python, |lock| async {
-            if let Some(HeldLock { lease, local_guard }) = lock.lock().await.take() {
-                drop(local_guard);
+            if let Some(HeldLock { lease, local_guard, holder }) = lock.lock().await.take() {
+                drop((holder, local_guard));
                 // If another thread's commit still has the lease, its end releases it.
                 if let Some(lease) = Arc::into_inner(lease) {
                     lease.release().await;

@@ -6,6 +6,7 @@ use std::{fs, io};
 
 use bytes::Bytes;
 use rangemap::RangeMap;
+use truckee_client::RangeList;
 
 /// The most bytes that one extent holds in memory.
 const MAX_EXTENT_BYTES: u64 = 1 << 20;
@@ -25,6 +26,8 @@ pub(crate) struct Overlay {
     /// All lie below `size`. The base version has every other byte below `size`.
     changes: RangeMap<u64, Content>,
     size: u64,
+    /// Whether a failed write may have replaced a part of an earlier one.
+    is_damaged: bool,
 }
 
 impl Overlay {
@@ -33,6 +36,7 @@ impl Overlay {
             temporary_file: tempfile::tempfile()?,
             changes: RangeMap::new(),
             size: base_size,
+            is_damaged: false,
         })
     }
 
@@ -59,11 +63,35 @@ impl Overlay {
 
     /// `data` must not be empty.
     pub(crate) fn write_data(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
-        self.temporary_file.write_all_at(data, offset)?;
         let end = offset + data.len() as u64;
+        self.temporary_file.write_all_at(data, offset).inspect_err(|_| {
+            let mut overlaps = self.changes.overlapping(offset..end);
+            self.is_damaged |= overlaps.any(|(_, content)| *content == Content::Data);
+        })?;
         self.set_size(self.size.max(end));
         self.changes.insert(offset..end, Content::Data);
         Ok(())
+    }
+
+    /// Fails if the changes are no longer those of the successful writes.
+    pub(crate) fn check_intact(&self) -> io::Result<()> {
+        let message = "a failed write to $TMPDIR has damaged the uncommitted changes; nothing was \
+                       written";
+        if self.is_damaged { Err(io::Error::other(message)) } else { Ok(()) }
+    }
+
+    /// Returns the unchanged ranges that a version must also replace, so that its runs of segments
+    /// fit one proposal. They are ascending, and each fits one extent.
+    pub(crate) fn list_joining_ranges(&self, segment_bytes: u64) -> Vec<Range<u64>> {
+        let mut runs = RangeList::new(segment_bytes);
+        self.changes.iter().for_each(|(range, _)| runs.append_range(range.clone()));
+        let runs: Vec<_> =
+            runs.ranges.iter().map(|run| run.start..run.end.min(self.size)).collect();
+        let split_gap = |gap: Range<u64>| {
+            let starts = gap.clone().step_by(MAX_EXTENT_BYTES as usize);
+            starts.map(move |start| start..gap.end.min(start + MAX_EXTENT_BYTES))
+        };
+        runs.iter().flat_map(|run| self.changes.gaps(run)).flat_map(split_gap).collect()
     }
 
     /// Forgets the changes, which the base version now has.

@@ -4,7 +4,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use pyo3::prelude::*;
 use truckee_client::{FileStatus, LeaseHolder, LeaseMode, RetainedVersion};
-use truckee_directory::{Attributes, FileKind};
+use truckee_directory::{Attributes, Entry, FileKind};
 
 fn convert_to_unix_seconds(time: SystemTime) -> f64 {
     match time.duration_since(UNIX_EPOCH) {
@@ -20,6 +20,13 @@ pub(crate) struct StatusFields {
     kind: &'static str,
     mode: u16,
     modification_time: f64,
+    is_link: bool,
+}
+
+impl StatusFields {
+    pub(crate) fn from_entry(entry: Option<&Entry>, status: FileStatus) -> Self {
+        Self { is_link: entry.is_some_and(Entry::is_link), ..status.into() }
+    }
 }
 
 impl From<FileStatus> for StatusFields {
@@ -35,6 +42,7 @@ impl From<FileStatus> for StatusFields {
             },
             mode: attributes.mode,
             modification_time: convert_to_unix_seconds(attributes.modification_time),
+            is_link: false,
         }
     }
 }

@@ -6,7 +6,29 @@ import os
 import pathlib
 import signal
 import subprocess
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
+from typing import TypeVar
+
+import truckee
+
+Result = TypeVar("Result")
+
+
+def retry_in_outage(operation: Callable[[], Result]) -> Result:
+    """Repeats `operation`, which is safe to repeat, while the client reconnects."""
+    deadline = time.monotonic() + 120
+    while True:
+        try:
+            return operation()
+        except (truckee.UnavailableError, truckee.IndeterminateError):
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.05)
+
+
+def wait_for_servers(path: truckee.Path) -> None:
+    retry_in_outage(path.exists)
 
 
 class LocalGrid:
@@ -26,8 +48,9 @@ class LocalGrid:
         assert result.returncode == 0, result.stderr.decode()
         return result.stdout
 
-    def start_servers(self) -> None:
-        self.run_command("local", "up", str(self.directory), "--servers=10", "--no-manager")
+    def start_servers(self, *options: str) -> None:
+        options = options or ("--servers=10",)
+        self.run_command("local", "up", str(self.directory), "--no-manager", *options)
 
     def stop_servers(self) -> None:
         self.run_command("local", "down", str(self.directory))

@@ -51,3 +51,47 @@ def test_broken_lock_cannot_overwrite_its_successor(
             path.write_bytes(b"old")
         assert not lock.is_held()
     assert path.read_bytes() == b"take two"
+
+
+def test_lost_lock_refuses_changes_of_any_file(directory: truckee.Path) -> None:
+    names = ["exclusive", "shared"]
+    for name in [*names, "scene", "draft"]:
+        (directory / name).write_bytes(b"first")
+    rival_directory = truckee.Client().get_path(str(directory))
+
+    def lose_lock(name: str) -> None:
+        parent = truckee.Client().get_path(str(directory))
+        locked_file, scene = (parent / name).open_file(), parent / "scene"
+        with locked_file.lock(shared=name == "shared"):
+            (parent / f"{name}.copy").write_bytes(b"old")
+            (parent / f"{name}.copy").write_bytes(b"protected")
+            (rival_directory / name).open_file().break_locks()
+            for change in [
+                lambda: locked_file.write(0, b"stale"),
+                lambda: scene.write_bytes(b"stale"),
+                lambda: scene.open_file().append(b"stale"),
+                lambda: (parent / "draft").replace(scene),
+                scene.open_file().delete_all_versions,
+                scene.unlink,
+                scene.remove_tree,
+            ]:
+                with pytest.raises(truckee.ConflictError, match="was broken or has expired"):
+                    change()
+        (parent / f"{name}.copy").unlink()
+
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(lose_lock, names))
+    assert [path.read_bytes() for path in directory.iterdir()] == [b"first"] * 4
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_lock_refuses_writes_of_other_threads(path: truckee.Path, is_shared: bool) -> None:
+    file = path.open_file()
+    with ThreadPoolExecutor(1) as pool:
+        with file.lock(shared=is_shared):
+            for change in [lambda: file.write(0, b"x"), lambda: path.write_bytes(b"x")]:
+                with pytest.raises(truckee.LockedError, match="another thread"):
+                    pool.submit(change).result()
+            file.write(0, b"T")
+        pool.submit(file.write, 5, b"two").result()
+    assert path.read_bytes() == b"Take two"

@@ -63,3 +63,43 @@ def test_lock_is_renewed_between_calls(path: truckee.Path) -> None:
     with path.open_file().lock():
         time.sleep(14)  # An unrenewed lease ends after 12 s.
         assert subprocess.run(command, input=b"x", capture_output=True).returncode == 3
+
+
+BUSY_FORK_PROGRAM = """
+import os, signal, sys, threading, truckee
+stream = truckee.Client().get_path(sys.argv[1]).open(sys.argv[2])
+call = stream.read if sys.argv[2] == "rb" else stream.flush
+is_in_call, has_forked = threading.Event(), threading.Event()
+
+class BlockingSource:
+    def __getattr__(self, name):
+        is_in_call.set()
+        has_forked.wait()
+        return getattr(source, name)
+
+raw = getattr(stream, "raw", stream)
+source, raw._source = raw._source, BlockingSource()
+if sys.argv[2] == "ab":
+    stream.write(b"!")
+threading.Thread(target=call).start()
+is_in_call.wait()
+if os.fork() == 0:
+    signal.alarm(60)
+    for child_call in [call, stream.close]:
+        try:
+            child_call()
+        except truckee.ForkError:
+            print("refused", flush=True)
+    os._exit(0)
+has_forked.set()
+assert os.wait()[1] == 0
+"""
+
+
+@pytest.mark.parametrize(("mode", "refusal_count"), [("ab", 2), ("r+b", 2), ("rb", 1)])
+def test_child_does_not_wait_for_a_call_of_its_parent(
+    path: truckee.Path, mode: str, refusal_count: int
+) -> None:
+    command = [sys.executable, "-W", "ignore", "-c", BUSY_FORK_PROGRAM, str(path), mode]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=120, cwd="/")
+    assert (result.returncode, result.stdout) == (0, "refused\n" * refusal_count), result.stderr

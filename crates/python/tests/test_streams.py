@@ -9,6 +9,7 @@ import numpy
 import pytest
 
 import truckee
+from local_grid import LocalGrid, wait_for_servers
 
 
 @pytest.mark.parametrize(
@@ -87,10 +88,11 @@ def test_refused_flush_is_never_acknowledged_or_applied(
     stream.write("refused")
     with rival_path.open_file().lock(), pytest.raises(truckee.LockedError):
         stream.flush()
-    with pytest.raises(ValueError, match="closed file"):
-        stream.flush()
+    for call in [stream.flush, stream.close]:
+        with pytest.raises(truckee.LockedError):
+            call()
     stream.close()
-    assert path.read_bytes() == b"take one"
+    assert (stream.closed, path.read_bytes()) == (True, b"take one")
 
 
 @pytest.mark.parametrize(("mode", "error"), [("w", truckee.ConflictError), ("x", FileExistsError)])
@@ -151,3 +153,41 @@ def test_numpy_saves_and_loads(directory: truckee.Path) -> None:
     with (directory / "a.npz").open("rb") as stream:
         assert (numpy.load(stream)["array"] == array).all()
         assert zipfile.ZipFile(stream).testzip() is None
+
+
+@pytest.mark.parametrize(("range_count", "range_bytes"), [(3000, 4), (400, 250_000)])
+def test_scattered_writes_are_committed(
+    path: truckee.Path, range_count: int, range_bytes: int
+) -> None:
+    generator, stride_bytes = random.Random(1), range_bytes + 12_345
+    expected = bytearray(generator.randbytes(range_count * stride_bytes // 2))
+    path.write_bytes(expected)
+    expected += bytes(len(expected))
+    path.open_file().truncate(len(expected))
+    with path.open("r+b") as stream:
+        for offset in range(1, len(expected), stride_bytes):
+            data = expected[offset : offset + range_bytes] = generator.randbytes(range_bytes)
+            stream.seek(offset)
+            stream.write(data)
+    assert path.read_bytes() == expected
+
+
+@pytest.mark.parametrize("buffering", [-1, 0])
+def test_failed_read_skips_nothing(grid: LocalGrid, path: truckee.Path, buffering: int) -> None:
+    expected = b"x" * 100_000 + b"\nend"
+    path.write_bytes(expected)
+    path = truckee.Client(timeout=2).get_path(str(path))
+    with path.open("rb", buffering) as binary, path.open("r", buffering) as text:
+        assert (binary.read(100), text.read(100)) == (b"x" * 100, "x" * 100)
+        calls = [lambda: binary.read(50_000), binary.readline, text.readline]
+        with grid.pause_servers(10):
+            for call in calls:
+                with pytest.raises(truckee.UnavailableError):
+                    call()
+        wait_for_servers(path)
+        assert binary.read() == expected[100:]
+        for call in [text.readline, text.read, text.read]:
+            with pytest.raises(truckee.TruckeeError, match="lost buffered text"):
+                call()
+        text.seek(0)
+        assert text.read() == expected.decode()

@@ -52,3 +52,15 @@ def test_read_capability_cannot_read_a_retained_version(
     capability = grid.run_command("cap", str(path), "--read").decode().strip()
     with pytest.raises(PermissionError, match="--read-history"):
         truckee.Client().get_path(capability).read_bytes(version=1)
+
+
+def test_retention_comes_from_the_environment(
+    path: truckee.Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("TRUCKEE_TRASH_RETENTION", "30d")
+    truckee.Client().get_path(str(path)).write_bytes(b"take two")
+    [retained] = path.open_file().list_versions()
+    assert retained.expiry_time == pytest.approx(retained.replaced_time + 30 * 86400, abs=1)
+    monkeypatch.setenv("TRUCKEE_TRASH_RETENTION", "soon")
+    with pytest.raises(truckee.TruckeeError, match="TRUCKEE_TRASH_RETENTION"):
+        truckee.Client()

@@ -11,7 +11,7 @@ from unittest import mock
 import pytest
 
 import truckee
-from local_grid import LocalGrid
+from local_grid import LocalGrid, retry_in_outage
 
 
 @contextlib.contextmanager
@@ -173,3 +173,51 @@ def test_append_mode_needs_write_permission(
     for read_only_path in [client.get_path(capability), path.parent / "final"]:
         with pytest.raises(PermissionError):
             read_only_path.open("ab")
+
+
+def test_read_shows_an_interrupted_write(grid: LocalGrid, path: truckee.Path) -> None:
+    file, data = path.open_file(), random.randbytes(30 << 20)
+    with contextlib.ExitStack() as outage:
+
+        def interrupt_write() -> None:
+            outage.close()
+            raise KeyboardInterrupt
+
+        outage.enter_context(grid.pause_servers(10))
+        with pytest.raises(KeyboardInterrupt), schedule_signal_handler(interrupt_write):
+            file.append(data)
+    size = file.stat().size
+    file.append(b"!")
+    assert file.stat().size == size + 1
+
+
+@pytest.mark.parametrize("resolves_first", [False, True])
+def test_indeterminate_removal_has_a_final_outcome(
+    grid: LocalGrid, path: truckee.Path, resolves_first: bool
+) -> None:
+    source = truckee.Client(timeout=2).get_path(str(path)).rename(f"{path}.1")
+    destination = source.parent / "final"
+    with grid.pause_servers(3), pytest.raises(truckee.IndeterminateError) as caught:
+        source.unlink()
+    calls = [
+        lambda: not source.exists(),
+        lambda: source.resolve_write(caught.value.pending_write),
+    ]
+    outcomes = [retry_in_outage(call) for call in (calls[::-1] if resolves_first else calls)]
+    retry_in_outage(lambda: destination.mkdir(exist_ok=True))
+    assert outcomes == [not source.exists()] * 2
+
+
+def test_failure_after_a_created_parent_is_no_refusal(directory: truckee.Path) -> None:
+    create_directory = truckee.Path._create_directory
+
+    def fail_in_child(path: truckee.Path, exist_ok: bool) -> bool:
+        if path.name == "child":
+            raise truckee.UnavailableError
+        return create_directory(path, exist_ok)
+
+    with mock.patch.object(truckee.Path, "_create_directory", fail_in_child):
+        for error in [truckee.IndeterminateError, truckee.UnavailableError]:
+            with pytest.raises(error):
+                (directory / "parent/child").mkdir(parents=True)
+    assert (directory / "parent").is_dir()

@@ -9,7 +9,7 @@ use std::time::Duration;
 use truckee_format::ShareIndex;
 use truckee_protocol::{BootTime, Placement, ServerId, ShareSet};
 
-use crate::Error;
+use crate::{Error, Lease};
 
 /// The age up to which readings of the servers' clocks convert an expiry.
 const MAX_OFFSET_AGE: Duration = Duration::from_secs(60);
@@ -33,6 +33,20 @@ impl Expiry {
     /// `compute_time` runs again after the edit's upload, so it can follow the renewals of a lease.
     pub fn new(compute_time: impl Fn() -> BootTime + Send + Sync + 'static) -> Self {
         Self(Arc::new(compute_time))
+    }
+
+    /// Returns the expiry that keeps a change from arriving under the next holder of one of `leases`.
+    pub fn from_leases<'a>(leases: impl Iterator<Item = &'a Arc<Lease>>) -> Option<Self> {
+        // The change must not keep a lease past its unlock. A released lease keeps its last time.
+        let leases: Vec<_> = leases.map(|it| (Arc::downgrade(it), it.get_expiry_time())).collect();
+        (!leases.is_empty()).then(|| {
+            Self::new(move || {
+                let times = leases.iter().map(|(lease, first_time)| {
+                    lease.upgrade().map_or(*first_time, |lease| lease.get_expiry_time())
+                });
+                times.min().expect("`leases` is not empty")
+            })
+        })
     }
 
     /// Returns the current value.

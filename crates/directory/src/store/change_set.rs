@@ -20,7 +20,7 @@ struct KeyAccess {
     new_value: Option<StoredValue>,
 }
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct ChangeSet {
     accesses: Vec<KeyAccess>,
     expected_state: DirectoryState,

@@ -19,6 +19,7 @@ use super::change_set::ChangeSet;
 use super::receipts::{ChangeRequest, REQUEST_LIFETIME, RequestId, Verdict};
 use super::relay::RelayState;
 use crate::backoff::{Backoff, STARVATION_DURATION};
+use crate::pending_change::UndecidedChange;
 use crate::{Error, Result};
 
 /// How long a submitter waits for an answer, before it also tries the next server.
@@ -146,7 +147,28 @@ impl PageStore {
             Err(error) => error,
         };
         // Another client may have applied the request, or may still.
-        plan.send_results(batch, &Err(error.into_incomplete()));
+        let ChangeRequest { id, base_version, .. } = *sealed.request;
+        let change = UndecidedChange::Request { id, base_version };
+        plan.send_results(batch, &Err(change.build_error(&self.file, &self.entropy, error)));
+    }
+
+    /// Returns whether the request `id` is applied, after rejecting it if it has no verdict.
+    pub(crate) async fn resolve_request(
+        self: &Arc<Self>,
+        id: RequestId,
+        base_version: Version,
+    ) -> Result<bool> {
+        let change_set = ChangeSet::default();
+        let request = Arc::new(ChangeRequest { id, base_version, deadline_ms: 0, change_set });
+        let mut backoff = Backoff::new(&self.entropy);
+        loop {
+            match self.commit_request(request.clone()).await? {
+                Answer::Decided(Verdict::Expired, _) => return Err(Error::OutcomeUnknown),
+                Answer::Decided(verdict, _) => return Ok(verdict == Verdict::Applied),
+                Answer::Conflict | Answer::Failed => backoff.wait_for_retry().await?,
+            }
+            self.reserve_turn_if_starving(&backoff).await?;
+        }
     }
 
     async fn obtain_verdict(self: &Arc<Self>, sealed: &SealedRequest) -> Result<Verdict> {

@@ -113,17 +113,7 @@ pub(crate) async fn verify_locks(
 
 /// Returns the expiry that keeps a change from arriving under the next holder of one of `files`.
 pub(crate) fn build_expiry(files: &[Arc<LockedFile>]) -> Option<Expiry> {
-    // The change must not keep a lease past its unlock. A released lease keeps its last time.
-    let leases = files.iter().filter_map(|file| file.lease.as_ref());
-    let leases: Vec<_> = leases.map(|it| (Arc::downgrade(it), it.get_expiry_time())).collect();
-    (!leases.is_empty()).then(|| {
-        Expiry::new(move || {
-            let times = leases.iter().map(|(lease, first_time)| {
-                lease.upgrade().map_or(*first_time, |lease| lease.get_expiry_time())
-            });
-            times.min().expect("`leases` is not empty")
-        })
-    })
+    Expiry::from_leases(files.iter().filter_map(|file| file.lease.as_ref()))
 }
 
 #[derive(Default)]

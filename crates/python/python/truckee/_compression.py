@@ -20,7 +20,7 @@ class CompressedStream(io.BufferedIOBase):
 
     def __init__(self, compressor: IO[bytes], stream: Stream[Any]) -> None:
         self._compressor = compressor
-        self._stream = stream
+        self._stream, stream._is_wrapped = stream, True
 
     def writable(self) -> bool:
         return True
@@ -34,14 +34,21 @@ class CompressedStream(io.BufferedIOBase):
     def close(self) -> None:
         if not self.closed:
             super().close()
-            with self._stream:
+            with self._stream, self._stream._defer_commits():
                 self._compressor.close()
 
-    def __exit__(self, exception_type: type[BaseException] | None, *details: Any) -> None:
-        if exception_type is None:
+    def __exit__(
+        self, exception_type: object, exception: BaseException | None, traceback: object
+    ) -> None:
+        if exception is None:
             self.close()
             return
-        self._stream.discard()
-        # The compressor fails to write its trailer to the closed stream.
-        with contextlib.suppress(ValueError):
-            self.close()
+        try:
+            self._stream.__exit__(exception_type, exception, traceback)
+        finally:
+            # The compressor fails to write its trailer to the closed stream.
+            with contextlib.suppress(ValueError):
+                self.close()
+
+    def __del__(self) -> None:
+        self._stream._finalize_wrapper(self)

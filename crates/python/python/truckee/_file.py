@@ -104,7 +104,7 @@ class File:
         return self._native.resolve_write(pending_write)
 
     def lock(self, *, shared: bool = False, timeout: float | None = None) -> Lock:
-        """Locks the file against other clients' writes, and against all conflicting locks.
+        """Locks the file against writes of other clients and threads, and conflicting locks.
 
         It raises `LockedError` after `timeout` seconds. It is not reentrant.
         """
@@ -115,7 +115,7 @@ class File:
         return [LockHolder(**fields) for fields in self._native.list_lock_holders()]
 
     def break_locks(self) -> None:
-        """Ends every client's lock on the file."""
+        """Ends every client's lock on the file, and waits 13 s for the holders' last changes."""
         self._native.break_locks()
 
     def list_versions(self) -> list[RetainedVersion]:

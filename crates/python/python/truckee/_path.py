@@ -3,15 +3,19 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import io
 from collections.abc import Iterator
 from typing import IO, TYPE_CHECKING, Any, BinaryIO, Literal, TextIO, cast, overload
 
 from truckee import _native
 from truckee._arguments import check_non_negative
+from truckee._buffered import BufferedStream
 from truckee._file import File
+from truckee._outcomes import run_steps
 from truckee._records import Status
-from truckee._streams import AppendStream, ReadStream, Stream, TextStream, WriteStream
+from truckee._streams import AppendStream, ReadStream, Stream, WriteStream
+from truckee._text import TextStream
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
@@ -93,13 +97,21 @@ class Path:
         """Creates a directory, and with `parents` its missing ancestors."""
         if exist_ok and self.is_dir():
             return
-        if parents and self.name:
-            self.parent.mkdir(parents=True, exist_ok=True)
+        steps, ancestor = [functools.partial(self._create_directory, exist_ok)], self.parent
+        while parents and ancestor.name and not ancestor.is_dir():
+            steps.insert(0, functools.partial(ancestor._create_directory, exist_ok=True))
+            ancestor = ancestor.parent
+        run_steps(steps)
+
+    def _create_directory(self, exist_ok: bool) -> bool:
+        """Returns `False` if the directory exists already."""
         try:
             self._native.create_directory()
         except FileExistsError:
             if not (exist_ok and self.is_dir()):
                 raise
+            return False
+        return True
 
     def unlink(self, missing_ok: bool = False) -> None:
         """Moves the file to the trash."""
@@ -131,6 +143,13 @@ class Path:
         self._native.rename_entry(destination._native, may_replace)
         return destination
 
+    def resolve_write(self, pending_write: str) -> bool:
+        """Returns whether the change of an `IndeterminateError` is applied. The answer is final.
+
+        Call it on the path that was written, created or removed, or on a rename's destination.
+        """
+        return self._native.resolve_write(pending_write)
+
     def open_file(self) -> File:
         """Opens the existing regular file for range reads and writes."""
         return File(self._client, self._native.open_file())
@@ -142,6 +161,9 @@ class Path:
     def _create_native_file(self, size: int, requires_path: bool) -> _native.File:
         draft = self._native.open_draft(False, True)
         draft.set_size(check_non_negative("size", size))
+        # An empty file is created to be filled.
+        if size > 0:
+            draft.mark_size_final()
         draft.commit_changes()
         return draft.get_file(requires_path)
 
@@ -214,9 +236,11 @@ class Path:
         stream = self._open_stream(access_mode, version, pin)
         binary = cast(BinaryIO, stream)
         try:
-            if access_mode == "r" and buffering != 0:
-                binary = io.BufferedReader(stream, max(buffering, io.DEFAULT_BUFFER_SIZE))
-            return binary if "b" in mode else TextStream(binary, encoding, errors, newline)
+            if isinstance(stream, ReadStream) and access_mode == "r" and buffering != 0:
+                binary = BufferedStream(stream, max(buffering, io.DEFAULT_BUFFER_SIZE))
+            if "b" in mode:
+                return binary
+            return TextStream(stream, binary, encoding=encoding, errors=errors, newline=newline)
         except BaseException:
             stream.discard()
             raise
@@ -230,8 +254,8 @@ class Path:
         mode = access_mode + "b"
         if access_mode == "r":
             reader = self._native.open_file().open_reader(version, pin)
-            return ReadStream(self._client, reader, mode)
+            return ReadStream(self, reader, mode)
         if access_mode == "a":
-            return AppendStream(self._client, self._open_appender(), mode)
+            return AppendStream(self, self._open_appender(), mode)
         draft = self._native.open_draft("x" not in mode, "r" not in mode)
-        return WriteStream(self._client, draft, mode)
+        return WriteStream(self, draft, mode)

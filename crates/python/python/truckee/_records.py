@@ -1,18 +1,22 @@
 """The values that calls return. Times are seconds since 1970."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal
 
 
 @dataclass(frozen=True, slots=True)
 class Status:
-    """The attributes of a file's latest version."""
+    """The attributes of a file's latest version.
+
+    `is_link` says that the name is a link from `truckee ln`, which does not own the file.
+    """
 
     version: int
     size: int
     kind: Literal["file", "directory", "symlink"]
     mode: int
     modification_time: float
+    is_link: bool = field(default=False, compare=False)
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,4 +1,4 @@
-"""The binary and text file objects that `Path.open` returns."""
+"""The binary file objects that `Path.open` returns."""
 
 from __future__ import annotations
 
@@ -7,98 +7,172 @@ import copy
 import errno
 import io
 import operator
+import os
 import sys
 import threading
 from collections.abc import Iterator
-from typing import TYPE_CHECKING, Any, Generic, TypeVar
+from typing import TYPE_CHECKING, Generic, TypeVar
 
 from truckee import _native
 from truckee._arguments import check_non_negative, convert_to_bytes
+from truckee._outcomes import report_discarded_changes
+from truckee.errors import ConflictError, ForkError, IndeterminateError, TruckeeError
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
 
-    from truckee._client import Client
+    from truckee._path import Path
 
 Source = TypeVar("Source", bound=_native.Reader | _native.Draft | _native.File)
 ReadableSource = TypeVar("ReadableSource", bound=_native.Reader | _native.Draft)
 
+# These modules flush their file before they write a trailer, without which its data is invalid.
+COMPRESSING_MODULES = frozenset(
+    ["gzip", "lz4.frame", "compression.zstd._zstdfile", "backports.zstd._zstdfile", "fsspec.core"]
+)
+
 
 class Stream(io.RawIOBase, Generic[Source]):
-    """Owns a native object until it is closed."""
+    """Owns a native object until it is closed, or until a commit fails."""
 
-    def __init__(self, client: Client, source: Source, mode: str) -> None:
+    def __init__(self, path: Path, source: Source, mode: str) -> None:
         self.mode = mode
-        self._client = client
+        self._path = path
         self._source: Source | None = source
+        self._process_id = os.getpid()
         self._lock = threading.RLock()
-        self._commit_error: BaseException | None = None
+        # The reason why `_source` is `None`, unless that is a `close` or a `discard`.
+        self._error: BaseException | None = None
         self._is_in_call = False
+        self._defers_commits = False
+        # Whether the finalizer of a wrapper, which may have buffered data, closes this object.
+        self._is_wrapped = False
 
-    def _check_reentrancy(self) -> None:
-        """Refuses a signal handler's call during another call. The caller has `_lock`."""
-        if self._is_in_call:
-            raise RuntimeError(f"reentrant call inside {self!r}")
+    def _is_inherited(self) -> bool:
+        return self._process_id != os.getpid()
+
+    def _build_fork_error(self) -> ForkError:
+        return ForkError(
+            f"this file object belongs to process {self._process_id}, and its connections do not "
+            f"survive a fork; open the file with a new truckee.Client in process {os.getpid()}"
+        )
+
+    @contextlib.contextmanager
+    def _lock_stream(self) -> Iterator[None]:
+        """Excludes other threads, and refuses a signal handler's call during another call."""
+        if self._is_inherited():
+            # A thread that holds `_lock` at the fork does not exist in this process.
+            self._source, self._error = None, self._build_fork_error()
+            yield
+            return
+        with self._lock:
+            if self._is_in_call:
+                raise RuntimeError(f"reentrant call inside {self!r}")
+            yield
 
     @contextlib.contextmanager
     def _lock_source(self) -> Iterator[Source]:
-        with self._lock:
-            self._check_reentrancy()
+        with self._lock_stream():
             if self._source is None:
                 # `TextIOWrapper.close` chains its errors, so one instance would form a cycle.
-                raise copy.copy(self._commit_error) or ValueError("I/O operation on closed file")
+                raise copy.copy(self._error) or ValueError("I/O operation on closed file")
             try:
                 self._is_in_call = True
                 yield self._source
             finally:
                 self._is_in_call = False
 
-    def _commit_changes(self) -> None:
-        """A read-only file object has none."""
-
-    def flush(self) -> None:
-        """Commits the changes. A failure closes the file object.
-
-        Wrappers flush again while they close, which must not apply a refused write. They also write
-        trailers, so later writes repeat the error: a `ValueError` would hide the outcome.
-        """
-        with self._lock:
-            self._check_reentrancy()
-            super().flush()
+    @contextlib.contextmanager
+    def _defer_commits(self) -> Iterator[None]:
+        """Makes the calling thread's `flush` commit nothing."""
+        with self._lock_stream():
+            deferred_commits, self._defers_commits = self._defers_commits, True
             try:
-                if self._source is not None:
-                    self._commit_changes()
+                yield
+            finally:
+                self._defers_commits = deferred_commits
+
+    def _has_changes(self, source: Source) -> bool:
+        return False
+
+    def _commit_changes(self, source: Source, is_final: bool) -> None:
+        """`is_final` says that no write follows."""
+
+    def _run_commit(self, is_final: bool) -> None:
+        """A failure discards the changes, since wrappers flush again while they close.
+
+        The object stays open, and repeats the error in every call up to its `close`. A wrapper
+        does not close a closed file, so it would hide an error that a library has ignored.
+        """
+        if not self.writable():
+            return
+        with self._lock_source() as source:
+            try:
+                self._commit_changes(source, is_final)
             except BaseException as error:
-                self._commit_error = error
-                self.discard()
+                self._source = None
+                if isinstance(error, TruckeeError | OSError):
+                    self._error = copy.copy(error)
+                else:
+                    self._error = IndeterminateError(f"indeterminate: {error!r} ended a flush")
                 raise
 
+    def flush(self) -> None:
+        """Commits the changes, unless a compressor calls it."""
+        caller = sys._getframe().f_back
+        is_compressor = caller and caller.f_globals.get("__name__") in COMPRESSING_MODULES
+        with self._lock_stream():
+            super().flush()
+            if not (self._defers_commits or is_compressor):
+                self._run_commit(is_final=False)
+
     def close(self) -> None:
-        with self._lock:
-            self._check_reentrancy()
+        with self._lock_stream():
             try:
-                super().close()
+                if not self.closed:
+                    self._run_commit(is_final=True)
             finally:
-                self._source = None
+                self._release_source()
+
+    def _release_source(self) -> None:
+        with self._defer_commits():
+            self._source = None
+            super().close()
 
     def discard(self) -> None:
         """Closes the file object without committing the changes since the last `flush`."""
-        with self._lock:
-            self._check_reentrancy()
-            self._source = None
-            self.close()
+        self._release_source()
 
-    def __exit__(self, exception_type: type[BaseException] | None, *details: Any) -> None:
-        if exception_type is None:
+    def __exit__(
+        self, exception_type: object, exception: BaseException | None, traceback: object
+    ) -> None:
+        if exception is None:
             self.close()
-        else:
+            return
+        with self._lock_stream():
+            has_failed = self._error is not None and not self._is_inherited() and not self.closed
+            has_changes = self._source is not None and self._has_changes(self._source)
             self.discard()
+        if has_failed or has_changes:
+            report_discarded_changes(exception, self._path)
+
+    def _finalize_wrapper(self, wrapper: io.IOBase) -> None:
+        """Closes `wrapper`, and lets the interpreter print an error that no call has raised."""
+        if self._source is None or self._is_inherited():
+            self._release_source()
+        else:
+            wrapper.close()
+
+    def __del__(self) -> None:
+        if not self._is_wrapped:
+            self._finalize_wrapper(self)
 
 
 class ReadStream(Stream[ReadableSource]):
     """Reads one version."""
 
     _position = 0
+    _has_lost_data = False
 
     def readable(self) -> bool:
         return True
@@ -111,23 +185,43 @@ class ReadStream(Stream[ReadableSource]):
         with self._lock_source() as source:
             return source.get_size()
 
+    def tell(self) -> int:
+        """It takes no lock, because a buffered reader calls it before each read."""
+        if self._source is None or self._is_in_call:
+            return self.seek(0, io.SEEK_CUR)
+        return self._position
+
     def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
-        with self._lock:
-            origins = {io.SEEK_SET: 0, io.SEEK_CUR: self._position, io.SEEK_END: self.size}
+        with self._lock_source() as source:
+            origins = {io.SEEK_SET: 0, io.SEEK_CUR: self._position, io.SEEK_END: source.get_size()}
             if whence not in origins:
                 raise ValueError(f"whence is {whence}; expected 0, 1 or 2")
             position = origins[whence] + operator.index(offset)
             if position < 0:
                 raise OSError(errno.EINVAL, f"the position {position} is negative")
             self._position = position
+            self._has_lost_data &= whence == io.SEEK_CUR
             return position
 
     def read(self, size: int | None = -1) -> bytes:
         with self._lock_source() as source:
+            if self._has_lost_data:
+                raise TruckeeError("a failed read has lost buffered text; seek, or open the file")
             length = sys.maxsize if size is None or size < 0 else size
             data = source.read_range(self._position, length)
             self._position += len(data)
             return data
+
+    def _record_failed_chunk(self, error: BaseException) -> None:
+        """Follows a failure of `read1`, at which a text wrapper drops its partial result."""
+        self._has_lost_data |= not isinstance(error, ConflictError)
+
+    def read1(self, size: int = -1) -> bytes:
+        try:
+            return self.read(size)
+        except BaseException as error:
+            self._record_failed_chunk(error)
+            raise
 
     def readall(self) -> bytes:
         return self.read()
@@ -137,6 +231,23 @@ class ReadStream(Stream[ReadableSource]):
         data = self.read(len(view))
         view[: len(data)] = data
         return len(data)
+
+    @contextlib.contextmanager
+    def _restore_position_on_error(self) -> Iterator[None]:
+        position = self._position
+        try:
+            yield
+        except BaseException:
+            self._position = position
+            raise
+
+    def readline(self, size: int | None = -1) -> bytes:
+        with self._lock_stream(), self._restore_position_on_error():
+            return super().readline(size)
+
+    def readlines(self, hint: int = -1) -> list[bytes]:
+        with self._lock_stream(), self._restore_position_on_error():
+            return super().readlines(hint)
 
     def peek(self, size: int = 0) -> bytes:
         """Returns the next bytes. Without it, `readline` takes a round trip for each byte."""
@@ -163,16 +274,20 @@ class WriteStream(ReadStream[_native.Draft]):
             source.set_size(size)
         return size
 
-    def _commit_changes(self) -> None:
-        with self._lock_source() as source:
-            source.commit_changes()
+    def _has_changes(self, source: _native.Draft) -> bool:
+        return source.has_changes()
+
+    def _commit_changes(self, source: _native.Draft, is_final: bool) -> None:
+        if is_final:
+            source.mark_size_final()
+        source.commit_changes()
 
 
 class AppendStream(Stream[_native.File]):
     """Buffers whole writes, and adds them at the end that the file has when they commit."""
 
-    def __init__(self, client: Client, source: _native.File, mode: str) -> None:
-        super().__init__(client, source, mode)
+    def __init__(self, path: Path, source: _native.File, mode: str) -> None:
+        super().__init__(path, source, mode)
         self._buffer = bytearray()
 
     def writable(self) -> bool:
@@ -192,24 +307,17 @@ class AppendStream(Stream[_native.File]):
         if len(data) > _native.MAX_EDIT_BYTES:
             message = f"an append has {len(data)} bytes, over the limit of {_native.MAX_EDIT_BYTES}"
             raise OSError(errno.EFBIG, message)
-        with self._lock:
+        with self._lock_stream():
             if len(self._buffer) + len(data) > _native.MAX_EDIT_BYTES:
-                self.flush()
+                self._run_commit(is_final=False)
             with self._lock_source():
                 self._buffer += data
         return len(data)
 
-    def _commit_changes(self) -> None:
-        with self._lock_source() as source:
-            if self._buffer:
-                source.append_data(bytes(self._buffer), (None, True))
-                self._buffer.clear()
+    def _has_changes(self, source: _native.File) -> bool:
+        return bool(self._buffer)
 
-
-class TextStream(io.TextIOWrapper):
-    """Discards its changes if its `with` block raises, as a binary file object does."""
-
-    def __exit__(self, exception_type: type[BaseException] | None, *details: Any) -> None:
-        if exception_type is not None and isinstance(self.buffer, Stream):
-            self.buffer.discard()
-        self.close()
+    def _commit_changes(self, source: _native.File, is_final: bool) -> None:
+        if self._buffer:
+            source.append_data(bytes(self._buffer), (None, True))
+            self._buffer.clear()

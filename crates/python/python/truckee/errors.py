@@ -23,8 +23,8 @@ class UnavailableError(TruckeeError):
 class IndeterminateError(TruckeeError):
     """The change may or may not be applied.
 
-    For a write, pass `pending_write` to `File.resolve_write`. For a creation, removal or rename,
-    list the directory.
+    Pass `pending_write` to `resolve_write` of the `File` or the `Path`. Without one, the call had
+    several steps: list the directory with the same `Client`.
     """
 
     def __init__(self, message: str, pending_write: str | None = None) -> None:

@@ -3,47 +3,43 @@
 from __future__ import annotations
 
 import datetime
-import io
+import errno
+import functools
+import glob
 import os
 import posixpath
 import re
 import shutil
+import weakref
 from pathlib import PurePosixPath
 from typing import IO, Any, cast
 
 from fsspec import AbstractFileSystem
+from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression, has_magic
 
 from truckee._client import Client
 from truckee._compression import CompressedStream
+from truckee._outcomes import run_steps
 from truckee._path import BinaryMode, Path
 from truckee._records import Status
-from truckee._streams import WriteStream
+from truckee._text import TextWrapper
+from truckee._transaction import FileTransaction, TransactionStream
 
 COPY_CHUNK_BYTES = 4 << 20
+TEXT_OPTIONS = ("encoding", "errors", "newline")
 
 
-class TransactionStream(WriteStream):
-    """Keeps its changes until an fsspec transaction calls `commit`."""
-
-    def flush(self) -> None:
-        io.RawIOBase.flush(self)
-
-    def close(self) -> None:
-        io.RawIOBase.close(self)
-
-    def commit(self) -> None:
-        draft, self._source = self._source, None
-        if draft is not None:
-            draft.commit_changes()
-
-
-def build_info(name: str, status: Status) -> dict[str, Any]:
+def build_info(name: str, status: Status, follow_links: bool = True) -> dict[str, Any]:
+    """fsspec's walks enter each entry of the type `directory`."""
+    is_directory_link = status.kind == "directory" and status.is_link
+    has_link_type = status.kind == "symlink" or (is_directory_link and not follow_links)
     return {
         "name": name,
         "size": status.size,
-        "type": "link" if status.kind == "symlink" else status.kind,
+        "type": "link" if has_link_type else status.kind,
+        "islink": status.is_link or status.kind == "symlink",
         "mode": status.mode,
         "mtime": status.modification_time,
         "version": status.version,
@@ -52,6 +48,16 @@ def build_info(name: str, status: Status) -> dict[str, Any]:
 
 def list_ancestors(path: str) -> list[str]:
     return [str(ancestor) for ancestor in PurePosixPath(path).parents]
+
+
+def select_topmost(paths: set[str]) -> list[str]:
+    return sorted(path for path in paths if paths.isdisjoint(list_ancestors(path)))
+
+
+def is_creation(mode: str) -> bool:
+    if mode not in ("create", "overwrite"):
+        raise ValueError(f"mode is {mode!r}; expected 'create' or 'overwrite'")
+    return mode == "create"
 
 
 def check_renames(renames: list[tuple[str, str]]) -> None:
@@ -69,18 +75,23 @@ def check_renames(renames: list[tuple[str, str]]) -> None:
 class TruckeeFileSystem(AbstractFileSystem):  # type: ignore[misc]
     """A grid as an fsspec file system. The first name of a path is an alias or a capability.
 
-    `config` and `timeout` are those of `truckee.Client`. It caches no listing.
+    `config` and `timeout` are those of `truckee.Client`. `version` and `pin` are the defaults of
+    `open`, since `fsspec.open` passes its options here. It caches no listing.
     """
 
     protocol = "truckee"
+    transaction_type = FileTransaction
 
     def __init__(
         self,
         config: str | os.PathLike[str] | None = None,
         timeout: float | None = None,
+        version: int | None = None,
+        pin: bool = False,
         **options: Any,
     ) -> None:
         super().__init__(**options)
+        self._version, self._pin = version, pin
         self.client = Client(config, timeout=timeout)
 
     @classmethod
@@ -95,10 +106,17 @@ class TruckeeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         origin, _, relative_path = self._strip_protocol(path).partition("/")
         return self.client.get_path(f"{origin}:{relative_path}")
 
-    def info(self, path: str, **options: Any) -> dict[str, Any]:
-        return build_info(self._strip_protocol(path), self.get_path(path).stat())
+    def info(self, path: str, version: int | None = None, **options: Any) -> dict[str, Any]:
+        info = build_info(self._strip_protocol(path), self.get_path(path).stat())
+        version = self._version if version is None else version
+        if version is not None and info["type"] == "file":
+            with self.get_path(path).open("rb", 0, version=version) as stream:
+                info.update(size=stream.seek(0, os.SEEK_END), version=version)
+        return info
 
-    def ls(self, path: str, detail: bool = True, **options: Any) -> list[Any]:
+    def ls(
+        self, path: str, detail: bool = True, follow_links: bool = True, **options: Any
+    ) -> list[Any]:
         prefix, directory = self._strip_protocol(path), self.get_path(path)
         try:
             if not detail:
@@ -107,7 +125,27 @@ class TruckeeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         except NotADirectoryError:
             info = self.info(path)
             return [info if detail else info["name"]]
-        return [build_info(f"{prefix}/{name}", status) for name, status in statuses.items()]
+        return [
+            build_info(f"{prefix}/{name}", status, follow_links)
+            for name, status in statuses.items()
+        ]
+
+    def _escape_existing_names(self, pattern: Any) -> str:
+        """Makes the leading names that exist match only themselves, as `take[1]` would not."""
+        names = self._strip_protocol(pattern).split("/")
+        escaped_names = names.copy()
+        for index, name in enumerate(names):
+            if has_magic(name):
+                if index == 0 or not self.exists("/".join(names[: index + 1])):
+                    break
+                escaped_names[index] = glob.escape(name)
+        return "/".join(escaped_names)
+
+    def expand_path(self, path: Any, *arguments: Any, **options: Any) -> list[str]:
+        patterns = [path] if isinstance(path, str | os.PathLike) else path
+        if not options.get("assume_literal"):
+            patterns = [self._escape_existing_names(pattern) for pattern in patterns]
+        return cast(list[str], super().expand_path(patterns, *arguments, **options))
 
     # The base class answers these three with False after any error, an outage included.
     def exists(self, path: str, **options: Any) -> bool:
@@ -139,11 +177,28 @@ class TruckeeFileSystem(AbstractFileSystem):  # type: ignore[misc]
             self.rmdir(path)
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
-        """A recursive removal of one directory is atomic, and leaves one entry in the trash."""
-        if recursive and maxdepth is None and isinstance(path, str) and not has_magic(path):
+        """A recursive removal of each match is atomic. No wildcard or recursion enters a link."""
+        if recursive and maxdepth is None:
+            matches = select_topmost(set(self.expand_path(path, follow_links=False)))
+            if not run_steps([functools.partial(self._remove_tree, match) for match in matches]):
+                raise FileNotFoundError(
+                    errno.ENOENT, f"'{self.get_path(matches[0])}' does not exist"
+                )
+            return
+        matches = self.expand_path(path, recursive, maxdepth, follow_links=False)
+        # A walk lists its root, even if that is a link.
+        parents = {posixpath.dirname(match) for match in matches}.intersection(matches)
+        links = {parent for parent in parents if self.get_path(parent).stat().is_link}
+        matches = [match for match in matches if links.isdisjoint(list_ancestors(match))]
+        run_steps([functools.partial(self.rm_file, match) for match in reversed(matches)])
+
+    def _remove_tree(self, path: str) -> bool:
+        """Returns `False` if `path` is missing."""
+        try:
             self.get_path(path).remove_tree()
-        else:
-            super().rm(path, recursive=recursive, maxdepth=maxdepth)
+        except FileNotFoundError:
+            return False
+        return True
 
     def mv(
         self,
@@ -154,10 +209,12 @@ class TruckeeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         **options: Any,
     ) -> None:
         """Renames each source atomically, one at a time. It copies nothing."""
+        if options.get("version", self._version) is not None:
+            raise ValueError("mv renames a file with all its versions; use copy with version")
         if isinstance(path1, list) and isinstance(path2, list):
             sources, destinations = self._strip_protocol(path1), self._strip_protocol(path2)
             renames = list(zip(sources, destinations, strict=True))
-        elif isinstance(path1, list) or has_magic(str(path1)):
+        elif isinstance(path1, list) or (has_magic(str(path1)) and not self.exists(path1)):
             renames = self._plan_renames(path1, self._strip_protocol(path2), recursive, maxdepth)
         else:
             source, destination = self._strip_protocol([path1, path2])
@@ -167,9 +224,11 @@ class TruckeeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         check_renames(renames)
         if maxdepth is not None and any(self.isdir(source) for source, _ in renames):
             raise ValueError(f"maxdepth is {maxdepth}, but mv renames a directory as a whole")
-        for source, destination in renames:
-            self.get_path(destination).parent.mkdir(parents=True, exist_ok=True)
-            self.get_path(source).replace(self.get_path(destination))
+        run_steps([functools.partial(self._rename_entry, *rename) for rename in renames])
+
+    def _rename_entry(self, source: str, destination: str) -> None:
+        self.get_path(destination).parent.mkdir(parents=True, exist_ok=True)
+        self.get_path(source).replace(self.get_path(destination))
 
     def _plan_renames(
         self, patterns: Any, directory: str, recursive: bool, maxdepth: int | None
@@ -179,12 +238,14 @@ class TruckeeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         As in `copy`, a list is flattened, and one pattern keeps its matches' relative paths.
         """
         is_list = isinstance(patterns, list)
-        matches = set(self.expand_path(patterns, maxdepth=maxdepth)) - {directory}
+        matches = set(self.expand_path(patterns, maxdepth=maxdepth, follow_links=False)) - {
+            directory
+        }
         if not is_list:
             if (pattern := self._strip_protocol(patterns)).endswith("/**"):
                 matches.discard(posixpath.dirname(pattern))
             matches = {match for match in matches if recursive or not self.isdir(match)}
-        sources = sorted(match for match in matches if matches.isdisjoint(list_ancestors(match)))
+        sources = select_topmost(matches)
         parents = [posixpath.dirname(source) for source in sources]
         if sources and not is_list:
             parents = [posixpath.commonpath(parents)] * len(sources)
@@ -193,13 +254,41 @@ class TruckeeFileSystem(AbstractFileSystem):  # type: ignore[misc]
             for source, parent in zip(sources, parents, strict=True)
         ]
 
-    def cp_file(self, path1: str, path2: str, **options: Any) -> None:
-        source, destination = self.get_path(path1), self.get_path(path2)
-        if source.is_dir():
-            destination.mkdir(parents=True, exist_ok=True)
+    def cp_file(
+        self,
+        path1: str,
+        path2: str,
+        mode: str = "overwrite",
+        version: int | None = None,
+        **options: Any,
+    ) -> None:
+        if self.isdir(path1):
+            self.makedirs(path2, exist_ok=True)
             return
-        with source.open("rb", pin=True) as reader, self.open(path2, "wb") as writer:
+        with (
+            self.open(path1, "rb", version=version, pin=True) as reader,
+            self.open(path2, "xb" if is_creation(mode) else "wb") as writer,
+        ):
             shutil.copyfileobj(reader, writer, COPY_CHUNK_BYTES)
+
+    # The base class tests for the name, and then opens it in mode "wb".
+    def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **options: Any) -> None:
+        super().pipe_file(path, value, is_exclusive=is_creation(mode), **options)
+
+    def put_file(
+        self,
+        lpath: str,
+        rpath: str,
+        callback: Any = DEFAULT_CALLBACK,
+        mode: str = "overwrite",
+        **options: Any,
+    ) -> None:
+        super().put_file(
+            lpath, rpath, callback, mode=mode, is_exclusive=is_creation(mode), **options
+        )
+
+    def touch(self, path: str, truncate: bool = True, **options: Any) -> None:
+        super().touch(path, truncate, is_exclusive=not truncate, **options)
 
     def cat_file(self, path: str, *arguments: Any, **options: Any) -> bytes:
         return cast(bytes, super().cat_file(path, *arguments, **{"pin": True, **options}))
@@ -216,17 +305,24 @@ class TruckeeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         compression: str | None = None,
         **options: Any,
     ) -> Any:
-        """Closing a compressed file commits it. The base class leaves that to the finalizer."""
+        """Wraps a writable file. The base class's wrappers would commit too early or too late."""
         compression = get_compression(self._strip_protocol(path), compression)
-        # For a text mode, the base class calls this method again with the binary mode.
-        if compression is None or "r" in mode or "b" not in mode:
+        if "r" in mode and ("+" not in mode or compression is not None):
             return super().open(path, mode, block_size, cache_options, compression, **options)
-        stream = super().open(path, mode, block_size, cache_options, **options)
+        text_options = {name: options.pop(name) for name in TEXT_OPTIONS if name in options}
+        binary_mode = mode.replace("t", "").replace("b", "") + "b"
+        file = stream = super().open(path, binary_mode, block_size, cache_options, **options)
         try:
-            return CompressedStream(compr[compression](stream, mode=mode[0]), stream)
+            if compression is not None:
+                file = CompressedStream(compr[compression](stream, mode=mode[0]), stream)
+            if "b" not in mode:
+                file = TextWrapper(stream, file, **text_options)
         except BaseException:
             stream.discard()
             raise
+        if isinstance(stream, TransactionStream) and file is not stream:
+            stream._wrapper = weakref.ref(file)
+        return file
 
     def _open(
         self,
@@ -235,15 +331,21 @@ class TruckeeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         block_size: int | None = None,
         autocommit: bool = True,
         version: int | None = None,
-        pin: bool = False,
+        pin: bool | None = None,
+        is_exclusive: bool = False,
         **options: Any,
     ) -> IO[bytes] | TransactionStream:
-        grid_path = self.get_path(path)
+        grid_path, mode = self.get_path(path), "xb" if is_exclusive else mode
+        version = self._version if version is None else version
+        if mode == "rb":
+            pin = self._pin if pin is None else pin
+            return grid_path.open(mode, block_size or -1, version=version, pin=pin)
+        if pin or version is not None:
+            raise ValueError(f"mode is {mode!r}, but pin and version need a read-only mode")
+        if not autocommit and mode[0] not in "wx":
+            raise ValueError(f"mode is {mode!r}, but a transaction needs 'rb', 'wb' or 'xb'")
         if "r" not in mode and grid_path.name:
             grid_path.parent.mkdir(parents=True, exist_ok=True)
-        if autocommit or mode == "rb":
-            return grid_path.open(mode, block_size or -1, version=version, pin=pin)
-        if mode[0] not in "wx":
-            raise ValueError(f"mode is {mode!r}, but a transaction needs 'rb', 'wb' or 'xb'")
-        draft = grid_path._native.open_draft("x" not in mode, True)
-        return TransactionStream(self.client, draft, mode)
+        if autocommit:
+            return grid_path.open(mode)
+        return cast(FileTransaction, self.transaction).open_stream(grid_path, mode)

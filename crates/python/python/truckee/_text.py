@@ -1,0 +1,72 @@
+"""Text file objects."""
+
+from __future__ import annotations
+
+import contextlib
+import io
+from typing import Any, BinaryIO, cast
+
+from truckee._streams import Stream
+from truckee.errors import TruckeeError
+
+
+class TextWrapper(io.TextIOWrapper):
+    """Only `flush` and `close` commit. The base class also flushes at each change of position.
+
+    `buffer` is `stream`, or a wrapper that closes it.
+    """
+
+    _stream: Stream[Any] | None = None
+
+    def __init__(self, stream: Stream[Any], buffer: Any, **options: Any) -> None:
+        super().__init__(buffer, **options)
+        self._stream, stream._is_wrapped = stream, True
+
+    def _defer_commits(self) -> contextlib.AbstractContextManager[None]:
+        return contextlib.nullcontext() if self._stream is None else self._stream._defer_commits()
+
+    def tell(self) -> int:
+        with self._defer_commits():
+            return super().tell()
+
+    def seek(self, cookie: int, whence: int = io.SEEK_SET, /) -> int:
+        with self._defer_commits():
+            return super().seek(cookie, whence)
+
+    def truncate(self, size: int | None = None, /) -> int:
+        with self._defer_commits():
+            return super().truncate(size)
+
+    def reconfigure(self, **options: Any) -> None:
+        with self._defer_commits():
+            super().reconfigure(**options)
+
+    def detach(self) -> BinaryIO:
+        with self._defer_commits():
+            buffer: object = super().detach()
+        if self._stream is not None:
+            self._stream._is_wrapped, self._stream = buffer is not self._stream, None
+        return cast(BinaryIO, buffer)
+
+    def close(self) -> None:
+        with self._defer_commits():
+            super().close()
+
+    def __del__(self) -> None:
+        if self._stream is not None:
+            self._stream._finalize_wrapper(self)
+
+
+class TextStream(TextWrapper):
+    """Discards its changes if its `with` block raises, as a binary file object does."""
+
+    def __exit__(
+        self, exception_type: object, exception: BaseException | None, traceback: object
+    ) -> None:
+        if exception is None or self._stream is None:
+            self.close()
+            return
+        # The stream must know whether it discards any text.
+        with self._defer_commits(), contextlib.suppress(TruckeeError, OSError, ValueError):
+            self.flush()
+        self._stream.__exit__(exception_type, exception, traceback)

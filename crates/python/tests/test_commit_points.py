@@ -1,0 +1,123 @@
+"""When a file object commits, and how it reports the changes that it discards."""
+
+import contextlib
+import gc
+import gzip
+import logging
+import subprocess
+import sys
+import textwrap
+from collections.abc import Generator
+
+import fsspec
+import pytest
+
+import truckee
+
+
+def run_program(path: truckee.Path, program: str) -> subprocess.CompletedProcess[str]:
+    setup = "import fsspec, sys, truckee\npath = truckee.Client().get_path(sys.argv[1])\n"
+    command = [sys.executable, "-c", setup + textwrap.dedent(program), str(path)]
+    return subprocess.run(command, capture_output=True, text=True, timeout=120, cwd="/")
+
+
+@pytest.mark.parametrize("opener", ["path", "file_system", "url"])
+def test_block_fails_after_an_ignored_flush_error(
+    path: truckee.Path, rival_path: truckee.Path, opener: str
+) -> None:
+    open_stream = {
+        "path": lambda: path.open("w"),
+        "file_system": lambda: fsspec.filesystem("truckee").open(str(path), "w"),
+        "url": lambda: fsspec.open(f"truckee://{path}", "w").open(),
+    }[opener]
+    with pytest.raises(truckee.ConflictError), open_stream() as stream:
+        rival_path.write_bytes(b"rival")
+        logging.StreamHandler(stream).emit(logging.makeLogRecord({"msg": "approved"}))
+    assert path.read_bytes() == b"rival"
+
+
+@pytest.mark.parametrize(
+    "context",
+    [
+        "path.open('a') as stream",
+        "path.open('r+') as stream",
+        "path.open('wb') as raw, __import__('gzip').open(raw, 'wt') as stream",
+        "(fs := fsspec.filesystem('truckee')).transaction, fs.open(str(path), 'w') as stream",
+    ],
+)
+def test_exit_fails_if_it_discards_changes(path: truckee.Path, context: str) -> None:
+    result = run_program(path, f"with {context}:\n stream.write('result')\n sys.exit(0)")
+    assert (result.returncode, path.read_bytes()) == (1, b"take one")
+    assert "has discarded the uncommitted changes" in result.stderr
+
+
+def test_exit_succeeds_after_a_flush(path: truckee.Path) -> None:
+    program = "with path.open('w') as stream:\n print('result', file=stream, flush=True)\n exit()"
+    result = run_program(path, program)
+    assert (result.returncode, result.stderr, path.read_text()) == (0, "", "result\n")
+
+
+def test_closed_generator_reports_its_discarded_changes(path: truckee.Path) -> None:
+    def write_line() -> Generator[None, None, None]:
+        with path.open("w") as stream:
+            stream.write("result")
+            yield
+
+    next(writer := write_line())
+    with pytest.raises(truckee.TruckeeError, match="discarded"):
+        writer.close()
+    assert path.read_bytes() == b"take one"
+
+
+def test_unclosed_file_commits_or_prints_its_error(path: truckee.Path) -> None:
+    cycle: list[object] = [stream := path.open("w")]
+    cycle.append(cycle)
+    stream.write("take two")
+    del cycle, stream
+    gc.collect()
+    assert path.read_bytes() == b"take two"
+    result = run_program(path, "stream = path.open('wb')\npath.write_bytes(b'rival')")
+    assert "ConflictError" in result.stderr
+
+
+def test_text_file_commits_nothing_when_its_position_changes(path: truckee.Path) -> None:
+    with contextlib.suppress(KeyError), path.open("r+") as stream:
+        for call in [stream.truncate, stream.tell, lambda: stream.seek(0)]:
+            stream.write("new")
+            call()
+            assert path.read_bytes() == b"take one"
+        raise KeyError
+    assert path.read_bytes() == b"take one"
+
+
+@pytest.mark.parametrize("mode", ["wb", "wt"])
+def test_compressor_commits_one_version(path: truckee.Path, mode: str) -> None:
+    version, data = path.stat().version, b"two" if mode == "wb" else "two"
+    with fsspec.open(f"truckee://{path}", mode, compression="gzip") as stream:
+        stream.write(data)
+    with path.open("wb") as raw, gzip.open(raw, mode) as stream:
+        stream.write(data)
+    assert (gzip.decompress(path.read_bytes()), path.stat().version) == (b"two", version + 2)
+
+
+def test_explicit_flush_of_an_fsspec_file_commits(path: truckee.Path) -> None:
+    with fsspec.open(f"truckee://{path}", "w") as stream:
+        print("take two", file=stream, flush=True)
+        assert path.read_text() == "take two\n"
+
+
+def test_failed_write_is_not_partly_committed(path: truckee.Path) -> None:
+    program = """
+        import errno, resource
+        resource.setrlimit(resource.RLIMIT_FSIZE, (2 << 20, 2 << 20))
+        with path.open("wb") as stream:
+            stream.write(b"A" * (1 << 20))
+            stream.seek(0)
+            try:
+                stream.write(b"B" * (4 << 20))
+            except OSError as error:
+                print(errno.errorcode[error.errno])
+    """
+    result = run_program(path, program)
+    assert (result.stdout, path.read_bytes()) == ("EFBIG\n", b"take one")
+    assert "has damaged the uncommitted changes" in result.stderr

@@ -1,0 +1,151 @@
+"""fsspec's calls act on the named entry and version, and report what they have applied."""
+
+import pathlib
+from collections.abc import Callable
+from typing import Any
+from unittest import mock
+
+import fsspec
+import pytest
+
+import truckee
+from local_grid import LocalGrid
+from truckee.filesystem import TruckeeFileSystem
+
+
+@pytest.fixture
+def filesystem(grid: LocalGrid) -> TruckeeFileSystem:
+    return fsspec.filesystem("truckee")
+
+
+def test_version_is_applied_or_refused(filesystem: TruckeeFileSystem, path: truckee.Path) -> None:
+    version, url = path.stat().version, f"truckee://{path}"
+    path.write_bytes(b"damaged contents")
+    with fsspec.open(url, version=version) as stream:
+        assert stream.read() == b"take one"
+    assert fsspec.filesystem("truckee", version=version).size(url) == 8
+    filesystem.copy(url, f"{url}.copy", version=version)
+    assert filesystem.cat(f"{url}.copy") == b"take one"
+    with fsspec.open(url, pin=True) as stream:
+        path.write_bytes(b"take two")
+        assert stream.read() == b"damaged contents"
+    with pytest.raises(ValueError, match="version"):
+        fsspec.open(url, "wb", version=version).open()
+    with pytest.raises(ValueError, match="version"):
+        filesystem.mv(url, f"{url}.moved", version=version)
+
+
+@pytest.mark.parametrize(
+    ("pattern", "options"),
+    [
+        ("work/*", {"recursive": True}),
+        (["work"], {"recursive": True}),
+        ("work/**", {}),
+        ("work/**/*.usd", {}),
+        ("work/*/*", {"recursive": True}),
+        ("work/*", {"recursive": True, "maxdepth": 3}),
+        ("work/library", {"recursive": True, "maxdepth": 2}),
+    ],
+)
+def test_removal_enters_no_link(
+    grid: LocalGrid,
+    filesystem: TruckeeFileSystem,
+    directory: truckee.Path,
+    pattern: str | list[str],
+    options: dict[str, Any],
+) -> None:
+    root = f"studio/{directory.name}"
+    expected = {f"{root}/library/rock.usd": b"rock", f"{root}/library/trees/oak.usd": b"oak"}
+    filesystem.pipe({**expected, f"{root}/work/shot/draft.usd": b"draft"})
+    grid.run_command("ln", f"{directory}/library", f"{directory}/work/library")
+    names = filesystem.find(f"{root}/work")
+    target = f"{root}/{pattern}" if isinstance(pattern, str) else [f"{root}/{pattern[0]}"]
+    filesystem.rm(target, **options)
+    assert filesystem.cat(filesystem.find(f"{root}/library")) == expected
+    assert filesystem.find(f"{root}/work") != names
+
+
+def test_move_enters_no_link(
+    grid: LocalGrid, filesystem: TruckeeFileSystem, directory: truckee.Path
+) -> None:
+    filesystem.pipe({f"{directory}/library/rock.usd": b"", f"{directory}/work/draft.usd": b""})
+    grid.run_command("ln", f"{directory}/library", f"{directory}/work/library")
+    filesystem.mv(f"{directory}/work/**/*.usd", f"{directory}/archive")
+    assert (directory / "library/rock.usd").exists()
+    assert [path.name for path in (directory / "archive").iterdir()] == ["draft.usd"]
+
+
+def test_existing_name_is_no_pattern(
+    filesystem: TruckeeFileSystem, directory: truckee.Path
+) -> None:
+    root = f"studio/{directory.name}"
+    names = ["take1/frame", "plate1", "take[1]/frame", "take[1]/other", "plate[1]", "plate?"]
+    for name in names:
+        filesystem.pipe_file(f"{root}/{name}", name.encode())
+    assert filesystem.cat(f"{root}/plate[1]") == b"plate[1]"
+    filesystem.rm(f"{root}/take[1]/f*")
+    filesystem.rm(f"{root}/take[1]", recursive=True)
+    filesystem.rm([f"{root}/plate?"])
+    filesystem.mv(f"{root}/plate[1]", f"{root}/final")
+    expected = {"final": b"plate[1]", "plate1": b"plate1", "take1/frame": b"take1/frame"}
+    assert filesystem.cat(filesystem.find(root)) == {
+        f"{root}/{name}": data for name, data in expected.items()
+    }
+
+
+def test_exclusive_creation_does_not_rely_on_its_check(
+    filesystem: TruckeeFileSystem, path: truckee.Path, tmp_path: pathlib.Path
+) -> None:
+    (tmp_path / "source").write_bytes(b"late")
+    creations: list[Callable[[], None]] = [
+        lambda: filesystem.pipe_file(str(path), b"late", mode="create"),
+        lambda: filesystem.put_file(str(tmp_path / "source"), str(path), mode="create"),
+        lambda: filesystem.touch(str(path), truncate=False),
+    ]
+    # Another client has created the name just after the check.
+    with mock.patch.object(TruckeeFileSystem, "exists", return_value=False):
+        for create_file in creations:
+            with pytest.raises(FileExistsError):
+                create_file()
+    assert path.read_bytes() == b"take one"
+
+
+def test_transaction_commits_the_last_write_of_a_path(
+    filesystem: TruckeeFileSystem, path: truckee.Path
+) -> None:
+    new_path = path.parent / "new"
+    with filesystem.transaction:
+        for data in [b"running", b"finished"]:
+            filesystem.pipe({str(path): data, str(new_path): data})
+        with pytest.raises(FileExistsError):
+            filesystem.open(str(new_path), "xb")
+    assert path.read_bytes() == new_path.read_bytes() == b"finished"
+
+
+def test_transaction_commits_the_text_of_an_open_file(
+    filesystem: TruckeeFileSystem, path: truckee.Path
+) -> None:
+    with filesystem.transaction:
+        stream = filesystem.open(str(path), "w")
+        stream.write("take two")
+        other_stream = fsspec.open(f"truckee://{path}.other", "w").open()
+        other_stream.write("other")
+    assert (stream.closed, path.read_bytes()) == (True, b"take two")
+    other_stream.close()
+    assert filesystem.cat(f"{path}.other") == b"other"
+
+
+def test_failure_after_an_applied_step_is_no_refusal(
+    filesystem: TruckeeFileSystem, path: truckee.Path
+) -> None:
+    first, missing = f"{path}.first", f"{path}.absent"
+    with pytest.raises(truckee.IndeterminateError, match="1 of 2"), filesystem.transaction:
+        filesystem.pipe({first: b"first", str(path): b"stale"})
+        path.write_bytes(b"rival")
+    with pytest.raises(truckee.IndeterminateError, match="1 of 2"):
+        filesystem.mv([first, missing], [f"{path}.moved", f"{path}.other"])
+    with pytest.raises(truckee.IndeterminateError, match="1 of 2"):
+        filesystem.rm([f"{path}.moved", missing])
+    with pytest.raises(FileNotFoundError):
+        filesystem.rm(missing, recursive=True)
+    assert [child.read_bytes() for child in path.parent.iterdir()] == [b"rival"]
