@@ -7,7 +7,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use clap::Args;
 use truckee_client::{Client, ClientOptions, Edit, Encoding, File, PinnedReader};
-use truckee_directory::{Profile, mark_modified};
+use truckee_directory::{Precondition, Profile, mark_modified};
 
 use crate::exit::UsageError;
 use crate::logging::LogFormat;
@@ -146,6 +146,11 @@ impl ConflictOptions {
         self.check_target(target)?;
         let file = open_target(client, target).await?;
         self.check_file(&file).map(|()| file)
+    }
+
+    /// Returns the condition on a name that was free. `--retry` replaces a rival's new file.
+    pub fn get_creation_precondition(&self) -> Precondition {
+        if self.retry { Precondition::Any } else { Precondition::Absent }
     }
 
     /// Returns an edit with these settings and no steps. It sets the modification time, and refuses

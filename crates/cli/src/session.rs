@@ -4,10 +4,11 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use tokio::time::timeout;
-use truckee_client::{Client, File};
+use truckee_client::{Client, File, FileStatus};
 use truckee_config::ClientConfig;
+use truckee_directory::{Attributes, FileKind};
 use truckee_format::Entropy;
 use truckee_manager::{Manager, ManagerOptions};
 
@@ -83,4 +84,13 @@ pub fn connect_manager(path: &Path, options: ManagerOptions) -> Result<Arc<Manag
 /// Finds the servers of the file that `target` names.
 pub async fn open_target(client: &Client, target: &Target) -> Result<File> {
     Ok(client.open_file(&target.resolve_capability(client).await?).await?)
+}
+
+/// Fails unless the bytes of the version `status` are a file's contents.
+pub fn check_regular_file(status: &FileStatus) -> Result<()> {
+    match Attributes::from_metadata(&status.metadata).kind {
+        FileKind::File => Ok(()),
+        FileKind::Directory => bail!("the target is a directory; copy it with `truckee cp -r`"),
+        FileKind::Symlink => bail!("the target is a symbolic link, which only a mount follows"),
+    }
 }

@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::os::unix::net::UnixDatagram;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -39,14 +39,22 @@ fn check_descriptor(number: usize) -> io::Result<()> {
     Ok(())
 }
 
-/// Fails if `path`, a link in procfs, names a stream without which this process started.
-pub fn check_descriptor_link(path: &Path) -> io::Result<()> {
-    let number = path.file_name().and_then(|name| name.to_str()?.parse().ok());
-    let (Some(Err(error)), Some(parent)) = (number.map(check_descriptor), path.parent()) else {
-        return Ok(());
-    };
-    let is_own = fs::canonicalize(parent)?.starts_with(fs::canonicalize("/proc/self")?);
-    if is_own { Err(error) } else { Ok(()) }
+/// Returns the number of this process's descriptor that `path`, a link in procfs, names. It fails for
+/// a stream without which the process started.
+pub fn find_own_descriptor(path: &Path) -> io::Result<Option<RawFd>> {
+    let number = path.file_name().and_then(|name| name.to_str()?.parse::<RawFd>().ok());
+    let (Some(number), Some(parent)) = (number, path.parent()) else { return Ok(None) };
+    if !fs::canonicalize(parent)?.starts_with(fs::canonicalize("/proc/self")?) {
+        return Ok(None);
+    }
+    check_descriptor(number as usize).map(|()| Some(number))
+}
+
+/// Duplicates the descriptor `number`, which the process has inherited.
+#[expect(unsafe_code, reason = "the standard library owns only the standard streams")]
+pub fn duplicate_descriptor(number: RawFd) -> io::Result<File> {
+    // SAFETY: The caller has found the descriptor in procfs, and nothing closes an inherited one.
+    duplicate_stream(unsafe { BorrowedFd::borrow_raw(number) })
 }
 
 /// Returns standard output, or fails if the process started without it.

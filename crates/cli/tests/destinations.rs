@@ -3,6 +3,7 @@
 mod common;
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::symlink;
 
 use common::Grid;
@@ -94,5 +95,23 @@ fn error_escapes_the_control_characters_of_a_path() {
     ] {
         let message = grid.run(arguments).expect_failure(1, "\\x1b[2J");
         assert!(!message.contains('\x1b'), "{message:?}");
+    }
+}
+
+#[test]
+fn later_output_to_a_descriptor_follows_the_download() {
+    let grid = start_grid();
+    let path = grid.get_path("file");
+    for (destination, uses_standard_error) in [("/dev/stdout", false), ("/dev/fd/2", true)] {
+        let mut output = fs::File::create(&path).unwrap();
+        output.write_all(b"before ").unwrap();
+        let mut command = grid.build_command(&["get", "main:tree/file", destination]);
+        match uses_standard_error {
+            true => command.stderr(output.try_clone().unwrap()),
+            false => command.stdout(output.try_clone().unwrap()),
+        };
+        assert!(command.status().unwrap().success());
+        output.write_all(b" after").unwrap();
+        assert_eq!(fs::read_to_string(&path).unwrap(), "before stored after", "{destination}");
     }
 }

@@ -198,3 +198,41 @@ fn upload_fails_if_its_target_is_renamed_or_replaced_meanwhile() {
         grid.assert_contents(&original, b"original");
     }
 }
+
+#[test]
+fn retrying_upload_replaces_a_name_that_was_created_meanwhile() {
+    let grid = Grid::start();
+    grid.run(&["alias", "create", "main"]).expect_text();
+    let data = generate_data(STREAMED_BYTES);
+    let mut child = grid.build_command(&["put", "-", "main:f", "--retry"]).spawn().unwrap();
+    child.stdin.as_mut().unwrap().write_all(&data).unwrap();
+    grid.run_with_input(&["put", "-", "main:f"], b"rival").expect_text();
+    let rival = grid.run(&["cap", "main:f", "--read"]).expect_text();
+    Outcome::wait_for_child(child).expect_text();
+    grid.assert_contents("main:f", &data);
+    grid.assert_contents(&rival, b"rival");
+}
+
+#[test]
+fn only_a_regular_file_has_contents_and_only_an_absolute_size_applies() {
+    let grid = Grid::start();
+    grid.run(&["alias", "create", "main"]).expect_text();
+    fs::create_dir(grid.get_path("tree")).unwrap();
+    symlink("scene", grid.get_path("tree/link")).unwrap();
+    fs::write(grid.get_path("tree/scene"), "contents").unwrap();
+    grid.run(&["cp", "-r", "tree", "main:"]).expect_text();
+    for (target, message) in [("main:tree", "is a directory"), ("main:tree/link", "symbolic link")]
+    {
+        for command in [
+            &["get", target, "tree/scene"][..],
+            &["read", target],
+            &["read", target, "--length=1"],
+            &["nbd", target, "--read-only", "--listen=./socket"],
+        ] {
+            grid.run(command).expect_failure(1, message);
+        }
+    }
+    assert_eq!(fs::read(grid.get_path("tree/scene")).unwrap(), b"contents");
+    grid.run(&["truncate", "main:tree/scene", "--size", "+4"]).expect_failure(2, "takes no sign");
+    grid.assert_contents("main:tree/scene", b"contents");
+}

@@ -25,6 +25,11 @@ impl Export {
         Self::start_with_arguments(grid, &["nbd", target, "--listen", address])
     }
 
+    /// Starts an export that several connections may write.
+    fn start_shared(grid: &Grid, target: &str) -> Self {
+        Self::start_with_arguments(grid, &["nbd", target, "--listen", "127.0.0.1:0", "--shared"])
+    }
+
     fn start_with_arguments(grid: &Grid, arguments: &[&str]) -> Self {
         let mut process = grid.build_command(arguments).spawn().unwrap();
         let (mut log, mut line) = (BufReader::new(process.stderr.take().unwrap()), String::new());
@@ -89,7 +94,7 @@ fn get_version(grid: &Grid, target: &str) -> u64 {
 fn fio_verifies_its_writes_while_two_racks_are_killed() {
     let grid = Grid::start();
     let capability = create_file(&grid, "16MiB");
-    let export = Export::start(&grid, &capability, "127.0.0.1:0");
+    let export = Export::start_shared(&grid, &capability);
     // If the test stalls until fio has ended, it repeats the run at half the rate.
     let has_written_after_kill = (0..6).any(|exponent| {
         grid.restart_servers();
@@ -162,7 +167,7 @@ fn capability_decides_what_the_export_offers() {
         let expected = json!({
             "export-name": "", "export-size": 10_001, "contexts": ["base:allocation"],
             "is_read_only": !is_writable, "can_trim": is_writable, "can_zero": is_writable,
-            "can_flush": true, "can_multi_conn": true, "block_size_preferred": 4096,
+            "can_flush": true, "can_multi_conn": !is_writable, "block_size_preferred": 4096,
         });
         for (name, value) in expected.as_object().unwrap() {
             assert_eq!(&info["exports"][0][name], value, "{name}");
@@ -207,7 +212,7 @@ fn attributes_limit_the_export_and_writes_update_them() {
 fn rival_writer_makes_fio_fail_and_keeps_the_last_version() {
     let grid = Grid::start();
     let capability = create_file(&grid, "16MiB");
-    let export = Export::start(&grid, &capability, "127.0.0.1:0");
+    let export = Export::start_shared(&grid, &capability);
     let mut fio = start_tool(&grid, &build_fio_command(&export, "--time_based --runtime=900"));
     wait_until("fio has written", || get_version(&grid, &capability) > 5);
     let arguments = ["write", &capability, "--offset", "0", "--retry", "--timeout", "60s"];

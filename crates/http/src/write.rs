@@ -51,6 +51,10 @@ impl Drop for DeletionGuard<'_> {
     }
 }
 
+fn parse_retry(retry: Option<Vec<u8>>) -> Result<bool> {
+    retry.map_or(Ok(false), |value| parse_value("retry", &value))
+}
+
 /// Evaluates the request's conditions, and returns an edit that holds them until it commits.
 ///
 /// The commit also checks the file's type and mode. `checks_early` does so before the body is read.
@@ -59,7 +63,7 @@ async fn prepare_edit(
     retry: Option<Vec<u8>>,
     checks_early: bool,
 ) -> Result<Edit> {
-    let should_retry = retry.map_or(Ok(false), |value| parse_value("retry", &value))?;
+    let should_retry = parse_retry(retry)?;
     resource.check_write_capability()?;
     let edit = mark_modified(Edit::new());
     if checks_early || conditions.needs_status() {
@@ -171,7 +175,15 @@ impl Gateway {
                         "PUT needs a path without a trailing slash",
                     ));
                 }
-                None => return self.create_child(&conditions, body, parent, name).await,
+                None => {
+                    let precondition = match parse_retry(retry)? && conditions.is_empty() {
+                        true => Precondition::Any,
+                        false => Precondition::Absent,
+                    };
+                    return self
+                        .create_child(&conditions, body, parent, (name, precondition))
+                        .await;
+                }
             },
         };
         let upload = Upload { body, expected_length: None };
@@ -186,7 +198,7 @@ impl Gateway {
         conditions: &Conditions,
         body: Incoming,
         Parent { directory: parent, names }: &Parent,
-        name: &[u8],
+        (name, precondition): (&[u8], Precondition),
     ) -> Result<Response> {
         if !parent.is_writable() {
             return Err(Error::PermissionDenied { required: "write" }.into());
@@ -194,7 +206,7 @@ impl Gateway {
         conditions.check_absent()?;
         let size = body.size_hint().exact();
         let creation =
-            parent.begin_creation_with_size(name, FileKind::File, Precondition::Absent, size).await;
+            parent.begin_creation_with_size(name, FileKind::File, precondition, size).await;
         let creation = creation.map_err(|error| conditions.convert_creation_error(error))?;
         let file = creation.get_file().clone();
         let (edit, _permit) = self.stage_first_version(&file, body).await?;

@@ -63,13 +63,15 @@ pub async fn serve_network_connection(
     export: &Export,
     shutdown: &CancellationToken,
 ) -> io::Result<()> {
+    let connection = export.write_order.register_connection();
     let negotiate = async {
         let info = export.fetch_info().await.map_err(io::Error::other)?;
         negotiate_session(&mut stream, info).await
     };
     match shutdown.run_until_cancelled(negotiate).await.transpose()?.flatten() {
         Some(session) => {
-            serve_requests(stream, probe, receive_probe, export, session, shutdown).await
+            serve_requests(stream, probe, receive_probe, export, (connection, session), shutdown)
+                .await
         }
         None => Ok(()),
     }

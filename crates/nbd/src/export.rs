@@ -155,7 +155,12 @@ impl Export {
             source: ReadSource::Latest(file.clone()),
             file,
             lease,
-            info: ExportInfo { size: status.size, is_read_only, preferred_block_bytes },
+            info: ExportInfo {
+                size: status.size,
+                is_read_only,
+                has_single_writer: !is_read_only,
+                preferred_block_bytes,
+            },
             read_outage: OutageClock::new(options.outage_timeout),
             write_outage: OutageClock::new(options.outage_timeout),
             commit_permits: Semaphore::new(MAX_COMMITTING_BYTES),
@@ -178,6 +183,12 @@ impl Export {
             Self::open(client, file, ExportOptions { is_read_only: true, ..options }).await?;
         let info = ExportInfo { size: reader.get_status().size, ..export.info };
         Ok(Self { info, source: ReadSource::Pinned(Arc::new(reader)), ..export })
+    }
+
+    /// Lets all connections write. A proxy can then deliver a closed connection's write after a newer one.
+    pub fn allow_shared_writes(mut self) -> Self {
+        self.info.has_single_writer = false;
+        self
     }
 
     pub(crate) fn create_read_state(&self) -> ReadState {

@@ -27,7 +27,7 @@ use crate::receive_queue::ReceiveQueue;
 use crate::wire::{
     Command, Errno, Failure, MAX_PAYLOAD_BYTES, REQUEST_HEADER_BYTES, Request, Response, Session,
 };
-use crate::write_order::{Backlog, Passing, Reservation};
+use crate::write_order::{Backlog, ConnectionId, Passing, Reservation};
 use crate::write_runs::{MIN_JOINED_BYTES, WriteRuns};
 use crate::{Export, ReceiveQueueProbe, SendQueueProbe};
 
@@ -81,6 +81,12 @@ async fn run_request<'a, 'export>(
         // A passed write is applied whole or not at all, since a read may have seen the other one alone.
         // Unanswered writes of open connections have no order, but a closed one's may be obsolete.
         early_result = match reservation.find_passing() {
+            // Behind a proxy, nothing else tells that the client has left this connection.
+            _ if export.get_info().has_single_writer && reservation.has_newer_writer() => {
+                let message = "not applied: a later connection has written; several connections \
+                               can write only with --shared";
+                Some(Err(Failure::new(Errno::InputOutput, message)))
+            }
             Some(Passing::Overwritten) => Some(Ok(Response::Empty)),
             Some(Passing::Overlapped { read_time })
                 if !Box::pin(request_proof(proof_requests, read_time)).await =>
@@ -122,7 +128,7 @@ pub(crate) async fn serve_requests(
     probe: Option<SendQueueProbe>,
     receive_probe: ReceiveQueueProbe,
     export: &Export,
-    session: Session,
+    (connection, session): (ConnectionId, Session),
     shutdown: &CancellationToken,
 ) -> io::Result<()> {
     let (order, read_permits) = (&export.write_order, Semaphore::new(MAX_READ_BYTES as usize));
@@ -132,8 +138,7 @@ pub(crate) async fn serve_requests(
     let proof_requests = ProofRequests::default();
     // The reservation of a write whose payload is incomplete. It ends with `payload_timer`.
     let (mut header_reservation, mut payload_timer) = (None, pin!(sleep(Duration::ZERO)));
-    let (connection, mut stream) =
-        (order.register_connection(), FramedStream::new(stream, probe, &receive_queue, session));
+    let mut stream = FramedStream::new(stream, probe, &receive_queue, session);
     let (mut running, mut cancelled) = (FuturesUnordered::new(), pin!(shutdown.cancelled()));
     let (mut backlog, mut write_bytes, mut is_closing) = (None::<Backlog>, 0, false);
     // Writes that wait for a proof that the client has not closed the connection.

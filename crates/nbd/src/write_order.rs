@@ -58,6 +58,8 @@ struct State {
     max_inversion_bytes: u64,
     recent_writes: RecentWrites,
     counter: u64,
+    /// The newest connection that has reserved a range.
+    newest_writer: Option<ConnectionId>,
     /// The last two connections that have reserved a range, and when. The later one is first.
     last_writers: [Option<(ConnectionId, Instant)>; 2],
 }
@@ -257,6 +259,7 @@ impl WriteOrder {
         if state.last_writers[0].is_some_and(|(last, _)| last != connection) {
             state.last_writers.swap(0, 1);
         }
+        state.newest_writer = state.newest_writer.max(Some(connection));
         let read_time = Instant::now();
         state.last_writers[0] = Some((connection, read_time));
         let arrival_number = arrival_number.unwrap_or(key.1);
@@ -323,6 +326,11 @@ impl Reservation<'_> {
         while let Some(removal) = self.find_predecessor() {
             removal.cancelled().await;
         }
+    }
+
+    /// Returns whether a connection that was accepted later has sent a write.
+    pub(crate) fn has_newer_writer(&self) -> bool {
+        self.order.0.lock().newest_writer > Some(self.key.0)
     }
 
     /// Records that the write is applied.

@@ -74,12 +74,12 @@ class Fsspec(Python):
 
 
 class Http(Interface):
-    def __init__(self, port: int, token: str) -> None:
-        self.port, self.token = port, token
+    def __init__(self, port: int, authorization: str) -> None:
+        self.port, self.authorization = port, authorization
 
     def begin_save(self, path: truckee.Path, is_exclusive: bool = False) -> Finish:
         connection = http.client.HTTPConnection("127.0.0.1", self.port, timeout=120)
-        headers = {"Authorization": f"Bearer {self.token}", "Expect": "100-continue"}
+        headers = {"Authorization": self.authorization, "Expect": "100-continue"}
         headers |= {"Content-Length": str(len(SAVED_DATA))}
         headers |= {"If-None-Match": "*"} if is_exclusive else {}
         connection.request("PUT", f"/alias/{str(path).replace(':', '/')}", headers=headers)

@@ -45,7 +45,7 @@ def interface(
     if request.param == "http":
         options = ["--listen=127.0.0.1:0", "--token-file", token_path]
         with run_service(log_path, find_ports, "http", *options):
-            yield Http(int(find_ports()[0]), token_path.read_text().strip())
+            yield Http(int(find_ports()[0]), token_path.read_text().partition(":")[2].strip())
     elif request.param == "mount":
         mount_path.mkdir()
         options = [mount_path, "--cache-size=0", "--recovery-directory", tmp_path / "recovery"]

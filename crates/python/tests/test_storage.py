@@ -2,9 +2,9 @@
 
 import contextlib
 import errno
-import json
 import pathlib
 import random
+import re
 import shutil
 from collections.abc import Iterator
 
@@ -46,7 +46,7 @@ def test_only_an_explicit_truncation_frees_space_on_full_servers(tmp_path: pathl
         save = fsspec.open("truckee://own/scene", "wb", config=grid.config_path)
         with contextlib.suppress(KeyError, OSError), save:
             raise KeyError
-        scene, log = root / "scene", (root / "log").open_file()
+        scene, log = root / "scene", truckee.Client(grid.config_path).open_file("own:log")
         versions = [None, *(retained.version for retained in scene.open_file().list_versions())]
         assert b"the only copy" in [scene.read_bytes(version=version) for version in versions]
         log.truncate(0)
@@ -63,12 +63,8 @@ def test_file_of_unknown_size_gets_the_archive_encoding(tmp_path: pathlib.Path) 
         for mode in ["ab", "wb"]:
             with (directory / mode).open(mode) as stream:
                 stream.flush()
-        statuses = {
-            path.name: json.loads(grid.run_command("stat", str(path), "--json"))
+        encodings = {
+            path.name: re.findall(rb"\d+-of-\d+", grid.run_command("stat", str(path)))
             for path in directory.iterdir()
         }
-        is_archived = {
-            name: status["encoding"] == statuses["large"]["encoding"]
-            for name, status in statuses.items()
-        }
-        assert [name for name, value in is_archived.items() if not value] == ["small"]
+        assert [name for name in encodings if encodings[name] != encodings["large"]] == ["small"]

@@ -195,17 +195,22 @@ def test_read_shows_an_interrupted_write(grid: LocalGrid, path: truckee.Path) ->
 def test_indeterminate_removal_has_a_final_outcome(
     grid: LocalGrid, path: truckee.Path, resolves_first: bool
 ) -> None:
-    source = truckee.Client(timeout=2).get_path(str(path)).rename(f"{path}.1")
-    destination = source.parent / "final"
-    with grid.pause_servers(3), pytest.raises(truckee.IndeterminateError) as caught:
+    capability = grid.run_command("cap", str(path.parent), "--write").decode().strip()
+    source = truckee.Client(timeout=2).get_path(capability) / path.name
+    (source.parent / "other").write_bytes(b"")
+    (source.parent / "other").unlink()
+    # The removal is refused instead if a read must precede its proposal.
+    errors = (truckee.IndeterminateError, truckee.UnavailableError)
+    with grid.pause_servers(5), pytest.raises(errors) as caught:
         source.unlink()
+    pending_write = getattr(caught.value, "pending_write", None)
     calls = [
         lambda: not source.exists(),
-        lambda: source.resolve_write(caught.value.pending_write),
+        lambda: caught.type is truckee.IndeterminateError and source.resolve_write(pending_write),
     ]
     outcomes = [retry_in_outage(call) for call in (calls[::-1] if resolves_first else calls)]
-    retry_in_outage(lambda: destination.mkdir(exist_ok=True))
-    assert outcomes == [not source.exists()] * 2
+    (path.parent / "later").mkdir()
+    assert outcomes == [not path.exists()] * 2
 
 
 def test_failure_after_a_created_parent_is_no_refusal(directory: truckee.Path) -> None:

@@ -182,7 +182,7 @@ impl Services {
             |subject: &Subject| format!("cannot export file {}", subject.file_index);
         for subject in subjects {
             let mut command = self.build_command(template, "nbd", &subject.capability)?;
-            command.arg("--listen").arg(self.get_socket_path(subject.file_index));
+            command.args(["--shared", "--listen"]).arg(self.get_socket_path(subject.file_index));
             self.children.push(command.spawn().with_context(|| describe_failure(subject))?);
         }
         for (index, subject) in subjects.iter().enumerate() {

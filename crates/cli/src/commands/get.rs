@@ -2,11 +2,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
-use truckee_directory::{Attributes, FileKind};
+use anyhow::Result;
+use truckee_directory::Attributes;
 
 use crate::options::{GlobalOptions, VersionOptions};
-use crate::session::{Workload, open_target, run_client};
+use crate::session::{Workload, check_regular_file, open_target, run_client};
 use crate::snapshot_options::SnapshotOptions;
 use crate::target::Target;
 use crate::transfer::{AttributePolicy, LocalTarget, OpenVersion};
@@ -42,12 +42,8 @@ impl Arguments {
                     (version.get_status().clone(), version)
                 }
             };
-            let Attributes { kind, mode: source_mode, .. } =
-                Attributes::from_metadata(&status.metadata);
-            ensure!(
-                kind != FileKind::Directory,
-                "the target is a directory; copy it with `truckee cp -r`"
-            );
+            check_regular_file(&status)?;
+            let source_mode = Attributes::from_metadata(&status.metadata).mode;
             let destination =
                 local_target.into_destination(AttributePolicy::Restrict { source_mode })?;
             destination.write_version(&version).await?;

@@ -16,7 +16,7 @@ use crate::options::{GlobalOptions, VersionOptions};
 use crate::output::print_message;
 use crate::read_leases::ReadLeaseOptions;
 use crate::runtime::{Threading, build_runtime, run_future};
-use crate::session::{connect_client, open_target};
+use crate::session::{check_regular_file, connect_client, open_target};
 use crate::signals::listen_for_shutdown;
 use crate::snapshot_options::SnapshotOptions;
 use crate::target::Target;
@@ -39,6 +39,9 @@ pub struct Arguments {
     /// Refuses writes even with a write capability
     #[arg(long)]
     read_only: bool,
+    /// Lets several connections write. Not for a client that reconnects through a proxy
+    #[arg(long)]
+    shared: bool,
     /// How long a request is retried while too few servers answer, before it fails with EIO
     #[arg(long, value_name = "DURATION", default_value = "60s", value_parser = parse_timeout)]
     outage_timeout: Duration,
@@ -94,6 +97,7 @@ impl Arguments {
             };
             let listener = self.bind_listener().await;
             let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
+            check_regular_file(&file.get_status().await?)?;
             let (is_read_only, outage_timeout) =
                 (self.read_only || reader.is_some(), self.outage_timeout);
             if !is_read_only && io::stderr().is_terminal() {
@@ -106,6 +110,7 @@ impl Arguments {
                 Some(reader) => Export::open_version(&client, file, reader, settings).await?,
                 None => Export::open(&client, file, settings).await?,
             };
+            let export = if self.shared { export.allow_shared_writes() } else { export };
             let shutdown = listen_for_shutdown()?;
             if !listener.is_local()? {
                 print_message(

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use tokio::task::spawn_blocking;
 use truckee_client::{Encoding, File, StreamPosition};
-use truckee_directory::{Directories, DirectoryOptions, Error, FileKind, Precondition};
+use truckee_directory::{Directories, DirectoryOptions, Error, FileKind};
 
 use crate::directories::{TrashOptions, purge_expired_trash};
 use crate::exit::{LostRace, UsageError};
@@ -94,12 +94,13 @@ impl Arguments {
                         let edit = source.stage_first_version(file, settings).await?;
                         directories.commit_edit(file, edit).await
                     };
+                    let precondition = self.conflict.get_creation_precondition();
                     let result = async {
                         let creation = parent
                             .begin_creation_with_encoding(
                                 &name,
                                 FileKind::File,
-                                Precondition::Absent,
+                                precondition,
                                 encoding,
                             )
                             .await?;

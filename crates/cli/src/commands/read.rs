@@ -3,7 +3,7 @@
 use anyhow::Result;
 
 use crate::options::{GlobalOptions, VersionOptions};
-use crate::session::{Workload, open_target, run_client};
+use crate::session::{Workload, check_regular_file, open_target, run_client};
 use crate::snapshot_options::SnapshotOptions;
 use crate::target::Target;
 use crate::transfer::Destination;
@@ -39,13 +39,17 @@ impl Arguments {
             let client = &self.snapshot.open_client(client).await?;
             let file = open_target(client, &self.target).await?;
             let destination = Destination::open_standard_output()?;
-            if let Some(reader) = self.version.open_version(&file).await? {
-                destination.write_range(&reader, self.offset, length).await
-            } else if is_small {
-                destination.write_bytes(file.read(self.offset, length).await?.data).await
-            } else {
-                destination.write_range(&file.pin_latest().await?, self.offset, length).await
-            }
+            let reader = match self.version.open_version(&file).await? {
+                Some(reader) => reader,
+                None if is_small => {
+                    let (view, data) = file.read_with_view(self.offset, length).await?;
+                    check_regular_file(view.get_status())?;
+                    return destination.write_bytes(data).await;
+                }
+                None => file.pin_latest().await?,
+            };
+            check_regular_file(reader.get_status())?;
+            destination.write_range(&reader, self.offset, length).await
         })
     }
 }

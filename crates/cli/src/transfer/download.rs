@@ -20,7 +20,9 @@ use super::replacement::Replacement;
 use super::{AttributePolicy, OpenVersion, STANDARD_STREAM_PATH};
 use crate::output::escape_path;
 use crate::progress::Progress;
-use crate::standard_streams::{check_descriptor_link, duplicate_standard_output};
+use crate::standard_streams::{
+    duplicate_descriptor, duplicate_standard_output, find_own_descriptor,
+};
 
 /// The kernel's limit for one path.
 const MAX_SYMLINK_COUNT: usize = 40;
@@ -62,7 +64,6 @@ fn follow_links(path: &Path) -> io::Result<(PathBuf, bool)> {
             return Ok((path, false));
         };
         if statfs(parent)?.f_type == PROC_SUPER_MAGIC {
-            check_descriptor_link(&path)?;
             return Ok((path, true));
         }
         path = parent.join(fs::read_link(&path)?);
@@ -73,7 +74,12 @@ fn follow_links(path: &Path) -> io::Result<(PathBuf, bool)> {
 async fn open_path(path: &Path) -> io::Result<TargetKind> {
     // The kernel follows the links too, so that its restrictions on them apply.
     let (metadata, (path, is_descriptor)) = (fs::metadata(path), follow_links(path)?);
+    let own_descriptor = if is_descriptor { find_own_descriptor(&path)? } else { None };
     match metadata {
+        // Opening the file again would leave the offset of the descriptor, for its next writer, unchanged.
+        Ok(ref metadata) if let Some(number) = own_descriptor.filter(|_| metadata.is_file()) => {
+            Ok(TargetKind::Stream(duplicate_descriptor(number)?))
+        }
         Ok(metadata) if metadata.is_file() && !is_descriptor => {
             Ok(TargetKind::Regular(path, Some(metadata)))
         }

@@ -228,3 +228,22 @@ fn change_with_a_trailing_slash_needs_a_directory() {
     gateway.send_request("MKCOL /alias/main/new/", &[], &[]).expect_status(201);
     gateway.send_request("DELETE /alias/main/new/", &[], &[]).expect_status(204);
 }
+
+#[test]
+fn only_an_unconditional_retry_replaces_a_name_that_was_created_during_its_upload() {
+    let gateway = Gateway::start(&[]);
+    for (name, query, header, status, expected) in [
+        ("a", "", "Accept: */*", "409", b"them"),
+        ("b", "?retry=true", "If-None-Match: *", "412", b"them"),
+        ("c", "?retry=true", "Accept: */*", "201", b"mine"),
+    ] {
+        let (path, headers) =
+            (format!("/alias/main/{name}"), [header, "Expect: 100-continue", "Content-Length: 4"]);
+        let mut socket = gateway.send_head(&format!("PUT {path}{query}"), &headers);
+        socket.read_exact(&mut [0; b"HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
+        gateway.send_request(&format!("PUT {path}"), &[], b"them").expect_status(201);
+        socket.write_all(b"mine").unwrap();
+        assert_eq!(&read_to_end(socket)[9..12], status, "{query} {header}");
+        gateway.assert_contents(&path, expected);
+    }
+}

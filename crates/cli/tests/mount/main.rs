@@ -41,6 +41,7 @@ mod shared_bases;
 mod sharing;
 mod shell;
 mod sizes;
+mod smb_client;
 mod snapshot_restores;
 mod snapshots;
 mod sparse;

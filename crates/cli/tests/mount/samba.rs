@@ -2,19 +2,20 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
 use nix::sys::signal::{Signal, killpg};
-use nix::unistd::Pid;
-use rustix::fs::{FlockOperation, fcntl_lock};
+use nix::unistd::{Pid, getpgid};
+use rustix::fs::{FlockOperation, copy_file_range, fcntl_lock};
 use tempfile::TempDir;
 
 use crate::common::{Outcome, generate_data, run_command, wait_until};
 use crate::exits::assert_newest_version_is_restorable;
 use crate::harness::{Mount, is_long_run, open_read_write, start_grid, wait_for_release};
+use crate::smb_client::SmbClient;
 
 const PACKAGED_CONFIG: &str = include_str!("../../../../packaging/smb.conf");
 const DIRECTORY_KEYS: [&str; 6] = [
@@ -41,6 +42,11 @@ struct Samba {
 
 impl Samba {
     fn start(mount: &Mount) -> Self {
+        Self::start_with_settings(mount, "")
+    }
+
+    /// Adds `settings` to the share `truckee`.
+    fn start_with_settings(mount: &Mount, settings: &str) -> Self {
         let directory = TempDir::with_prefix("samba-").unwrap();
         let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
         let (path, port) = (directory.path().display(), address.port());
@@ -49,7 +55,7 @@ impl Samba {
         }
         // The suite `smb2.dosmode` needs `hide files`.
         let config = format!(
-            "{PACKAGED_CONFIG}path = {}\nhide files = /hidefile/\n\
+            "{PACKAGED_CONFIG}path = {}\nhide files = /hidefile/\n{settings}\n\
              [local]\ncopy = truckee\npath = {path}/local\n\
              [global]\ninterfaces = 127.0.0.1\nbind interfaces only = yes\nsmb ports = {port}\n\
              disable netbios = yes\nmulticast dns register = no\nload printers = no\n\
@@ -88,6 +94,18 @@ impl Samba {
             "{commands}: {output}{stderr}"
         );
         output
+    }
+
+    /// Returns whether a process of this server is in the system call that renames a file.
+    fn is_renaming(&self) -> bool {
+        let numbers = [libc::SYS_renameat, libc::SYS_renameat2].map(|number| format!("{number} "));
+        let is_renaming = |pid: i32| {
+            getpgid(Some(Pid::from_raw(pid))) == Ok(Pid::from_raw(self.process.id() as i32))
+                && fs::read_to_string(format!("/proc/{pid}/syscall"))
+                    .is_ok_and(|call| numbers.iter().any(|number| call.starts_with(number)))
+        };
+        let entries = fs::read_dir("/proc").unwrap();
+        entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok()).any(is_renaming)
     }
 
     /// Returns the output of `suite` on `share`.
@@ -181,6 +199,114 @@ fn overwrite_retains_the_streams_of_the_replaced_version() {
     assert_newest_version_is_restorable(&grid, &format!("{root}/scene"), b"old");
     samba.run_client("get scene:notes notes");
     assert_eq!(fs::read(samba.directory.path().join("notes")).unwrap(), b"old");
+}
+
+#[test]
+fn download_across_a_save_has_one_version() {
+    // It exceeds what `smbclient` requests ahead of its output.
+    const FILE_BYTES: usize = 64 << 20;
+    let (grid, root) = start_grid();
+    let target = format!("{root}/scene");
+    grid.run_with_input(&["put", "-", &target], &vec![b'A'; FILE_BYTES]).expect_text();
+    let mount = Mount::start(&grid, &root, &["--allow-other"]);
+    let samba = Samba::start(&mount);
+    let mut command = samba.build_command("smbclient", "truckee");
+    let mut client = command.args(["-t", "600", "-c", "get scene -"]).spawn().unwrap();
+    let mut contents = vec![0; 20 << 20];
+    client.stdout.as_mut().unwrap().read_exact(&mut contents).unwrap();
+    grid.run_with_input(&["put", "-", &target], &vec![b'B'; FILE_BYTES]).expect_text();
+    contents.extend(Outcome::wait_for_child(client).expect_bytes());
+    assert!(contents == vec![b'A'; FILE_BYTES]);
+}
+
+/// These are the calls of a server-side copy.
+#[test]
+fn copy_that_asks_for_the_size_before_each_range_does_not_mix_versions() {
+    const CHUNK_BYTES: usize = 1 << 20;
+    let (grid, root) = start_grid();
+    let save = |byte| {
+        let target = format!("{root}/scene");
+        grid.run_with_input(&["put", "-", &target], &vec![byte; 3 * CHUNK_BYTES]).expect_text();
+    };
+    save(b'A');
+    let mount = Mount::start(&grid, &root, &[]);
+    let source = fs::File::open(mount.get_path("scene")).unwrap();
+    let destination = mount.open_or_create("copy");
+    let copy_chunk = |index: usize| {
+        source.metadata()?;
+        let [from, to] = &mut [(index * CHUNK_BYTES) as u64; 2];
+        let byte_count = copy_file_range(&source, Some(from), &destination, Some(to), CHUNK_BYTES)?;
+        assert_eq!(byte_count, CHUNK_BYTES);
+        std::io::Result::Ok(())
+    };
+    (0..2).try_for_each(copy_chunk).unwrap();
+    save(b'B');
+    let result = copy_chunk(2);
+    assert!(!fs::read(mount.get_path("copy")).unwrap().contains(&b'B'), "{result:?}");
+    assert!(result.is_ok() || result.is_err_and(|it| it.raw_os_error() == Some(libc::ESTALE)));
+}
+
+#[test]
+fn recursive_deletion_enters_no_linked_directory() {
+    let (grid, root) = start_grid();
+    let [film, library] = ["film", "library"].map(|name| format!("{root}/{name}"));
+    grid.run(&["mkdir", &film]).expect_text();
+    grid.run(&["mkdir", &library]).expect_text();
+    grid.run_with_input(&["put", "-", &format!("{library}/rock")], b"rock").expect_text();
+    grid.run_with_input(&["put", "-", &format!("{film}/draft")], b"draft").expect_text();
+    grid.run(&["ln", &library, &format!("{film}/assets")]).expect_text();
+    let mount = Mount::start(&grid, &root, &["--allow-other"]);
+    let samba = Samba::start(&mount);
+    _ = run_command(samba.build_command("smbclient", "truckee").args(["-c", "deltree film"]), b"");
+    assert!(!mount.get_path("film/draft").exists());
+    grid.assert_contents(&format!("{library}/rock"), b"rock");
+}
+
+#[test]
+#[should_panic(expected = "NT_STATUS_FILE_LOCK_CONFLICT")]
+fn read_succeeds_while_another_machine_writes_without_a_lock() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &["--allow-other"]));
+    let (samba, mut log) = (Samba::start(&mounts[0]), mounts[1].open_or_create("log"));
+    log.write_all(b"frame 1001").unwrap();
+    log.sync_all().unwrap();
+    samba.run_client("get log copy");
+}
+
+#[test]
+#[should_panic(expected = "both gateways have granted the lock")]
+fn exclusive_lock_through_a_read_only_handle_excludes_another_gateway() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &["--allow-other"]));
+    fs::write(mounts[0].get_path("shot"), [0; 100]).unwrap();
+    wait_for_release(&grid, &format!("{root}/shot"));
+    let settings = "guest ok = yes\n[global]\nguest account = root";
+    let gateways = mounts.each_ref().map(|mount| Samba::start_with_settings(mount, settings));
+    let mut clients = gateways.each_ref().map(|samba| SmbClient::connect(samba.port));
+    let statuses = clients.each_mut().map(|client| client.lock_read_only_file("shot"));
+    assert_eq!(statuses[0], 0);
+    assert_ne!(statuses[1], 0, "both gateways have granted the lock");
+}
+
+#[test]
+#[should_panic(expected = "the rename has replaced the other file")]
+fn rename_without_replacement_keeps_a_file_of_another_machine() {
+    let (grid, root) = start_grid();
+    let options = ["--allow-other", "--busy-timeout", "300s"];
+    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &options));
+    let samba = Samba::start(&mounts[0]);
+    // Its lease delays the rename, after smbd has found the destination free.
+    let source = mounts[1].open_or_create("draft");
+    fcntl_lock(&source, FlockOperation::LockExclusive).unwrap();
+    let mut command = samba.build_command("smbclient", "truckee");
+    let client = command.args(["-t", "600", "-c", "rename draft final"]).spawn().unwrap();
+    wait_until("smbd renames the file", || samba.is_renaming());
+    let target = format!("{root}/final");
+    grid.run_with_input(&["put", "-", &target], b"other").expect_text();
+    drop(source);
+    _ = Outcome::wait_for_child(client);
+    let contents = grid.run(&["get", &target, "-"]).expect_bytes();
+    assert_eq!(contents, b"other", "the rename has replaced the other file");
 }
 
 fn assert_suite_passes_as_on_a_local_disk(suite: &str) {

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::sleep;
 use truckee_client::Error as ClientError;
 use truckee_directory::Precondition::{Absent, Any};
-use truckee_directory::{Directory, Error, FileKind, Result};
+use truckee_directory::{Directory, Error, FileKind, PendingChange, Result};
 use truckee_testkit::run_simulation;
 
 use crate::support::*;
@@ -113,4 +114,79 @@ fn restoration_is_indeterminate_once_the_name_is_back() {
     assert_definite_errors_change_nothing(remove_directory, async |root| {
         root.restore_tree(root.list_trash().await?[0].id, b"entry").await.map(drop)
     });
+}
+
+/// Resolves the text of the pending change of `error` on a new client. Returns whether it is sealed,
+/// and whether it is applied.
+async fn assert_resolution_is_final(fixture: &Fixture, name: &str, error: &Error) -> [bool; 2] {
+    let pending = error.get_pending_change().unwrap().to_string().parse().unwrap();
+    let (_client, root) = fixture.connect_client(LONG_RETENTION).await;
+    let is_applied = root.resolve_change(&pending).await.unwrap();
+    for _ in 0..2 {
+        assert_eq!(root.find_entry(name.as_bytes()).await.unwrap().is_some(), is_applied, "{name}");
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(root.resolve_change(&pending).await.unwrap(), is_applied, "{name}");
+    }
+    let other = create_directory(&root, &format!("{name}.other")).await;
+    assert_error!(
+        other.resolve_change(&pending).await,
+        Error::Client(ClientError::Rejected { .. })
+    );
+    [matches!(pending, PendingChange::Sealed(_)), is_applied]
+}
+
+#[test]
+fn undecided_move_can_be_resolved() {
+    let mut has_sealed_change = false;
+    for delay_ms in 0.. {
+        let is_finished = run_simulation(async {
+            let fixture = Fixture::start(0).await;
+            let (root, source) = (&fixture.root, create_directory(&fixture.root, "source").await);
+            create_file(&source, "entry").await;
+            let rename = source.rename_entry(b"entry", root, b"entry", Absent);
+            match run_with_outage(&fixture, Duration::from_millis(delay_ms), rename).await {
+                Err(error) if error.is_indeterminate() => {
+                    has_sealed_change |=
+                        assert_resolution_is_final(&fixture, "entry", &error).await[0];
+                    false
+                }
+                result => result.is_ok(),
+            }
+        });
+        if is_finished {
+            break;
+        }
+    }
+    assert!(has_sealed_change);
+}
+
+#[test]
+fn forwarded_change_can_be_resolved() {
+    let mut outcomes = BTreeSet::new();
+    for seed in 0..4 {
+        run_simulation(async {
+            let fixture = Fixture::start(seed).await;
+            let link = build_link(fixture.root.get_capability(), FileKind::File);
+            let insert_until_error = async |index| {
+                let (_client, root) = fixture.connect_client(LONG_RETENTION).await;
+                for name in (0..).map(|round| format!("{index}.{round}")) {
+                    if let Err(error) = root.insert_entry(name.as_bytes(), &link, Absent).await {
+                        return (name, error);
+                    }
+                }
+                unreachable!()
+            };
+            let insertions = join_all((0..8).map(insert_until_error));
+            let delay = Duration::from_millis(700 + seed);
+            for (name, error) in run_with_outage(&fixture, delay, insertions).await {
+                if error.is_indeterminate()
+                    && let [true, is_applied] =
+                        assert_resolution_is_final(&fixture, &name, &error).await
+                {
+                    outcomes.insert(is_applied);
+                }
+            }
+        });
+    }
+    assert_both_outcomes(outcomes);
 }

@@ -79,6 +79,7 @@ impl Volume {
             reader: Prefetcher::new(source, self.write_back.prefetch_budget.clone()),
             runs: RunTracker::default(),
             passes: PassTracker::default(),
+            range_copy: Default::default(),
             base,
             write_back: self.write_back.clone(),
             can_write,

@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{
-    Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation,
-    INodeNo, InitFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags,
-    ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock,
-    ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId,
-    SecurityContext, SetAttr, Whence, WriteFlags, XattrFlags,
+    CopyFileRangeFlags, Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem,
+    FopenFlags, Generation, INodeNo, InitFlags, KernelConfig, LockOwner, LockType, Mode, OpenFlags,
+    Owner, RenameFlags, ReplyAttr, ReplyCopyFileRange, ReplyCreate, ReplyData, ReplyDirectory,
+    ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
+    Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags, XattrFlags,
 };
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -717,6 +717,29 @@ impl Filesystem for Dispatcher {
             let call = InodeCall { number, caller, handle: Some(handle), is_exclusive: true };
             let change = Box::pin(volume.allocate_range(handle, offset, length, mode, caller));
             send_status(reply, volume.write_back.run_inode_call(call, change).await);
+        });
+    }
+
+    /// It only checks the call. `EOPNOTSUPP` makes Linux copy the bytes, and ask again next time.
+    fn copy_file_range(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        source: FileHandle,
+        offset: u64,
+        _: INodeNo,
+        destination: FileHandle,
+        _: u64,
+        length: u64,
+        _: CopyFileRangeFlags,
+        reply: ReplyCopyFileRange,
+    ) {
+        self.run_request(async move |volume| {
+            let bytes = offset..offset.saturating_add(length);
+            // A retained version has no open file, and never changes.
+            let open_file = volume.open_files.get_handle(source).ok();
+            let failure = open_file.and_then(|it| it.check_range_copy(bytes, destination).err());
+            reply.error(failure.map_or(Errno::EOPNOTSUPP, |Failure(errno)| errno));
         });
     }
 

@@ -1,6 +1,7 @@
 //! One open regular file: its reads in progress, and the checks of its saves.
 
 pub(crate) mod base_tracker;
+mod range_copy;
 pub(crate) mod read_pass;
 pub(crate) mod read_run;
 
@@ -20,6 +21,7 @@ use crate::errno::Result;
 use crate::inode::Node;
 use crate::kernel::ThreadId;
 use crate::open_file::base_tracker::BaseTracker;
+use crate::open_file::range_copy::RangeCopy;
 use crate::open_file::read_pass::PassTracker;
 use crate::open_file::read_run::RunTracker;
 use crate::session::write_back::WriteBack;
@@ -38,6 +40,7 @@ pub(crate) struct OpenFile {
     pub(crate) extents: ExtentFinder,
     pub(crate) runs: RunTracker,
     pub(crate) passes: PassTracker,
+    pub(crate) range_copy: Mutex<Option<RangeCopy>>,
     pub(crate) base: BaseTracker,
     pub(crate) can_write: bool,
     /// The lock owners of the unmapped processes that have written it since their last `close`.

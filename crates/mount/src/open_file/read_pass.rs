@@ -105,7 +105,7 @@ impl PassTracker {
     }
 }
 
-fn get_rewrite_time(view: &VersionView) -> Option<SystemTime> {
+pub(super) fn get_rewrite_time(view: &VersionView) -> Option<SystemTime> {
     Attributes::from_metadata(&view.get_status().metadata).rewrite_time
 }
 

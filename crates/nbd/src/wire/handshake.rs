@@ -174,8 +174,10 @@ impl Handshake {
         };
         let reply_flags = if self.session.has_structured_replies { FLAG_SEND_DF } else { 0 };
         // The export has no cache, so every connection sees every answered write.
-        let common_flags = FLAG_HAS_FLAGS | FLAG_SEND_FLUSH | FLAG_SEND_FUA | FLAG_CAN_MULTI_CONN;
-        common_flags | access_flags | reply_flags
+        let sharing_flags =
+            if self.session.export.has_single_writer { 0 } else { FLAG_CAN_MULTI_CONN };
+        let common_flags = FLAG_HAS_FLAGS | FLAG_SEND_FLUSH | FLAG_SEND_FUA;
+        common_flags | access_flags | reply_flags | sharing_flags
     }
 
     /// Sends the block sizes even unasked: their minimum is 1, so a client may ignore them.

@@ -26,6 +26,8 @@ pub struct ExportInfo {
     pub size: u64,
     /// Whether commands that change data are refused.
     pub is_read_only: bool,
+    /// Whether a write ends the right to write of every earlier connection.
+    pub has_single_writer: bool,
     /// The alignment at which a write needs no read.
     pub preferred_block_bytes: u32,
 }

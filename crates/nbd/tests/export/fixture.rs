@@ -56,7 +56,7 @@ pub async fn open_export(
     let client = grid.create_client();
     let options = ExportOptions { is_read_only: false, outage_timeout: OUTAGE_TIMEOUT };
     let export = Export::open(&client, client.open_file(capability).await.unwrap(), options).await;
-    Ok((Arc::new(export?), client.process.get_node()))
+    Ok((Arc::new(export?.allow_shared_writes()), client.process.get_node()))
 }
 
 impl Fixture {
@@ -81,7 +81,8 @@ impl Fixture {
         (self.export, self.export_node) = open_export(&self.grid, &capability).await.unwrap();
     }
 
-    /// Makes later connections go to an export of a new file of this size, with `outage_timeout`.
+    /// Makes later connections go to an export of a new file of this size, with `outage_timeout` and
+    /// a single writer.
     pub async fn reopen_with_timeout(&mut self, outage_timeout: Duration) {
         let (client, size) = (self.grid.create_client(), self.export.get_info().size);
         self.file = client.create_file(Encoding::default(), size).await.unwrap();

@@ -12,3 +12,4 @@ mod passed_writes;
 mod queues;
 mod reconnects;
 mod sequential_reads;
+mod single_writer;

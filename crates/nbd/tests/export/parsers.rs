@@ -36,7 +36,7 @@ proptest! {
         length in prop_oneof![0..2000_u32, any::<u32>()],
         is_read_only: bool,
     ) {
-        let export = ExportInfo { size: 2000, is_read_only, preferred_block_bytes: 4096 };
+        let export = ExportInfo { size: 2000, is_read_only, preferred_block_bytes: 4096, ..Default::default() };
         let session = Session { export, has_structured_replies: true, has_allocation_context: true };
         let header = encode_request(command, flags, 0, offset, length).try_into().unwrap();
         if let Ok(Ok(command)) = Request::parse(&header).map(|request| request.validate(&session)) {

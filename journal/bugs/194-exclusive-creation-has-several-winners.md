@@ -1,0 +1,15 @@
+# 194. An exclusive creation or a Samba lock has several winners
+
+**Found by** a model tester of the connectors.
+
+**Symptom.** `pipe_file(mode="create")` had several winners for 29 of 150 names. Two gateways both renamed a file to one name without replacement, in 52 of 120 races. Both also granted an exclusive lock through read-only handles.
+
+**Cause.** fsspec tests for the name and then opens it in mode `wb`. `smbd` 4.17 calls `stat` and then a plain `rename`, and turns an exclusive lock on a read-only descriptor into a POSIX read lock.
+
+**Fix.** `pipe_file`, `put_file`, `cp_file` and `touch(truncate=False)` open in mode `xb`. **The two Samba cases are open.**
+
+**Options.** The mount receives the same requests from `smbd` as from `mv` and from a reader's lock. Refusing the rename would break two racing saves by rename, and making read locks exclusive would break all readers. CTDB shares the lock table among gateways, and a later Samba may pass `RENAME_NOREPLACE`. Neither was run: Debian 12 has only 4.17, and CTDB needs a cluster of gateways.
+
+**Cost.** None.
+
+**Tests.** `test_exclusive_creation_does_not_rely_on_its_check`. Expected failures in `mount/samba.rs`: `exclusive_lock_through_a_read_only_handle_excludes_another_gateway` and `rename_without_replacement_keeps_a_file_of_another_machine`.
