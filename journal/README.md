@@ -144,6 +144,7 @@ Every tester and reviewer that the journal mentions is a model.
 | [nbd-write-order](nbd-write-order.md) | Overlapping writes of different connections are ordered |
 | [gateway-edges](gateway-edges.md) | An early HTTP response discards the remaining input, so that the client can read it |
 | [python-package](python-package.md) | A calling thread takes over the event loop |
+| [one-save-path](one-save-path.md) | Every interface saves through one call, which retains by default, and a lint refuses the others |
 | [interface-gaps](interface-gaps.md) | What made the mount, `cp` and paths slower than the library, and each fix's gain |
 | [mount-transfers](mount-transfers.md) | The changes for bursts, sequential transfers and sparse files, over loopback |
 | [transfers-with-delay](transfers-with-delay.md) | The same across a network, where NBD now uses the mount's prefetcher |

@@ -121,3 +121,19 @@ def test_failed_write_is_not_partly_committed(path: truckee.Path) -> None:
     result = run_program(path, program)
     assert (result.stdout, path.read_bytes()) == ("EFBIG\n", b"take one")
     assert "has damaged the uncommitted changes" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec closes the file normally")
+def test_exception_discards_the_changes_of_an_fsspec_url(path: truckee.Path) -> None:
+    with contextlib.suppress(KeyError), fsspec.open(f"truckee://{path}", "wb") as stream:
+        stream.write(b"half")
+        raise KeyError
+    assert path.read_bytes() == b"take one"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec's text wrapper flushes first")
+def test_truncation_of_an_fsspec_url_commits_nothing(path: truckee.Path) -> None:
+    with fsspec.open(f"truckee://{path}", "r+") as stream:
+        stream.write("new")
+        stream.truncate()
+        assert path.read_bytes() == b"take one"
