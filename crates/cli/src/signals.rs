@@ -47,8 +47,9 @@ fn is_hangup_ignored() -> Option<bool> {
 /// Returns a future of a service's first SIGINT or SIGTERM. It needs a runtime.
 ///
 /// From now on SIGHUP has no effect, because log rotation and reload scripts send it to services.
+/// Neither has SIGXFSZ, so a write past the limit on file sizes fails with `EFBIG`.
 pub fn listen_for_shutdown() -> Result<impl Future<Output = Interrupted> + Send + 'static> {
-    drop(install_handler(Signal::HUP)?);
+    drop((install_handler(Signal::HUP)?, install_handler(Signal::XFSZ)?));
     listen_for_signals(vec![Signal::INT, Signal::TERM])
 }
 

@@ -115,6 +115,12 @@ impl DiskCache {
         self.space.measure_usable_bytes()
     }
 
+    /// Evicts about `needed_bytes` for another use of the file system `device`, if the cache is on it.
+    /// Returns the freed bytes. It blocks.
+    pub fn free_device_space(&self, device: u64, needed_bytes: u64) -> io::Result<u64> {
+        self.space.free_device_space(device, needed_bytes)
+    }
+
     /// Returns the most disk space that `segment_count` consecutive segments and their proof take.
     pub fn estimate_stored_bytes(encoding: &Encoding, segment_count: u64) -> u64 {
         let segment_bytes = compute_slot_bytes(encoding) + size_of::<[Hash; 2]>();

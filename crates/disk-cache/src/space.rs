@@ -160,6 +160,20 @@ impl SpaceLimit {
         self.compute_target(self.list_extents()?.iter().map(|(_, byte_count)| byte_count).sum())
     }
 
+    /// Deletes about `needed_bytes` of extents if they are on `device`, and returns their size.
+    pub(crate) fn free_device_space(&self, device: u64, needed_bytes: u64) -> io::Result<u64> {
+        let mut freed_bytes = 0;
+        if self.directory.metadata()?.dev() == device {
+            for (name, byte_count) in self.list_extents()? {
+                if freed_bytes < needed_bytes && fs::remove_file(self.directory.join(name)).is_ok()
+                {
+                    freed_bytes += byte_count;
+                }
+            }
+        }
+        Ok(freed_bytes)
+    }
+
     /// Deletes extents unless `needed_bytes` more fit, and returns the size of the others.
     fn evict_extents(&self, needed_bytes: u64) -> io::Result<u64> {
         let extents = self.list_extents()?;

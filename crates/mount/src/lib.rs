@@ -46,10 +46,12 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use tokio::task::{JoinHandle, spawn_blocking};
 use truckee_directory::Directory;
 
 pub use crate::errno::Failure;
+use crate::fuse::core_dumps::disable_core_dumps;
 use crate::fuse::dispatch::Dispatcher;
 use crate::fuse::inode_pruner::InodePruner;
 use crate::fuse::linux::LinuxKernel;
@@ -104,6 +106,8 @@ pub enum MountError {
 pub struct Mount {
     volume: Arc<Volume>,
     mount_point: PathBuf,
+    /// The major and minor device numbers of the mounted file system.
+    device: (u32, u32),
     unmounter: SessionUnmounter,
     request_loop: JoinHandle<io::Result<()>>,
     _watchdog: Option<Watchdog>,
@@ -118,8 +122,15 @@ fn build_kernel_error(
     move |cause| MountError::Kernel { operation, mount_point: mount_point.into(), cause }
 }
 
+/// Returns the device numbers of the file system at `path`. It sends no request to a FUSE mount there.
+fn get_device(path: &Path) -> io::Result<(u32, u32)> {
+    let status = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+    Ok((status.stx_dev_major, status.stx_dev_minor))
+}
+
 impl Mount {
-    /// Mounts `root` at `mount_point`, and starts to answer the kernel.
+    /// Mounts `root` at `mount_point`, and starts to answer the kernel. From then on the process dumps
+    /// no core.
     pub async fn start(
         root: Directory,
         mount_point: &Path,
@@ -143,6 +154,7 @@ impl Mount {
         // This fails unless `root` is a directory and its servers answer.
         root.list_entries(b"", 1).await?;
 
+        disable_core_dumps();
         let mut config = Config::default();
         config.n_threads = Some(REQUEST_THREAD_COUNT);
         config.acl = if options.allows_other_users { SessionACL::All } else { SessionACL::Owner };
@@ -166,7 +178,8 @@ impl Mount {
         kernel.volume.get_or_init(|| Arc::downgrade(&volume));
         let (runner, _runtime_guard) = RequestRunner::new();
         let dispatcher = Dispatcher::new(volume.clone(), size_probe.clone(), runner);
-        let mut session = Session::new(dispatcher, &mount_point, &config).map_err(to_error)?;
+        let mut session = Session::new(dispatcher, &mount_point, &config).map_err(&to_error)?;
+        let device = get_device(&mount_point).map_err(to_error)?;
         let unmounter = session.unmount_callable();
         kernel.notifier.get_or_init(|| session.notifier());
         let _inode_pruner = InodePruner::start_task(volume.clone(), session.notifier());
@@ -180,6 +193,7 @@ impl Mount {
         Ok(Self {
             volume,
             mount_point,
+            device,
             unmounter,
             request_loop,
             _watchdog,
@@ -197,7 +211,13 @@ impl Mount {
                 .map_err(build_kernel_error("serve", &self.mount_point)),
             _ = shutdown => {
                 self.volume.write_back.begin_unmount();
-                let unmount = move || self.unmounter.unmount();
+                let mount_point = self.mount_point.clone();
+                // After a lazy unmount, the path may lead to another file system.
+                let unmount = move || match get_device(&mount_point) {
+                    Ok(device) if device == self.device => self.unmounter.unmount(),
+                    Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+                    _ => Ok(()),
+                };
                 let result = spawn_blocking(unmount).await.expect("unmounting does not panic");
                 self.volume.write_back_mappings().await;
                 result.map_err(build_kernel_error("unmount", &self.mount_point))

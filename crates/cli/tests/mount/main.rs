@@ -45,6 +45,7 @@ mod smb_client;
 mod snapshot_restores;
 mod snapshots;
 mod sparse;
+mod stops;
 mod system_calls;
 mod tombstones;
 mod versions;

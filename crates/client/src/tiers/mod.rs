@@ -38,6 +38,11 @@ impl Client {
     pub fn set_disk_cache(&self, cache: Arc<DiskCache>) {
         self.0.tiers.disk.get_or_init(|| cache);
     }
+
+    /// Returns the cache of [`Self::set_disk_cache`].
+    pub fn get_disk_cache(&self) -> Option<&DiskCache> {
+        self.0.tiers.disk.get().map(Arc::as_ref)
+    }
 }
 
 impl File {

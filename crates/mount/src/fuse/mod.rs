@@ -1,5 +1,6 @@
 //! Exchanges requests and notifications with Linux.
 
+pub(crate) mod core_dumps;
 pub(crate) mod dispatch;
 pub(crate) mod inode_pruner;
 pub(crate) mod linux;

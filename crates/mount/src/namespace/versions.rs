@@ -1,15 +1,20 @@
 //! Serves lookups, attributes and listings in `.versions` and `.snapshots`.
 
-use fuser::{FileAttr, INodeNo};
+use fuser::{Errno, FileAttr, INodeNo};
 
 use super::attributes::to_file_type;
 use crate::errno::Result;
+use crate::inode::Node;
+use crate::versions::ancestors::Ancestor;
 use crate::versions::node::VersionNode;
 use crate::versions::snapshots::SnapshotList;
 use crate::versions::table::compute_version_number;
 use crate::versions::{SNAPSHOTS_NAME, VERSIONS_NAME};
 use crate::volume::Volume;
 use crate::volume::listing::ListedEntry;
+
+/// The deepest directory that has a `.snapshots` on a mount with other users.
+const MAX_ANCESTOR_COUNT: usize = 4096;
 
 impl Volume {
     /// Returns the `.versions` or `.snapshots` of `parent`, if that is `name`. `parent` has no stored entry `name`.
@@ -21,13 +26,32 @@ impl Volume {
         if !matches!(name, VERSIONS_NAME | SNAPSHOTS_NAME) || self.options.hides_versions {
             return Ok(None);
         }
-        let directory = self.get_node(parent)?.get_directory()?.clone();
+        let node = self.get_node(parent)?;
+        let directory = node.get_directory()?.clone();
         directory.to_cached().check_active().await?;
-        if name == SNAPSHOTS_NAME {
-            let list = SnapshotList { directory, cache: self.snapshot_cache.clone() };
-            return Ok(Some(VersionNode::SnapshotList(list)));
+        if !directory.is_writable() {
+            return Ok(None);
         }
-        Ok(directory.is_writable().then_some(VersionNode::Root(directory)))
+        if name == VERSIONS_NAME {
+            return Ok(Some(VersionNode::Root(directory)));
+        }
+        let ancestors = self.options.allows_other_users.then(|| self.list_whole_path(&node));
+        let (ancestors, cache) = (ancestors.transpose()?, self.snapshot_cache.clone());
+        Ok(Some(VersionNode::SnapshotList(SnapshotList { directory, ancestors, cache })))
+    }
+
+    /// Returns the directories from the parent of `node` up to the mount's root.
+    fn list_whole_path(&self, node: &Node) -> Result<Vec<Ancestor>> {
+        let (mut ancestors, mut location) = (Vec::new(), node.get_location());
+        while let Some(directory) = location.directory.clone() {
+            // Other clients' renames can leave a cycle of outdated locations.
+            if ancestors.len() == MAX_ANCESTOR_COUNT {
+                return Err(Errno::ELOOP.into());
+            }
+            ancestors.push(Ancestor { directory, child_name: location.entry.1.clone() });
+            location = self.get_node(location.parent)?.get_location();
+        }
+        Ok(ancestors)
     }
 
     /// Counts one lookup of `name` in `parent`, which has found `node`.

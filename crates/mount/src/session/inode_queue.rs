@@ -17,6 +17,9 @@ use crate::kernel::ThreadId;
 
 /// The markers in one busy timeout, and the most that one call adds.
 const MARKER_COUNT: u32 = 5;
+/// The most markers of one mount, each of which takes threads. Past that, a call's busy timeout starts
+/// only when it has the lock.
+const MAX_MOUNT_MARKER_COUNT: usize = 128;
 
 /// A request whose call holds the lock of inode `number`.
 pub(crate) struct InodeCall {
@@ -46,10 +49,17 @@ impl InodeQueues {
         queue.marker_times.first().copied().filter(|_| is_other)
     }
 
-    fn add_marker(&self, call: &InodeCall, time: Instant) {
+    /// Returns `false` if the mount has [`MAX_MOUNT_MARKER_COUNT`] markers.
+    fn add_marker(&self, call: &InodeCall, time: Instant) -> bool {
+        let queues = &mut *self.0.lock();
+        if queues.values().map(|it| it.marker_times.len()).sum::<usize>() >= MAX_MOUNT_MARKER_COUNT
+        {
+            return false;
+        }
         let queue =
             InodeQueue { marker_times: Vec::new(), last_holder: (call.caller, call.handle) };
-        self.0.lock().entry(call.number).or_insert(queue).marker_times.push(time);
+        queues.entry(call.number).or_insert(queue).marker_times.push(time);
+        true
     }
 
     fn remove_marker(&self, number: INodeNo, time: Instant) {
@@ -68,7 +78,9 @@ impl WriteBack {
                 sleep(self.directories.get_options().busy_timeout / MARKER_COUNT).await;
                 let (queues, number, time) =
                     (self.inode_queues.clone(), call.number, Instant::now());
-                queues.add_marker(&call, time);
+                if !queues.add_marker(&call, time) {
+                    continue;
+                }
                 let lock = self.kernel.lock_inode(number);
                 tokio::spawn(async move {
                     let _guard = lock.await;
@@ -82,5 +94,25 @@ impl WriteBack {
             output = run_with_arrival_time(arrival_time, request) => output,
             output = add_markers => output,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn markers_of_all_inodes_share_one_limit() {
+        let (queues, time) = (InodeQueues::default(), Instant::now());
+        let add_marker = |number| {
+            let (number, caller) = (INodeNo(number), ThreadId(1));
+            queues.add_marker(&InodeCall { number, caller, handle: None, is_exclusive: true }, time)
+        };
+        assert_eq!(
+            (0..18_000).filter(|number| add_marker(*number)).count(),
+            MAX_MOUNT_MARKER_COUNT
+        );
+        queues.remove_marker(INodeNo(0), time);
+        assert!(add_marker(0));
     }
 }

@@ -1,7 +1,6 @@
 //! The operations that the state of a session starts, and that wait for the grid, a disk or a timer.
 
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,9 +16,10 @@ use super::attempt::Attempt;
 use super::batch::{Batch, BatchKind};
 use super::descriptor::{Comparison, Revision};
 use super::event::Event;
+use super::write_back::WriteBack;
 use crate::errno::Failure;
 use crate::kernel::{InodeGuard, Kernel};
-use crate::unsaved::writer::{RecoveryFiles, RecoveryOrigin};
+use crate::unsaved::writer::{RecoveryFiles, RecoveryOrigin, UnsavedBatch};
 use crate::write::changes::ChangeSet;
 
 /// How long changes wait for a background commit, and the pause between failed attempts.
@@ -62,23 +62,30 @@ pub(super) async fn run_disk_operation<T: Send + 'static>(
 }
 
 impl UnsavedData {
-    async fn write_files(self, parent: PathBuf) -> Option<RecoveryFiles> {
+    async fn write_files(self, write_back: Arc<WriteBack>) -> Option<RecoveryFiles> {
         let Self { origin, files, batches, failure, reason } = self;
         let mut batches = Vec::from_iter(batches.into_iter().flat_map(Batch::split_off_pages));
-        let (path, parent_name) = (origin.path.clone(), parent.display().to_string());
-        let list_changes =
-            |batch: &Batch| (batch.changes.clone(), batch.kind == BatchKind::Replacement);
-        let changes: Vec<_> = batches.iter().map(list_changes).collect();
+        let path = origin.path.clone();
+        let parent_name = write_back.recovery_directory.display().to_string();
+        let to_unsaved = |batch: &Batch| UnsavedBatch {
+            changes: batch.changes.clone(),
+            is_replacement: batch.kind == BatchKind::Replacement,
+        };
+        let unsaved: Vec<_> = batches.iter().map(to_unsaved).collect();
         let result = run_disk_operation(move || {
+            let run_write = |write: &dyn Fn() -> io::Result<()>| write_back.run_local_write(write);
             let files = files.filter(|files| {
-                changes.iter().all(|(changes, _)| files.can_add_changes(&origin, changes))
+                unsaved.iter().all(|batch| files.can_add_changes(&origin, &batch.changes))
             });
-            let is_new = files.is_none();
-            let mut files = files.map_or_else(|| RecoveryFiles::create(&parent, &origin), Ok)?;
-            for (changes, is_replacement) in &changes {
-                files.save_changes(changes, *is_replacement)?;
+            match files {
+                Some(mut files) => {
+                    files.save_batches(&unsaved, None, &run_write).map(|()| (files, false))
+                }
+                None => {
+                    let parent = &write_back.recovery_directory;
+                    Ok((RecoveryFiles::create(parent, &origin, &unsaved, &run_write)?, true))
+                }
             }
-            Ok((files, is_new))
         })
         .await;
         match &result {
@@ -157,12 +164,15 @@ impl Job {
                 }
                 Self::Spill(original) => {
                     let changes = original.clone();
-                    let spill = move || changes.spill_data(|| write_back.create_spill_file());
+                    let spill = move || {
+                        let create_file = || write_back.create_spill_file();
+                        write_back.run_local_write(|| changes.spill_data(create_file))
+                    };
                     Event::Spilled { original, result: run_disk_operation(spill).await }
                 }
-                Self::WriteUnsavedData(data) => Event::UnsavedDataWritten(
-                    data.write_files(write_back.recovery_directory.clone()).await,
-                ),
+                Self::WriteUnsavedData(data) => {
+                    Event::UnsavedDataWritten(data.write_files(write_back).await)
+                }
                 Self::InvalidatePages(inode) => return session.invalidate_inodes([inode]).await,
                 // After a failure, the next `fstat` or lock corrects the size.
                 Self::RefreshSize(inode) => {

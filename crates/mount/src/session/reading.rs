@@ -1,6 +1,5 @@
 //! Combines the latest version with the changes that this mount has buffered.
 
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -14,6 +13,7 @@ use super::attempt::to_source_error;
 use super::batch::Batch;
 use super::descriptor::Revision;
 use super::event::Event;
+use super::job::run_disk_operation;
 use super::state::State;
 use crate::inode::attributes::InodeAttributes;
 use crate::write::changes::Overlay;
@@ -27,20 +27,28 @@ fn capture_attributes(state: &State, batch: &Batch) -> impl Fn(&mut InodeAttribu
     }
 }
 
-/// Returns `view`, its `data` with `overlays`, and whether there are any.
-fn apply_overlays(
+/// Returns `view`, its `data` with `overlays`, and whether there are any. It returns `None` if the
+/// overlays must be selected again.
+async fn apply_overlays(
     view: VersionView,
     data: Bytes,
-    overlays: Vec<io::Result<Overlay>>,
-) -> Result<(VersionView, Bytes, bool)> {
+    overlays: Vec<Overlay>,
+) -> Result<Option<(VersionView, Bytes, bool)>> {
     if overlays.is_empty() {
-        return Ok((view, data, false));
+        return Ok(Some((view, data, false)));
     }
-    let mut buffer = Vec::from(data);
-    for overlay in overlays {
-        overlay.map_err(to_source_error)?.patch_buffer(&mut buffer);
-    }
-    Ok((view, buffer.into(), true))
+    let is_spilled = overlays.iter().any(Overlay::is_spilled);
+    let patch_data = move || {
+        let mut buffer = Vec::from(data);
+        for overlay in overlays {
+            if !overlay.patch_buffer(&mut buffer)? {
+                return Ok(None);
+            }
+        }
+        Ok(Some(buffer))
+    };
+    let result = if is_spilled { run_disk_operation(patch_data).await } else { patch_data() };
+    Ok(result.map_err(to_source_error)?.map(|buffer| (view, buffer.into(), true)))
 }
 
 impl Session {
@@ -91,9 +99,14 @@ impl Session {
         bytes: Range<u64>,
     ) -> Result<(VersionView, Bytes, bool)> {
         let select_overlay = |_: &State, batch: &Batch| batch.changes.select_range(bytes.clone());
-        let (view, data, overlays) =
-            self.fetch_with_changes(|| reader.read_range(bytes.clone()), select_overlay).await?;
-        apply_overlays(view, data, overlays)
+        loop {
+            let (view, data, overlays) = self
+                .fetch_with_changes(|| reader.read_range(bytes.clone()), select_overlay)
+                .await?;
+            if let Some(result) = apply_overlays(view, data, overlays).await? {
+                return Ok(result);
+            }
+        }
     }
 
     /// Like [`Self::read_range`], but from the base and without a freshness round, for a writable mapping
@@ -116,8 +129,8 @@ impl Session {
             (view.get_status().content_id == state.base.content_id)
                 .then(|| (view, overlays.collect()))
         })?;
-        let data = Box::pin(view.read(bytes.start, bytes.end - bytes.start)).await;
-        data.and_then(|data| apply_overlays(view, data, overlays)).ok()
+        let data = Box::pin(view.read(bytes.start, bytes.end - bytes.start)).await.ok()?;
+        apply_overlays(view, data, overlays).await.ok()?
     }
 
     /// Returns the size and attributes of the latest version of `file`, with the buffered changes.

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -35,6 +36,8 @@ const MIN_FREE_BYTES: usize = 64 << 20;
 /// The files whose pages are written back at once. Each blocks one of the runtime's 512 blocking
 /// threads until its pages are buffered, which may need another for a spill.
 const MAX_MAPPING_WRITE_BACK_COUNT: usize = 64;
+/// What the disk cache frees each time that the disk is full.
+const CACHE_EVICTION_BYTES: u64 = 64 << 20;
 /// How long a write waits through failed commits before it fails too.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -147,6 +150,29 @@ impl WriteBack {
     pub(crate) fn create_spill_file(&self) -> io::Result<File> {
         create_directories(&self.recovery_directory)?;
         tempfile::tempfile_in(&self.recovery_directory)
+    }
+
+    /// Runs `write` to the recovery directory, and repeats it while the disk cache can free space. It blocks.
+    pub(crate) fn run_local_write<T>(&self, write: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        loop {
+            match write() {
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+                    ) && self.shrink_disk_cache() => {}
+                result => return result,
+            }
+        }
+    }
+
+    /// Returns whether that has freed space on the disk of the recovery directory.
+    fn shrink_disk_cache(&self) -> bool {
+        let cache = self.directories.get_client().get_disk_cache();
+        let status = self.recovery_directory.ancestors().find_map(|path| path.metadata().ok());
+        cache.zip(status).is_some_and(|(cache, status)| {
+            cache.free_device_space(status.dev(), CACHE_EVICTION_BYTES).is_ok_and(|bytes| bytes > 0)
+        })
     }
 
     pub(crate) fn record_failure(&self) {

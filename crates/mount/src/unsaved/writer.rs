@@ -2,14 +2,19 @@
 
 use std::fs::{DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, Write};
+use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::SystemTime;
 
-use rangemap::RangeSet;
+use rangemap::{RangeMap, RangeSet};
+use rustix::fs::{AtFlags, CWD, FallocateFlags, fallocate, linkat};
 use truckee_client::{ContentId, FileId, MAX_FILE_BYTES, Version};
 
 use crate::write::changes::ChangeSet;
+use crate::write::spill_file::SpillFile;
 
 /// The version that unsaved changes apply to.
 pub(crate) struct RecoveryOrigin {
@@ -29,6 +34,16 @@ pub(crate) fn create_directories(path: &Path) -> io::Result<()> {
         .try_for_each(|parent| File::open(parent)?.sync_all())
 }
 
+/// The changes of one future version.
+pub(crate) struct UnsavedBatch {
+    pub(crate) changes: Arc<ChangeSet>,
+    /// Whether it keeps no byte of any file that it is applied to.
+    pub(crate) is_replacement: bool,
+}
+
+/// Runs an idempotent write to the local disk, and may repeat it after freeing space.
+pub(crate) type WriteRunner<'a> = dyn Fn(&dyn Fn() -> io::Result<()>) -> io::Result<()> + 'a;
+
 /// A private directory with a sparse file `data`, which has the unsaved bytes at their offsets,
 /// and a text file `changes`, which lists the ranges in the order in which they apply.
 pub(crate) struct RecoveryFiles {
@@ -42,10 +57,25 @@ pub(crate) struct RecoveryFiles {
     size: u64,
 }
 
+/// Gives `spill_file` the name `path`, and returns it. Not every file system can do that.
+fn link_spill_file(spill_file: &SpillFile, path: &Path) -> io::Result<File> {
+    let file = spill_file.get_file().try_clone()?;
+    file.set_permissions(Permissions::from_mode(0o600))?;
+    let source = format!("/proc/self/fd/{}", file.as_raw_fd());
+    linkat(CWD, source, CWD, path, AtFlags::SYMLINK_FOLLOW)?;
+    Ok(file)
+}
+
 impl RecoveryFiles {
-    /// Creates the files in a new directory under `parent`.
-    pub(crate) fn create(parent: &Path, origin: &RecoveryOrigin) -> io::Result<Self> {
-        create_directories(parent)?;
+    /// Creates the files in a new directory under `parent`, and returns once `batches` are durable in them.
+    /// A spill file becomes `data`, because the disk may have no space for a copy.
+    pub(crate) fn create(
+        parent: &Path,
+        origin: &RecoveryOrigin,
+        batches: &[UnsavedBatch],
+        run_write: &WriteRunner,
+    ) -> io::Result<Self> {
+        run_write(&|| create_directories(parent))?;
         let directory = tempfile::Builder::new()
             .prefix(&format!("{}-", humantime::format_rfc3339_seconds(SystemTime::now())))
             .permissions(Permissions::from_mode(0o700))
@@ -54,14 +84,21 @@ impl RecoveryFiles {
         let create_file = |name: &str| {
             OpenOptions::new().write(true).create_new(true).mode(0o600).open(directory.join(name))
         };
-        let (data, mut changes) = (create_file("data")?, create_file("changes")?);
+        let spill_file = batches.iter().rev().find_map(|batch| batch.changes.get_spill_file());
+        let link = spill_file.and_then(|it| link_spill_file(it, &directory.join("data")).ok());
+        let linked_file = spill_file.filter(|_| link.is_some());
+        let (data, changes) =
+            (link.map_or_else(|| create_file("data"), Ok)?, create_file("changes")?);
         let RecoveryOrigin { path, file_id, version, content_id } = origin;
-        writeln!(changes, "# file {file_id} with contents {content_id}")?;
-        writeln!(changes, "# changes to version {version} of {path}")?;
+        let header = format!(
+            "# file {file_id} with contents {content_id}\n# changes to version {version} of {path}\n"
+        );
+        run_write(&|| changes.write_all_at(header.as_bytes(), 0))?;
         File::open(&directory)?.sync_all()?;
         File::open(parent)?.sync_all()?;
         let (content_id, written_ranges) = (*content_id, RangeSet::new());
-        Ok(Self { directory, data, changes, content_id, written_ranges, size: 0 })
+        let mut files = Self { directory, data, changes, content_id, written_ranges, size: 0 };
+        files.save_batches(batches, linked_file, run_write).map(|()| files)
     }
 
     pub(crate) fn get_directory(&self) -> &Path {
@@ -79,30 +116,66 @@ impl RecoveryFiles {
             && is_linked(&self.changes)
     }
 
-    /// Adds `changes`, and returns once they are durable. A replacement keeps no byte of any file that
-    /// it is applied to.
-    pub(crate) fn save_changes(
+    /// Adds `batches`, and returns once they are durable. `linked_file` is the spill file that is `data`.
+    pub(crate) fn save_batches(
         &mut self,
-        changes: &ChangeSet,
-        is_replacement: bool,
+        batches: &[UnsavedBatch],
+        linked_file: Option<&Arc<SpillFile>>,
+        run_write: &WriteRunner,
     ) -> io::Result<()> {
-        let mut lines = Vec::new();
-        if is_replacement {
-            writeln!(lines, "zero 0 {MAX_FILE_BYTES}")?;
+        // `batch_indexes` has the last batch that writes each range.
+        let (mut lines, mut batch_indexes) = (Vec::new(), RangeMap::new());
+        for (index, UnsavedBatch { changes, is_replacement }) in batches.iter().enumerate() {
+            if *is_replacement {
+                writeln!(lines, "zero 0 {MAX_FILE_BYTES}")?;
+            }
+            for chunk in changes.list_chunks() {
+                let operation = if chunk.has_data() { "write" } else { "zero" };
+                let Range { start, end } = chunk.range;
+                writeln!(lines, "{operation} {start} {}", end - start)?;
+                if chunk.has_data() {
+                    batch_indexes.insert(start..end, index);
+                    self.written_ranges.insert(start..end);
+                }
+            }
+            self.size = changes.get_size();
+            writeln!(lines, "size {}", self.size)?;
         }
-        for chunk in changes.list_chunks() {
-            let (data, range) = (chunk.load_data()?, chunk.range);
-            let operation = if data.is_some() { "write" } else { "zero" };
-            writeln!(lines, "{operation} {} {}", range.start, range.end - range.start)?;
-            if let Some(data) = data {
-                self.data.write_all_at(&data, range.start)?;
-                self.written_ranges.insert(range);
+        let mut copied_chunks = Vec::new();
+        // A write to `data` invalidates the checksums of `linked_file`, so all reads of that come first.
+        for (bytes, index) in batch_indexes {
+            for chunk in batches[index].changes.list_range_chunks(bytes) {
+                match linked_file.filter(|file| chunk.is_spilled_to(file)) {
+                    Some(file) if file.has_stored_range(chunk.range.clone()) => {
+                        chunk.load_data()?;
+                    }
+                    Some(_) => copied_chunks.push(chunk.load_into_memory()?),
+                    None => copied_chunks.push(chunk),
+                }
             }
         }
-        self.size = changes.get_size();
-        writeln!(lines, "size {}", changes.get_size())?;
+        if linked_file.is_some() {
+            self.remove_unlisted_bytes()?;
+        }
+        for chunk in copied_chunks {
+            let data = chunk.load_data()?.unwrap_or_default();
+            run_write(&|| self.data.write_all_at(&data, chunk.range.start))?;
+        }
         self.data.sync_all()?;
-        self.changes.write_all(&lines)?;
+        let end = self.changes.metadata()?.len();
+        run_write(&|| self.changes.write_all_at(&lines, end))?;
         self.changes.sync_all()
+    }
+
+    /// Removes what was spilled, and then truncated or zeroed.
+    fn remove_unlisted_bytes(&self) -> io::Result<()> {
+        let length = self.written_ranges.last().map_or(0, |bytes| bytes.end);
+        self.data.set_len(length)?;
+        for Range { start, end } in self.written_ranges.gaps(&(0..length)) {
+            // No reader uses these bytes, so a file system without holes may keep them.
+            let mode = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            _ = fallocate(&self.data, mode, start, end - start);
+        }
+        Ok(())
     }
 }

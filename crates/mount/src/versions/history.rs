@@ -1,11 +1,14 @@
 //! Finds the earlier contents of one name.
 
 use fuser::Errno;
+use futures::stream::{self, StreamExt, TryStreamExt};
 use truckee_client::{File, PinnedReader, RetainedVersion, Version};
-use truckee_directory::{Directory, Entry, FileKind, TrashedEntry};
+use truckee_directory::{Directory, Entry, FileKind, TrashedEntry, find_rename_id};
 
 use super::names::{VersionSource, build_version_name, parse_version_source};
 use crate::errno::{Failure, Result};
+
+const MAX_CONCURRENT_BACKUP_CHECKS: usize = 32;
 
 /// Returns whether `entry` has a directory in `.versions`. A read capability reveals no history.
 pub(super) fn has_history(entry: &Entry) -> bool {
@@ -46,12 +49,29 @@ impl History {
         build_version_name(&self.file_name, retained.replaced_time, writer, source)
     }
 
+    /// Returns whether a save has renamed the file of `entry` from this name to a longer one, as vim does.
+    async fn is_backup(&self, entry: &Entry) -> truckee_directory::Result<bool> {
+        if !entry.name.starts_with(&self.file_name) {
+            return Ok(false);
+        }
+        let fetch_status = async { Ok(self.directory.open_file(entry).await?.get_status().await?) };
+        let status: truckee_directory::Result<_> = fetch_status.await;
+        match status {
+            Err(error) if error.is_deleted() => Ok(false),
+            status => Ok(find_rename_id(&status?).is_some_and(|id| {
+                id.find_directory_version(self.directory.get_file_id(), &self.file_name).is_some()
+            })),
+        }
+    }
+
     /// Returns the name of `trashed`, if it belongs to this history.
-    fn build_trashed_name(&self, trashed: &TrashedEntry) -> Option<Vec<u8>> {
+    async fn build_trashed_name(&self, trashed: &TrashedEntry) -> Result<Option<Vec<u8>>> {
         let TrashedEntry { id, entry, remover, .. } = trashed;
         let (time, source) = (trashed.get_removal_time(), VersionSource::Trashed(*id));
-        (entry.name == self.file_name && entry.is_owner && has_history(entry))
-            .then(|| build_version_name(&self.file_name, time, remover.as_deref(), source))
+        let is_listed = entry.is_owner
+            && has_history(entry)
+            && (entry.name == self.file_name || Box::pin(self.is_backup(entry)).await?);
+        Ok(is_listed.then(|| build_version_name(&self.file_name, time, remover.as_deref(), source)))
     }
 
     /// Returns the names in ascending order.
@@ -61,7 +81,12 @@ impl History {
             async { Ok::<_, Failure>(self.directory.list_restorable_entries().await?) };
         let (versions, trash) = tokio::try_join!(biased; list_versions, list_trash)?;
         let mut names: Vec<_> = versions.iter().map(|it| self.build_retained_name(it)).collect();
-        names.extend(trash.iter().filter_map(|trashed| self.build_trashed_name(trashed)));
+        let trashed_names: Vec<_> = stream::iter(trash)
+            .map(|trashed| async move { self.build_trashed_name(&trashed).await })
+            .buffered(MAX_CONCURRENT_BACKUP_CHECKS)
+            .try_collect()
+            .await?;
+        names.extend(trashed_names.into_iter().flatten());
         names.sort();
         Ok(names)
     }
@@ -82,7 +107,7 @@ impl History {
             }
             VersionSource::Trashed(id) => {
                 let trashed = self.directory.get_restorable_entry(id, name).await?;
-                if self.build_trashed_name(&trashed).as_deref() != Some(name) {
+                if self.build_trashed_name(&trashed).await?.as_deref() != Some(name) {
                     return Err(Errno::ENOENT.into());
                 }
                 Some(EarlierContents {

@@ -4,6 +4,7 @@
 //!
 //! Their inodes and descriptors join no session, so they take no lease and set no base of a save.
 
+pub(crate) mod ancestors;
 mod history;
 mod names;
 pub(crate) mod node;

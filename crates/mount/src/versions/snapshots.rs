@@ -7,11 +7,12 @@ use bytes::Bytes;
 use fuser::Errno;
 use lru::LruCache;
 use parking_lot::Mutex;
-use truckee_client::{Error as ClientError, File, FileId, Snapshot};
+use truckee_client::{Capability, Error as ClientError, File, FileId, Snapshot};
 use truckee_directory::{
     Attributes, Directories, Directory, Entry, Error as DirectoryError, FileKind, MAX_LIST_ENTRIES,
 };
 
+use super::ancestors::{Ancestor, was_reachable};
 use super::node::NamePage;
 use crate::errno::Result;
 use crate::inode::attributes::InodeAttributes;
@@ -31,6 +32,8 @@ impl Default for SnapshotCache {
 /// The `.snapshots` of `directory`. It follows that directory, whatever its path was in a snapshot.
 pub(crate) struct SnapshotList {
     pub(crate) directory: Directory,
+    /// The path to `directory`. It is `None` if the mount has no other users.
+    pub(crate) ancestors: Option<Vec<Ancestor>>,
     pub(crate) cache: Arc<SnapshotCache>,
 }
 
@@ -57,7 +60,14 @@ impl SnapshotList {
         let snapshot =
             snapshots.iter().find(|it| it.name.as_bytes() == name).ok_or(Errno::ENOENT)?;
         let directory = self.find_directory(snapshot).await?.ok_or(Errno::ENOENT)?;
-        Ok(SnapshotNode { enforces_current_mode: true, ..SnapshotNode::from_root(directory) })
+        let mut node = SnapshotNode::from_root(directory);
+        node.enforces_current_mode = true;
+        if let Some(ancestors) = &self.ancestors {
+            let directory_id = self.directory.get_file_id();
+            node.is_private = !was_reachable(&node.directories, directory_id, ancestors).await?;
+            node.live_directories = Some(self.directory.get_directories().clone());
+        }
+        Ok(node)
     }
 
     /// Lists the snapshots that were created after the directory.
@@ -91,6 +101,12 @@ pub(crate) struct SnapshotNode {
     /// The directories from the top one to this node.
     path_ids: Vec<FileId>,
     enforces_current_mode: bool,
+    /// Whether only its owner has access.
+    is_private: bool,
+    /// It is set if the file that now has the name of `entry` restricts the mode too.
+    live_directories: Option<Directories>,
+    /// Its parent and its name, unless it is the top directory.
+    entry: Option<(Capability, Vec<u8>)>,
 }
 
 impl SnapshotNode {
@@ -101,6 +117,9 @@ impl SnapshotNode {
             path_ids: vec![directory.get_file_id()],
             target: Target::Directory(directory),
             enforces_current_mode: false,
+            is_private: false,
+            live_directories: None,
+            entry: None,
         }
     }
 
@@ -139,20 +158,60 @@ impl SnapshotNode {
             }
             (None, kind) => Target::File(kind),
         };
-        Ok(Self { file, directories: self.directories.clone(), target, path_ids, ..*self })
+        Ok(Self {
+            file,
+            directories: self.directories.clone(),
+            target,
+            path_ids,
+            is_private: false,
+            live_directories: self.live_directories.clone(),
+            entry: Some((parent.get_capability().clone(), entry.name)),
+            ..*self
+        })
     }
 
     pub(super) async fn list_names(&self, after: &[u8]) -> Result<NamePage> {
-        let entries = self.get_directory()?.list_entries(after, MAX_LIST_ENTRIES).await?;
+        let (directory, mut after) = (self.get_directory()?, after.to_vec());
         let describe_entry = |entry: Entry| {
             (
                 self.find_ancestor_distance(&entry).map_or(entry.kind, |_| FileKind::Symlink),
                 entry.name,
             )
         };
-        let is_last = entries.len() < MAX_LIST_ENTRIES;
-        let entries = self.get_directory()?.omit_scratch_files(entries).await?;
-        Ok(NamePage { names: entries.into_iter().map(describe_entry).collect(), is_last })
+        loop {
+            let entries = directory.list_entries(&after, MAX_LIST_ENTRIES).await?;
+            let is_last = entries.len() < MAX_LIST_ENTRIES;
+            after = entries.last().map_or(after, |entry| entry.name.clone());
+            let entries = directory.omit_scratch_files(entries).await?;
+            if is_last || !entries.is_empty() {
+                let names = entries.into_iter().map(describe_entry).collect();
+                return Ok(NamePage { names, is_last });
+            }
+        }
+    }
+
+    /// Returns the attributes of another file that has taken its name, as after a save by rename.
+    async fn fetch_successor_attributes(&self) -> Result<Option<Attributes>> {
+        let (Some(directories), Some((parent, name))) = (&self.live_directories, &self.entry)
+        else {
+            return Ok(None);
+        };
+        let fetch_attributes = async {
+            let parent = directories.open_root(parent).await?.to_cached();
+            let entry = parent.get_entry(name).await?;
+            if entry.file_id == self.file.get_capability().get_file_id()
+                || entry.kind != self.get_kind()
+            {
+                return Ok::<_, DirectoryError>(None);
+            }
+            let status = parent.open_file(&entry).await?.to_cached().get_status().await?;
+            Ok(Some(Attributes::from_metadata(&status.metadata)))
+        };
+        match Box::pin(fetch_attributes).await {
+            Err(DirectoryError::NotFound(_) | DirectoryError::Removed) => Ok(None),
+            Err(error) if error.is_deleted() => Ok(None),
+            result => Ok(result?),
+        }
     }
 
     /// Returns the metadata of the file's latest version, which may be its deletion.
@@ -177,6 +236,18 @@ impl SnapshotNode {
             let Attributes { mode, user_id, group_id, .. } = Attributes::from_metadata(&metadata);
             let mode = mode & result.attributes.mode;
             result.attributes = Attributes { mode, user_id, group_id, ..result.attributes };
+        }
+        let attributes = &mut result.attributes;
+        if let Some(successor) = self.fetch_successor_attributes().await? {
+            let other_bits = successor.mode & 0o007;
+            let group_bits = match successor.group_id == attributes.group_id {
+                true => successor.mode & 0o070,
+                false => other_bits << 3,
+            };
+            attributes.mode &= 0o7700 | group_bits | other_bits;
+        }
+        if self.is_private {
+            attributes.mode &= 0o7700;
         }
         Ok(result)
     }

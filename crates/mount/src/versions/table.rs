@@ -55,9 +55,12 @@ impl VersionNodeTable {
         let mut numbers = (compute_version_number(parent, name).0..).map(INodeNo);
         let number =
             numbers.find(|it| self.0.get(it).is_none_or(is_match)).expect("a number is free");
-        let new_entry =
-            TableEntry { node: node.into(), parent, name: name.into(), lookup_count: 0 };
-        self.0.entry(number).or_insert(new_entry).lookup_count += 1;
+        // The new node has the current restrictions of a snapshot's directory.
+        let lookup_count = self.0.get(&number).map_or(0, |entry| entry.lookup_count) + 1;
+        self.0.insert(
+            number,
+            TableEntry { node: node.into(), parent, name: name.into(), lookup_count },
+        );
         number
     }
 

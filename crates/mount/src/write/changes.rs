@@ -3,14 +3,14 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use fuser::Errno;
 use rangemap::RangeMap;
 use truckee_client::{Edit, MAX_EDIT_BYTES, MAX_FILE_BYTES};
 
+use super::spill_file::{SpillFile, to_indexes};
 use crate::errno::Result;
 
 /// The data at which a set takes no further change.
@@ -34,7 +34,7 @@ enum Data {
     /// The bytes of one write, with its offset. Later writes may have replaced some of them.
     Memory(u64, Bytes),
     /// The bytes are in this local file, at the offset that they have in the grid's file.
-    Spilled(Arc<File>),
+    Spilled(Arc<SpillFile>),
 }
 
 /// Equal neighbours join into one extent.
@@ -45,10 +45,6 @@ impl PartialEq for Data {
 }
 
 type Extents = RangeMap<u64, Data>;
-
-fn to_indexes(bytes: &Range<u64>, origin: u64) -> Range<usize> {
-    (bytes.start - origin) as usize..(bytes.end - origin) as usize
-}
 
 /// A replaced range whose data, if it has any, fits in memory.
 pub(crate) struct Chunk {
@@ -61,17 +57,33 @@ impl Chunk {
         matches!(self.data, Data::Spilled(_))
     }
 
+    pub(crate) fn has_data(&self) -> bool {
+        self.data != Data::Zeros
+    }
+
+    pub(crate) fn is_spilled_to(&self, file: &Arc<SpillFile>) -> bool {
+        matches!(&self.data, Data::Spilled(own) if Arc::ptr_eq(own, file))
+    }
+
+    /// Returns an equal chunk that is not spilled. It blocks.
+    pub(crate) fn load_into_memory(self) -> io::Result<Self> {
+        let data = self.load_data()?.map_or(Data::Zeros, |it| Data::Memory(self.range.start, it));
+        Ok(Self { data, ..self })
+    }
+
     /// Returns the bytes, or `None` for zeros. It blocks if the chunk is spilled.
     pub(crate) fn load_data(&self) -> io::Result<Option<Bytes>> {
-        Ok(match &self.data {
-            Data::Zeros => None,
-            Data::Memory(origin, data) => Some(data.slice(to_indexes(&self.range, *origin))),
-            Data::Spilled(file) => {
-                let mut buffer = vec![0; (self.range.end - self.range.start) as usize];
-                file.read_exact_at(&mut buffer, self.range.start)?;
-                Some(buffer.into())
-            }
-        })
+        self.load_generation(u64::MAX)
+    }
+
+    /// Like [`Self::load_data`], but also returns `None` if a spill after `max_generation` may have
+    /// replaced the bytes.
+    fn load_generation(&self, max_generation: u64) -> io::Result<Option<Bytes>> {
+        match &self.data {
+            Data::Zeros => Ok(None),
+            Data::Memory(origin, data) => Ok(Some(data.slice(to_indexes(&self.range, *origin)))),
+            Data::Spilled(file) => file.read_range(self.range.clone(), max_generation),
+        }
     }
 }
 
@@ -104,7 +116,7 @@ pub(crate) struct ChangeSet {
     /// The data in memory. It includes overwritten data, whose allocation a slice may keep.
     byte_count: usize,
     node_count: u32,
-    spill_file: Option<Arc<File>>,
+    spill_file: Option<Arc<SpillFile>>,
 }
 
 impl ChangeSet {
@@ -188,21 +200,31 @@ impl ChangeSet {
         &self,
         create_file: impl Fn() -> io::Result<File>,
     ) -> io::Result<Self> {
-        let file = self.spill_file.clone().map_or_else(|| create_file().map(Arc::new), Ok)?;
+        let create_spill_file = || create_file().map(SpillFile::new).map(Arc::new);
+        let file = self.spill_file.clone().map_or_else(create_spill_file, Ok)?;
+        let extents = self.extents.iter().chain(self.deferred_pages.iter());
+        file.write_pieces(extents.filter_map(|(bytes, data)| match data {
+            Data::Memory(origin, buffer) => {
+                Some((bytes.start, &buffer[to_indexes(bytes, *origin)]))
+            }
+            _ => None,
+        }))?;
         let mut spilled = Self { spill_file: Some(file.clone()), ..Self::new(self.size) };
-        let spill_extent = |bytes: &Range<u64>, data: &Data| match data {
-            Data::Memory(origin, buffer) => file
-                .write_all_at(&buffer[to_indexes(bytes, *origin)], bytes.start)
-                .map(|()| Data::Spilled(file.clone())),
-            _ => Ok(data.clone()),
+        let to_spilled = |data: &Data| match data {
+            Data::Memory(..) => Data::Spilled(file.clone()),
+            _ => data.clone(),
         };
         for (bytes, data) in self.extents.iter() {
-            spilled.insert_extent(bytes.clone(), spill_extent(bytes, data)?);
+            spilled.insert_extent(bytes.clone(), to_spilled(data));
         }
         for (bytes, data) in self.deferred_pages.iter() {
-            spilled.deferred_pages.insert(bytes.clone(), spill_extent(bytes, data)?);
+            spilled.deferred_pages.insert(bytes.clone(), to_spilled(data));
         }
         Ok(spilled)
+    }
+
+    pub(crate) fn get_spill_file(&self) -> Option<&Arc<SpillFile>> {
+        self.spill_file.as_ref()
     }
 
     pub(crate) fn has_deferred_pages(&self) -> bool {
@@ -246,13 +268,17 @@ impl ChangeSet {
             offset.checked_sub(1).and_then(|last| self.extents.get_key_value(&last))
             && end - bytes.start <= MAX_JOINED_BYTES as u64
         {
-            let previous_data = buffer.slice(to_indexes(&(bytes.start..offset), *origin));
-            offset = bytes.start;
-            // Once the extent has dropped the buffer, the conversion copies nothing.
-            self.edit_extents(offset..end, RangeMap::remove);
-            let mut joined = BytesMut::from(previous_data);
-            joined.extend_from_slice(&data);
-            data = joined.freeze();
+            let (start, previous_data) =
+                (bytes.start, buffer.slice(to_indexes(&(bytes.start..offset), *origin)));
+            self.edit_extents(start..end, RangeMap::remove);
+            // A copy of a shared buffer would take memory that `byte_count` lacks.
+            match previous_data.try_into_mut() {
+                Ok(mut joined) => {
+                    joined.extend_from_slice(&data);
+                    (offset, data) = (start, joined.freeze());
+                }
+                Err(shared) => self.insert_extent(start..offset, Data::Memory(start, shared)),
+            }
         }
         self.insert_extent(offset..end, Data::Memory(offset, data));
     }
@@ -289,8 +315,16 @@ impl ChangeSet {
 
     /// Iterates over the replaced ranges in ascending order.
     pub(crate) fn list_chunks(&self) -> impl Iterator<Item = Chunk> + Send {
+        self.list_range_chunks(0..u64::MAX)
+    }
+
+    /// Like [`Self::list_chunks`], inside `bytes`.
+    pub(crate) fn list_range_chunks(
+        &self,
+        bytes: Range<u64>,
+    ) -> impl Iterator<Item = Chunk> + Send {
         debug_assert!(!self.has_deferred_pages(), "deferred_pages must be split off first");
-        select_chunks(&self.extents, 0..u64::MAX)
+        select_chunks(&self.extents, bytes)
     }
 
     /// Returns the first chunk of `bytes`, whose start must be replaced.
@@ -298,14 +332,13 @@ impl ChangeSet {
         select_chunks(&self.extents, bytes).next().expect("bytes.start is replaced")
     }
 
-    /// Returns the changes inside `bytes`. It reads spilled data, and copies no other.
-    pub(crate) fn select_range(&self, bytes: Range<u64>) -> io::Result<Overlay> {
-        let (start, end) = (bytes.start, self.size.clamp(bytes.start, bytes.end));
-        let load_piece = |chunk: Chunk| Ok((to_indexes(&chunk.range, start), chunk.load_data()?));
-        let chunks = select_chunks(&self.extents, start..end)
-            .chain(select_chunks(&self.deferred_pages, start..end));
-        let pieces = chunks.map(load_piece).collect::<io::Result<_>>()?;
-        Ok(Overlay { pieces, length: (end - start) as usize })
+    /// Returns the changes inside `bytes`. It neither reads nor copies their data.
+    pub(crate) fn select_range(&self, bytes: Range<u64>) -> Overlay {
+        let bytes = bytes.start..self.size.clamp(bytes.start, bytes.end);
+        let chunks = select_chunks(&self.extents, bytes.clone())
+            .chain(select_chunks(&self.deferred_pages, bytes.clone()));
+        let generation = self.spill_file.as_ref().map_or(0, |file| file.get_generation());
+        Overlay { chunks: chunks.collect(), bytes, generation }
     }
 
     /// Adds the changes to `edit`. It blocks if the set is spilled.
@@ -332,22 +365,31 @@ impl ChangeSet {
 
 /// The changes of one set to the result of one read.
 pub(crate) struct Overlay {
-    /// `None` stands for zeros.
-    pieces: Vec<(Range<usize>, Option<Bytes>)>,
-    /// The length of the result, cut at the new end of the file.
-    length: usize,
+    chunks: Vec<Chunk>,
+    /// The range of the result, cut at the new end of the file.
+    bytes: Range<u64>,
+    /// That of the spill file when the chunks were selected.
+    generation: u64,
 }
 
 impl Overlay {
+    pub(crate) fn is_spilled(&self) -> bool {
+        self.chunks.iter().any(Chunk::is_spilled)
+    }
+
     /// Applies the changes to `buffer`, which holds the old bytes, cut at the old end of the file.
-    pub(crate) fn patch_buffer(&self, buffer: &mut Vec<u8>) {
-        buffer.resize(self.length, 0);
-        for (indexes, data) in &self.pieces {
-            match data {
-                Some(data) => buffer[indexes.clone()].copy_from_slice(data),
-                None => buffer[indexes.clone()].fill(0),
+    /// Returns `false` if a later spill may have replaced them. It blocks if they are spilled.
+    pub(crate) fn patch_buffer(&self, buffer: &mut Vec<u8>) -> io::Result<bool> {
+        buffer.resize((self.bytes.end - self.bytes.start) as usize, 0);
+        for chunk in &self.chunks {
+            let target = &mut buffer[to_indexes(&chunk.range, self.bytes.start)];
+            match chunk.load_generation(self.generation)? {
+                Some(data) => target.copy_from_slice(&data),
+                None if chunk.is_spilled() => return Ok(false),
+                None => target.fill(0),
             }
         }
+        Ok(true)
     }
 }
 
@@ -396,7 +438,7 @@ mod tests {
             let cut_range = |file: &[u8]| file.iter().copied().skip(offset).take(length).collect();
             let (bytes, mut buffer): (_, Vec<u8>) =
                 (offset as u64..(offset + length) as u64, cut_range(&old));
-            changes.select_range(bytes).unwrap().patch_buffer(&mut buffer);
+            prop_assert!(changes.select_range(bytes).patch_buffer(&mut buffer).unwrap());
             prop_assert_eq!(buffer, cut_range(&model));
             if let Some(offset) = changes.find_single_write(old.len() as u64) {
                 let load_data = |chunk: Chunk| chunk.load_data().unwrap().unwrap();
@@ -429,10 +471,37 @@ mod tests {
             let (unsplit, later) = (changes.clone(), changes.split_off_pages());
             for sets in [vec![unsplit], [vec![changes], later].concat()] {
                 let mut buffer = vec![7; 200];
-                sets.iter().for_each(|set| set.select_range(0..400).unwrap().patch_buffer(&mut buffer));
+                for set in sets {
+                    prop_assert!(set.select_range(0..400).patch_buffer(&mut buffer).unwrap());
+                }
                 prop_assert_eq!(&buffer, &model);
             }
         }
+    }
+
+    #[test]
+    fn descending_overwrites_keep_no_uncounted_memory() {
+        const ROW_BYTES: u64 = 256;
+        let mut changes = ChangeSet::new(0);
+        changes.write_bytes(0, vec![0; 128 << 10].into());
+        for offset in (0..changes.get_size() / ROW_BYTES).rev().map(|index| index * ROW_BYTES) {
+            changes.write_bytes(offset, vec![1; ROW_BYTES as usize].into());
+        }
+        let buffer_lengths = changes.extents.iter().map(|(_, data)| match data {
+            Data::Memory(_, buffer) => buffer.len(),
+            _ => 0,
+        });
+        assert!(buffer_lengths.sum::<usize>() <= changes.get_byte_count());
+    }
+
+    #[test]
+    fn selection_of_spilled_data_does_not_read_the_disk() {
+        let mut changes = ChangeSet::new(0);
+        changes.write_bytes(0, "data".into());
+        let changes = changes.spill_data(tempfile::tempfile).unwrap();
+        let overlay = changes.select_range(0..4);
+        changes.get_spill_file().unwrap().get_file().set_len(0).unwrap();
+        assert!(overlay.patch_buffer(&mut Vec::new()).is_err());
     }
 
     #[test]

@@ -27,6 +27,8 @@ mod rewrite_ends;
 mod round_trips;
 mod scans;
 mod sequential_reads;
+mod snapshot_access;
+mod spills;
 mod split_calls;
 mod stale_descriptors;
 mod stale_saves;

@@ -14,7 +14,7 @@ use crate::support::Fixture;
 
 const CALLER: ThreadId = ThreadId(1);
 
-async fn look_up_path(volume: &Volume, path: &str) -> Result<FileAttr, Errno> {
+pub async fn look_up_path(volume: &Volume, path: &str) -> Result<FileAttr, Errno> {
     let root = volume.get_attributes(INodeNo::ROOT, None, CALLER).await.unwrap();
     // A lookup returns the node ID in `ino`, but `get_attributes` returns `st_ino`.
     let mut attributes = FileAttr { ino: INodeNo::ROOT, ..root };
@@ -25,7 +25,7 @@ async fn look_up_path(volume: &Volume, path: &str) -> Result<FileAttr, Errno> {
     Ok(attributes)
 }
 
-async fn list_names(volume: &Volume, path: &str) -> Vec<String> {
+pub async fn list_names(volume: &Volume, path: &str) -> Vec<String> {
     let handle = volume.open_listing(look_up_path(volume, path).await.unwrap().ino).unwrap();
     let mut names = Vec::new();
     let listing = volume.read_listing(handle, 0, |entry| {
@@ -146,5 +146,22 @@ fn save_to_a_file_that_another_mount_has_recreated_is_listed() {
         let number = look_up_path(volume, &path).await.unwrap().ino;
         let handle = volume.open_file(number, OpenFlags(O_RDONLY), CALLER).await.unwrap();
         assert_eq!(volume.read_file(handle, 0, 5, CALLER).await.unwrap(), "saved");
+    });
+}
+
+#[test]
+fn removed_backup_of_a_save_is_listed_under_the_saved_name() {
+    run_with_page_cache(async |mounts| {
+        let (volume, editor) = (&mounts.local, Process::new(&mounts.local, 2));
+        editor.read_file("file").await;
+        editor.rename_file("file", "file~").await.unwrap();
+        for name in ["file", "file.unrelated"] {
+            editor.write_file(name, "new contents").await.unwrap();
+        }
+        editor.remove_file("file~").await.and(editor.remove_file("file.unrelated").await).unwrap();
+        let names = list_names(volume, ".versions/file").await;
+        assert_eq!(names.len(), 1);
+        let path = format!(".versions/file/{}", names[0]);
+        assert_eq!(look_up_path(volume, &path).await.unwrap().size, "old".len() as u64);
     });
 }
