@@ -66,7 +66,7 @@ pub enum Error {
         cause: Box<Error>,
     },
     /// `EIO`: a pending change can no longer be applied, but the record of its outcome has ended.
-    #[error("the outcome of the change is no longer recorded; list the directory or its trash")]
+    #[error("outcome unknown: the change is no longer recorded; list the directory or its trash")]
     OutcomeUnknown,
     /// `EIO`: an operation of several steps has applied only some, and repeating it resumes it.
     #[error(

@@ -80,6 +80,20 @@ def test_unclosed_file_commits_or_prints_its_error(path: truckee.Path) -> None:
     assert "ConflictError" in result.stderr
 
 
+def test_unclosed_compressed_text_is_complete_or_not_committed(
+    path: truckee.Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    errors: list[object] = []
+    monkeypatch.setattr(sys, "unraisablehook", lambda details: errors.append(details.exc_type))
+    stream = fsspec.filesystem("truckee").open(str(path), "w", compression="gzip")
+    stream.write("take two")
+    stream.cycle = stream
+    del stream
+    gc.collect()
+    contents = path.read_bytes()
+    assert contents == b"take one" if errors else gzip.decompress(contents) == b"take two"
+
+
 def test_text_file_commits_nothing_when_its_position_changes(path: truckee.Path) -> None:
     with contextlib.suppress(KeyError), path.open("r+") as stream:
         for call in [stream.truncate, stream.tell, lambda: stream.seek(0)]:
@@ -121,6 +135,17 @@ def test_failed_write_is_not_partly_committed(path: truckee.Path) -> None:
     result = run_program(path, program)
     assert (result.stdout, path.read_bytes()) == ("EFBIG\n", b"take one")
     assert "has damaged the uncommitted changes" in result.stderr
+
+
+def test_close_commits_nothing_if_buffered_text_is_refused(path: truckee.Path) -> None:
+    program = """
+        import resource
+        resource.setrlimit(resource.RLIMIT_FSIZE, (100, 100))
+        with path.open("w") as stream:
+            stream.write("x" * 200)
+    """
+    result = run_program(path, program)
+    assert (result.returncode, path.read_bytes()) == (1, b"take one")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec closes the file normally")

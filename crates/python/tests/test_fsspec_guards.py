@@ -83,6 +83,8 @@ def test_existing_name_is_no_pattern(
     for name in names:
         filesystem.pipe_file(f"{root}/{name}", name.encode())
     assert filesystem.cat(f"{root}/plate[1]") == b"plate[1]"
+    tree = [f"{root}/take[1]{name}" for name in ["", "/frame", "/other"]]
+    assert filesystem.expand_path([tree[0], f"{root}/absent*"], recursive=True) == tree
     filesystem.rm(f"{root}/take[1]/f*")
     filesystem.rm(f"{root}/take[1]", recursive=True)
     filesystem.rm([f"{root}/plate?"])

@@ -95,3 +95,17 @@ def test_lock_refuses_writes_of_other_threads(path: truckee.Path, is_shared: boo
             file.write(0, b"T")
         pool.submit(file.write, 5, b"two").result()
     assert path.read_bytes() == b"Take two"
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_own_changes_do_not_lose_a_lock(path: truckee.Path, is_shared: bool) -> None:
+    draft = path.parent / "draft"
+    with path.open_file().lock(shared=is_shared):
+        for data in [b"two", b"three"]:
+            path.write_bytes(data)
+            draft.write_bytes(data)
+            draft.replace(path)
+        path.unlink()
+        path.write_bytes(b"four")
+        path.open_file().append(b"!")
+    assert path.read_bytes() == b"four!"

@@ -20,7 +20,7 @@ class CompressedStream(io.BufferedIOBase):
 
     def __init__(self, compressor: IO[bytes], stream: Stream[Any]) -> None:
         self._compressor = compressor
-        self._stream, stream._is_wrapped = stream, True
+        self._stream, stream._outermost_id = stream, id(self)
 
     def writable(self) -> bool:
         return True

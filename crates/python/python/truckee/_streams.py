@@ -45,8 +45,9 @@ class Stream(io.RawIOBase, Generic[Source]):
         self._error: BaseException | None = None
         self._is_in_call = False
         self._defers_commits = False
-        # Whether the finalizer of a wrapper, which may have buffered data, closes this object.
-        self._is_wrapped = False
+        # The `id` of the outermost wrapper, which may have buffered data. Only its finalizer
+        # commits, since the cycle collector runs the inner ones first.
+        self._outermost_id = id(self)
 
     def _is_inherited(self) -> bool:
         return self._process_id != os.getpid()
@@ -158,14 +159,15 @@ class Stream(io.RawIOBase, Generic[Source]):
 
     def _finalize_wrapper(self, wrapper: io.IOBase) -> None:
         """Closes `wrapper`, and lets the interpreter print an error that no call has raised."""
+        if id(wrapper) != self._outermost_id:
+            return
         if self._source is None or self._is_inherited():
             self._release_source()
         else:
             wrapper.close()
 
     def __del__(self) -> None:
-        if not self._is_wrapped:
-            self._finalize_wrapper(self)
+        self._finalize_wrapper(self)
 
 
 class ReadStream(Stream[ReadableSource]):

@@ -20,7 +20,7 @@ class TextWrapper(io.TextIOWrapper):
 
     def __init__(self, stream: Stream[Any], buffer: Any, **options: Any) -> None:
         super().__init__(buffer, **options)
-        self._stream, stream._is_wrapped = stream, True
+        self._stream, stream._outermost_id = stream, id(self)
 
     def _defer_commits(self) -> contextlib.AbstractContextManager[None]:
         return contextlib.nullcontext() if self._stream is None else self._stream._defer_commits()
@@ -43,13 +43,20 @@ class TextWrapper(io.TextIOWrapper):
 
     def detach(self) -> BinaryIO:
         with self._defer_commits():
-            buffer: object = super().detach()
+            buffer = super().detach()
         if self._stream is not None:
-            self._stream._is_wrapped, self._stream = buffer is not self._stream, None
+            self._stream._outermost_id, self._stream = id(buffer), None
         return cast(BinaryIO, buffer)
 
     def close(self) -> None:
         with self._defer_commits():
+            if self._stream is not None and not self.closed:
+                try:
+                    self.flush()
+                except BaseException:
+                    # The base class would close the stream, which commits it without the text.
+                    self._stream.discard()
+                    raise
             super().close()
 
     def __del__(self) -> None:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import datetime
 import errno
 import functools
@@ -130,9 +131,9 @@ class TruckeeFileSystem(AbstractFileSystem):  # type: ignore[misc]
             for name, status in statuses.items()
         ]
 
-    def _escape_existing_names(self, pattern: Any) -> str:
+    def _escape_existing_names(self, pattern: str) -> str:
         """Makes the leading names that exist match only themselves, as `take[1]` would not."""
-        names = self._strip_protocol(pattern).split("/")
+        names = pattern.split("/")
         escaped_names = names.copy()
         for index, name in enumerate(names):
             if has_magic(name):
@@ -141,11 +142,22 @@ class TruckeeFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 escaped_names[index] = glob.escape(name)
         return "/".join(escaped_names)
 
-    def expand_path(self, path: Any, *arguments: Any, **options: Any) -> list[str]:
-        patterns = [path] if isinstance(path, str | os.PathLike) else path
-        if not options.get("assume_literal"):
-            patterns = [self._escape_existing_names(pattern) for pattern in patterns]
-        return cast(list[str], super().expand_path(patterns, *arguments, **options))
+    def expand_path(
+        self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any
+    ) -> list[str]:
+        """A path that exists is no pattern."""
+        if options.get("assume_literal"):
+            return cast(list[str], super().expand_path(path, recursive, maxdepth, **options))
+        paths = self._strip_protocol([path] if isinstance(path, str | os.PathLike) else list(path))
+        literals = {item for item in paths if has_magic(item) and self.exists(item)}
+        patterns = [self._escape_existing_names(item) for item in paths if item not in literals]
+        matches: set[str] = set()
+        find_options = {"withdirs": True, **options}
+        for literal in literals:
+            matches.update(self.find(literal, maxdepth, **find_options) if recursive else [literal])
+        with contextlib.suppress(FileNotFoundError) if literals else contextlib.nullcontext():
+            matches.update(super().expand_path(patterns, recursive, maxdepth, **options))
+        return sorted(matches)
 
     # The base class answers these three with False after any error, an outage included.
     def exists(self, path: str, **options: Any) -> bool:
