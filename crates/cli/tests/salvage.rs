@@ -192,3 +192,19 @@ async fn tombstone_of_another_signer_or_file_is_rejected() {
     }
     grid.assert_contents(&target, b"data");
 }
+
+/// Bug 216: a path is resolved with quorum reads, which a forked directory refuses in the same way.
+#[test]
+#[should_panic(expected = "the path of an intact file is not resolved")]
+fn file_is_salvaged_through_a_directory_without_a_quorum() {
+    let grid = Grid::start_with_options(&["--servers=10", "--racks=10", "--no-manager"]);
+    let root = grid.run(&["mkdir"]).expect_text();
+    let path = format!("{root}/scene");
+    grid.run_with_input(&["put", "-", &path], b"data").expect_text();
+    let capability = grid.run(&["cap", &path, "--read"]).expect_text();
+    [&root, &path].into_iter().for_each(|target| grid.wait_until_current(target));
+    grid.kill_servers(&grid.list_servers()[..6]);
+    assert_eq!(grid.run(&["salvage", &capability, "-"]).expect_text(), "data");
+    let outcome = grid.run(&["salvage", &path, "-", "--timeout=2s"]);
+    assert!(outcome.stdout == b"data", "the path of an intact file is not resolved");
+}

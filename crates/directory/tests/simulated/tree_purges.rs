@@ -188,3 +188,22 @@ fn file_that_is_written_and_closed_during_a_purge_stays_restorable() {
         }
     });
 }
+
+#[test]
+fn resumed_purge_keeps_a_file_that_was_locked_after_its_check() {
+    for mode in [LeaseMode::Shared, LeaseMode::Exclusive] {
+        run_simulation(async {
+            let fixture = Fixture::start(0).await;
+            let (_client, root) = fixture.connect_client(LONG_RETENTION).await;
+            let files = create_files(&create_directory(&root, "tree").await, 600).await;
+            fixture.root.remove_tree(b"tree", Any).await.unwrap();
+            run_short_purge(&fixture).await;
+            let lease = files[0].acquire_lease(mode).await.unwrap();
+            let _ = fixture.root.purge_expired_trash().await;
+            assert!(!is_deleted(&files[0]).await, "the purge has deleted a locked file");
+            lease.release().await;
+            purge_trash(&fixture.root).await;
+            assert!(is_deleted(&files[0]).await);
+        });
+    }
+}

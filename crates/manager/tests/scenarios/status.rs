@@ -559,3 +559,20 @@ fn reader_cannot_salvage_a_version_from_servers_that_missed_its_successor() {
         assert!(result.is_err(), "a reader has salvaged the replaced version");
     });
 }
+
+/// Bug 226: each file's trial read waits 4 s for shares that cannot sync.
+#[test]
+#[should_panic(expected = "the survey waits for each file")]
+fn survey_is_prompt_while_restarted_shares_lack_their_peers() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let _files = ModeledFile::create_many(&grid, 330, 100).await;
+        sleep(Duration::from_secs(2)).await;
+        (0..10).for_each(|server| grid.kill_server(server));
+        (0..5).for_each(|server| grid.start_server(server));
+        sleep(Duration::from_secs(5)).await;
+        let start_time = Instant::now();
+        assert_eq!(survey_grid(&grid).await.files.unwritable, 330);
+        assert!(start_time.elapsed() < Duration::from_secs(15), "the survey waits for each file");
+    });
+}
