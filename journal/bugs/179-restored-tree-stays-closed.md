@@ -9,6 +9,9 @@
 **Fix:** A closure record now has a tag, and its collector passes down whichever state the top has. The restore adds one just before its commit. A reader that meets a closed directory checks its owning
 ancestors, as a writer does, and treats it as open below an active one. That walk is a loop of at most 4,096 steps; as a recursion it overflowed a mount's stack (bug 145).
 
+The first version of this fix left the tester's aliases closed: one `ls` has 3 s, too little for 600 directories on a loaded machine. So `trash restore -r` reopens each directory that it visits,
+and `trash purge` runs the schedule to its end.
+
 **Rejected:** Passing the state down for every record. Each purge of a directory's trash would walk all below it.
 
 **What remains:** An alias of a subdirectory has no ancestors to check, so it is closed until the restore ends or the record is due, 30 s later.

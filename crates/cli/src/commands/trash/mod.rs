@@ -73,6 +73,8 @@ enum Action {
 async fn restore_subtree(root: Directory, steps: &AppliedSteps) -> Result<()> {
     let (mut visited, mut pending) = (BTreeSet::from([root.get_file_id()]), vec![root]);
     while let Some(directory) = pending.pop() {
+        // This reopens a directory that an interrupted restore has left closed.
+        directory.check_active().await?;
         for TrashedEntry { id, entry, .. } in directory.list_removed_entries().await? {
             if directory.find_entry(&entry.name).await?.is_none() {
                 directory.restore_entry(id, &entry.name).await?;
@@ -140,7 +142,7 @@ async fn purge_items(items: &[Item], includes_unexpired: bool, steps: &AppliedSt
 /// Purges the trash below `root`, and frees the files of dead creators.
 async fn purge_tree(root: Directory, includes_unexpired: bool, steps: &AppliedSteps) -> Result<()> {
     let now = root.fetch_grid_time().await?;
-    let (mut items, directories) = collect_trash(root, false).await?;
+    let (mut items, directories) = collect_trash(root.clone(), false).await?;
     items.retain(|item| includes_unexpired || item.trashed.get_expiry_time() <= now);
     let purge_result = purge_items(&items, includes_unexpired, steps).await;
     // Each reclamation waits for renewals, so all run at once, on the few directories that need one.
@@ -153,6 +155,10 @@ async fn purge_tree(root: Directory, includes_unexpired: bool, steps: &AppliedSt
         try_join_all(candidates.iter().flatten().map(Directory::reclaim_creations)).await?;
     if let freed_count @ 1.. = counts.iter().sum::<usize>() {
         print_message(format_args!("freed {freed_count} files of interrupted commands"));
+    }
+    // Other commands leave the schedule after 3 s, which may not finish an interrupted removal or restore.
+    if purge_result.is_ok() {
+        root.purge_expired_trash().await;
     }
     purge_result
 }
