@@ -87,13 +87,21 @@ groups:
         annotations:
           summary: A server has under 15% of its capacity free
           runbook: docs/runbook.md#full-disk
+      # `increase` misses what a process counts before its first scrape, unless that differs from the previous process's
+      # count. So the next two also fire for any count of a process that is younger than their range.
       - alert: TruckeeDamagedData
-        expr: increase(truckee_server_damaged_ranges_total[1d]) > 0
+        expr: >-
+          increase(truckee_server_damaged_ranges_total[1d]) > 0
+          or increase(truckee_server_lost_shares_total[1d]) > 0
+          or ((truckee_server_damaged_ranges_total > 0 or truckee_server_lost_shares_total > 0)
+              unless truckee_server_uptime_seconds >= 86400)
         annotations:
           summary: A server has found damaged data on its disk
           runbook: docs/runbook.md#wiped-or-failing-disk
       - alert: TruckeeDiskRolledBack
-        expr: truckee_server_rollbacks_total > 0 unless truckee_server_rollbacks_total offset 1h == truckee_server_rollbacks_total
+        expr: >-
+          increase(truckee_server_rollbacks_total[1h]) > 0
+          or (truckee_server_rollbacks_total > 0 unless truckee_server_uptime_seconds >= 3600)
         annotations:
           summary: A server has found its disk rolled back or replaced within the last hour
           runbook: docs/runbook.md#rolled-back-or-waiting-server

@@ -82,3 +82,43 @@ tests:
           - {labels: '{alertname="TruckeeSharesWaiting"}', value: 1}
           - {labels: '{alertname="TruckeeUnrecoverableVersions"}', value: 1}
           - {labels: '{alertname="TruckeeForkedFiles"}', value: 1}
+
+  # Counters restart with the process, so both processes of each instance report 1.
+  - name: an event after a restart fires although the previous process had the same count
+    interval: 1m
+    input_series:
+      - {series: truckee_manager_roster_serial, values: 1x3100}
+      - {series: 'truckee_server_uptime_seconds{instance="a"}', values: &restart 0+60x1499 0+60x1600}
+      - {series: 'truckee_server_rollbacks_total{instance="a"}', values: 1x3100}
+      - {series: 'truckee_server_damaged_ranges_total{instance="a"}', values: 1x3100}
+      - {series: 'truckee_server_uptime_seconds{instance="b"}', values: *restart}
+      - {series: 'truckee_server_lost_shares_total{instance="b"}', values: 1x3100}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 1490m, exp_samples: []}
+      - expr: *firing
+        eval_time: 1510m
+        exp_samples:
+          - {labels: '{alertname="TruckeeDiskRolledBack"}', value: 1}
+          - {labels: '{alertname="TruckeeDamagedData"}', value: 2}
+      - {expr: *firing, eval_time: 1570m, exp_samples: [{labels: '{alertname="TruckeeDamagedData"}', value: 2}]}
+      - {expr: *firing, eval_time: 2950m, exp_samples: []}
+
+  - name: an event in an old process fires, also after a restart, and a restart alone does not
+    interval: 1m
+    input_series:
+      - {series: truckee_manager_roster_serial, values: 1x120}
+      - {series: 'truckee_server_uptime_seconds{instance="a"}', values: &late_restart 100000+60x29 0+60x90}
+      - {series: 'truckee_server_rollbacks_total{instance="a"}', values: &event 0x9 1x19 0x90}
+      - {series: 'truckee_server_lost_shares_total{instance="a"}', values: *event}
+      - {series: 'truckee_server_uptime_seconds{instance="b"}', values: *late_restart}
+      - {series: 'truckee_server_rollbacks_total{instance="b"}', values: &old_event 1x29 0x90}
+      - {series: 'truckee_server_damaged_ranges_total{instance="b"}', values: *old_event}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 5m, exp_samples: []}
+      - expr: *firing
+        eval_time: 20m
+        exp_samples: &both_alerts
+          - {labels: '{alertname="TruckeeDiskRolledBack"}', value: 1}
+          - {labels: '{alertname="TruckeeDamagedData"}', value: 1}
+      - {expr: *firing, eval_time: 60m, exp_samples: *both_alerts}
+      - {expr: *firing, eval_time: 80m, exp_samples: [{labels: '{alertname="TruckeeDamagedData"}', value: 1}]}

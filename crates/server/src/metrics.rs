@@ -10,6 +10,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use strum::{IntoDiscriminant, VariantNames};
+use tokio::time::Instant;
 use truckee_metrics::{LatencyHistogram, Sample, register_samples};
 use truckee_protocol::{FileRequest, Refusal, Reply, Request, Response, StagingStep};
 
@@ -118,13 +119,13 @@ impl Server {
             metrics.durable_latency.clone(),
         );
         registry.register_collector(Box::new(self.scheduler.clone()));
-        let server = self.clone();
-        register_samples(&mut registry, move || server.read_samples());
+        let (server, start_time) = (self.clone(), Instant::now());
+        register_samples(&mut registry, move || server.read_samples(start_time));
         registry
     }
 
     #[rustfmt::skip]
-    fn read_samples(&self) -> Vec<Sample> {
+    fn read_samples(&self, start_time: Instant) -> Vec<Sample> {
         use MetricType::{Counter, Gauge};
         let _guard = self.state_lock.acquire_guard();
         let (usage, requests, repairs) =
@@ -145,6 +146,7 @@ impl Server {
             (Gauge, "unrecoverable_versions", "Retained versions with too few intact copies", health.unrecoverable_version_count),
             (Gauge, "overlay_bytes", "Memory that awaits a checkpoint", usage.overlay_bytes),
             (Gauge, "roster_serial", "The serial of the roster", self.pool.get_roster().serial),
+            (Gauge, "uptime_seconds", "The time for which the process has served metrics", start_time.elapsed().as_secs()),
             (Counter, "group_commits", "Syncs of the log", usage.commit_count),
             (Counter, "log_written_bytes", "Bytes written to the log", usage.log_written_bytes),
             (Counter, "data_written_bytes", "Bytes written to shares", usage.data_written_bytes),
