@@ -42,6 +42,8 @@ impl Directory {
                 file.get_status().await?;
                 file.is_scratch()
             }
+            // A restore moves it back to where the snapshot has it.
+            FileKind::Directory if self.directories.get_bulk_operation().is_some() => false,
             FileKind::Directory => self.open_directory(entry).await?.is_scratch().await?,
             FileKind::Symlink => false,
         };

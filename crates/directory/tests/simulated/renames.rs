@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use truckee_client::{Error as ClientError, LeaseMode};
 use truckee_directory::Precondition::{Absent, Any};
-use truckee_directory::{Attributes, Error, FileKind, find_rename_id};
+use truckee_directory::{Attributes, BulkOperation, Error, FileKind, find_rename_id};
 use truckee_protocol::ServerState;
 use truckee_testkit::run_simulation;
 
@@ -125,5 +125,10 @@ fn scratch_subdirectory_cannot_move_into_an_ordinary_directory() {
         root.rename_entry(b"shots", &cache, b"shots", Any).await.unwrap();
         cache.rename_entry(b"shots", root, b"shots", Any).await.unwrap();
         root.rename_entry(b"cache", &shots, b"cache", Any).await.unwrap();
+
+        let restore = root.get_directories().to_bulk(BulkOperation::Mirror);
+        let root = restore.open_root(root.get_capability()).await.unwrap();
+        let cache = open_path(&root, "shots/cache").await;
+        cache.rename_entry(b"take", &root, b"take", Any).await.unwrap();
     });
 }
