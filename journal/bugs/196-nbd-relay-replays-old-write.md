@@ -12,4 +12,4 @@
 
 **Cost.** `fio --numjobs` and `nbd-client -C` need `--shared`. `nbdcopy` writes through one connection without it.
 
-**Tests.** `single_writer.rs` of the NBD crate. The tests with several writers now pass `--shared`, with their assertions unchanged.
+**Tests.** `single_writer.rs` of the NBD crate. The tests with several writers now pass `--shared`, with their assertions unchanged. The reconnection in an outage and the loss of two racks run in both modes.

@@ -92,15 +92,24 @@ fn get_version(grid: &Grid, target: &str) -> u64 {
 
 #[test]
 fn fio_verifies_its_writes_while_two_racks_are_killed() {
+    check_fio_during_rack_failure(Export::start_shared, 4);
+}
+
+#[test]
+fn single_writer_verifies_its_writes_while_two_racks_are_killed() {
+    check_fio_during_rack_failure(|grid, target| Export::start(grid, target, "127.0.0.1:0"), 1);
+}
+
+fn check_fio_during_rack_failure(start_export: fn(&Grid, &str) -> Export, job_count: usize) {
     let grid = Grid::start();
     let capability = create_file(&grid, "16MiB");
-    let export = Export::start_shared(&grid, &capability);
+    let export = start_export(&grid, &capability);
     // If the test stalls until fio has ended, it repeats the run at half the rate.
     let has_written_after_kill = (0..6).any(|exponent| {
         grid.restart_servers();
         let (servers, first_version) =
             (grid.list_share_servers(&capability), get_version(&grid, &capability));
-        let options = format!("--rate=,{}k", 1024 >> exponent);
+        let options = format!("--numjobs={job_count} --rate=,{}k", 1024 >> exponent);
         let fio = start_tool(&grid, &build_fio_command(&export, &options));
         wait_until("fio has written", || get_version(&grid, &capability) > first_version + 4);
         grid.kill_servers(&servers[..2]);
@@ -113,7 +122,8 @@ fn fio_verifies_its_writes_while_two_racks_are_killed() {
     // Acknowledged writes outlive the export.
     drop(export);
     let export = Export::start(&grid, &capability, "127.0.0.1:0");
-    run_tool(&grid, &build_fio_command(&export, "--verify_only=1")).expect_text();
+    let options = format!("--numjobs={job_count} --verify_only=1");
+    run_tool(&grid, &build_fio_command(&export, &options)).expect_text();
     assert_eq!(export.stop_process(), "");
 }
 

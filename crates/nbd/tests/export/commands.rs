@@ -20,7 +20,7 @@ const HOLE: u32 = 3;
 fn random_commands_on_two_connections_match_a_byte_vector() {
     run_simulation(async {
         let mut model = vec![0; 300_001];
-        let fixture = Fixture::start(model.len() as u64).await;
+        let fixture = Fixture::start_shared(model.len() as u64).await;
         let mut clients = [fixture.connect_client(false).await, fixture.connect_client(true).await];
         let mut random = fixture.grid.fork_generator();
         for _ in 0..400 {
@@ -224,7 +224,7 @@ fn consecutive_large_writes_share_versions_and_all_apply() {
 fn allocated_zeros_are_written_whole_or_not_at_all() {
     const FILE_BYTES: usize = 6 << 20;
     run_simulation(async {
-        let fixture = Fixture::start(FILE_BYTES as u64).await;
+        let fixture = Fixture::start_shared(FILE_BYTES as u64).await;
         let mut client = fixture.connect_client(false).await;
         fixture.grid.get_network().set_extra_delay(fixture.export_node, Duration::from_millis(20));
         let mut zero_counts = BTreeSet::new();

@@ -34,7 +34,7 @@ async fn connect_over_tcp(fixture: &Fixture, is_structured: bool) -> (RawClient,
 #[test]
 fn write_of_a_closed_connection_does_not_replace_a_newer_one() {
     run_simulation(async {
-        let fixture = Fixture::start(4096).await;
+        let fixture = Fixture::start_shared(4096).await;
         // Linux repeats a request on a connection that is already open.
         let (mut new_client, _) = connect_over_tcp(&fixture, false).await;
         let (mut old_client, old_peer) = connect_over_tcp(&fixture, false).await;
@@ -57,7 +57,7 @@ fn write_of_a_closed_connection_does_not_replace_a_newer_one() {
 #[test]
 fn idle_connections_take_turns_with_valid_replies() {
     run_simulation(async {
-        let fixture = Fixture::start(4096).await;
+        let fixture = Fixture::start_shared(4096).await;
         let mut clients =
             [connect_over_tcp(&fixture, false).await.0, connect_over_tcp(&fixture, true).await.0];
         for value in 0..12 {
@@ -72,7 +72,7 @@ fn idle_connections_take_turns_with_valid_replies() {
 #[test]
 fn write_before_a_disconnect_request_needs_no_proof() {
     run_simulation(async {
-        let fixture = Fixture::start(4096).await;
+        let fixture = Fixture::start_shared(4096).await;
         let (mut leaving_client, peer) = connect_over_tcp(&fixture, false).await;
         let (mut client, _) = connect_over_tcp(&fixture, false).await;
         sleep(RETRANSMISSION_DELAY).await;
@@ -89,7 +89,7 @@ fn write_before_a_disconnect_request_needs_no_proof() {
 fn disconnect_request_is_found_behind_the_limit_of_requests() {
     const WRITE_COUNT: u64 = 4500;
     run_simulation(async {
-        let mut fixture = Fixture::start(WRITE_COUNT).await;
+        let mut fixture = Fixture::start_shared(WRITE_COUNT).await;
         fixture.socket_buffer_bytes = 1 << 20;
         let (mut leaving_client, peer) = connect_over_tcp(&fixture, false).await;
         let (mut client, _) = connect_over_tcp(&fixture, false).await;
@@ -113,7 +113,7 @@ fn disconnect_request_is_found_behind_the_limit_of_requests() {
 #[test]
 fn held_write_of_a_vanished_client_delays_its_retry_only_briefly() {
     run_simulation(async {
-        let fixture = Fixture::start(4096).await;
+        let fixture = Fixture::start_shared(4096).await;
         let (mut old_client, peer) = connect_over_tcp(&fixture, false).await;
         let (mut client, _) = connect_over_tcp(&fixture, false).await;
         sleep(RETRANSMISSION_DELAY).await;
@@ -132,7 +132,7 @@ fn held_write_of_a_vanished_client_delays_its_retry_only_briefly() {
 #[test]
 fn late_write_of_a_connection_that_stays_open_is_ordered_by_its_arrival() {
     run_simulation(async {
-        let fixture = Fixture::start(4096).await;
+        let fixture = Fixture::start_shared(4096).await;
         let (mut old_client, _) = connect_over_tcp(&fixture, false).await;
         let (mut client, _) = connect_over_tcp(&fixture, false).await;
         sleep(RETRANSMISSION_DELAY).await;
@@ -147,7 +147,7 @@ fn late_write_of_a_connection_that_stays_open_is_ordered_by_its_arrival() {
 fn outage_closes_no_live_connection() {
     const WRITE_COUNT: u64 = 26;
     run_simulation(async {
-        let fixture = Fixture::start(4096).await;
+        let fixture = Fixture::start_shared(4096).await;
         let mut clients =
             [connect_over_tcp(&fixture, false).await.0, connect_over_tcp(&fixture, true).await.0];
         fixture.grid.get_network().isolate_nodes(&[fixture.export_node]);
@@ -170,7 +170,7 @@ fn outage_closes_no_live_connection() {
 /// The older connection sends `backlog_count` other writes first. Returns the final bytes and its client.
 async fn run_inversion(peer_state: Peer, backlog_count: u64) -> (Vec<u8>, RawClient) {
     const WRITE_COUNT: u64 = 10_000;
-    let mut fixture = Fixture::start(1 << 20).await;
+    let mut fixture = Fixture::start_shared(1 << 20).await;
     (fixture.socket_buffer_bytes, fixture.is_flow_controlled) = (1 << 20, true);
     let (mut client, _) = connect_over_tcp(&fixture, false).await;
     fixture.is_flow_controlled = false;
@@ -229,7 +229,7 @@ fn write_of_an_open_connection_follows_a_flow_controlled_backlog() {
 fn passed_write_succeeds_after_many_proofs_without_a_reply() {
     const WRITE_COUNT: u64 = 10_000;
     run_simulation(async {
-        let mut fixture = Fixture::start(1 << 20).await;
+        let mut fixture = Fixture::start_shared(1 << 20).await;
         (fixture.socket_buffer_bytes, fixture.is_flow_controlled) = (1 << 20, true);
         let (mut busy_client, _) = connect_over_tcp(&fixture, false).await;
         let mut clients =
@@ -255,7 +255,7 @@ fn large_write_is_ordered_by_its_header() {
     const WRITE_BYTES: usize = 256 << 10;
     for sends_disconnect in [false, true] {
         run_simulation(async move {
-            let fixture = Fixture::start(WRITE_BYTES as u64).await;
+            let fixture = Fixture::start_shared(WRITE_BYTES as u64).await;
             let (mut old_client, peer) = connect_over_tcp(&fixture, false).await;
             let (mut client, _) = connect_over_tcp(&fixture, false).await;
             old_client.send_bytes(&encode_request(WRITE, 0, 0, 0, WRITE_BYTES as u32)).await;
@@ -279,7 +279,7 @@ fn large_write_is_ordered_by_its_header() {
 #[test]
 fn incomplete_payload_delays_an_overlapping_write_only_briefly() {
     run_simulation(async {
-        let fixture = Fixture::start(4096).await;
+        let fixture = Fixture::start_shared(4096).await;
         let (mut old_client, peer) = connect_over_tcp(&fixture, false).await;
         let (mut client, _) = connect_over_tcp(&fixture, false).await;
         old_client.send_bytes(&encode_request(WRITE, 0, 0, 0, 5)).await;
@@ -295,7 +295,7 @@ fn incomplete_payload_delays_an_overlapping_write_only_briefly() {
 #[test]
 fn stall_of_the_export_closes_no_live_connection() {
     run_simulation(async {
-        let fixture = Fixture::start(4096).await;
+        let fixture = Fixture::start_shared(4096).await;
         let (mut client, peer) = connect_over_tcp(&fixture, false).await;
         let (mut other_client, _) = connect_over_tcp(&fixture, false).await;
         sleep(RETRANSMISSION_DELAY).await;
@@ -316,7 +316,7 @@ fn stall_of_the_export_closes_no_live_connection() {
 #[test]
 fn briefly_delayed_write_of_a_closed_connection_does_not_replace_a_newer_one() {
     run_simulation(async {
-        let fixture = Fixture::start(4096).await;
+        let fixture = Fixture::start_shared(4096).await;
         let (mut old_client, peer) = connect_over_tcp(&fixture, false).await;
         let (mut client, _) = connect_over_tcp(&fixture, false).await;
         sleep(Duration::from_millis(1)).await;
@@ -331,7 +331,7 @@ fn briefly_delayed_write_of_a_closed_connection_does_not_replace_a_newer_one() {
 #[test]
 fn connections_alternate_on_one_block_without_pauses() {
     run_simulation(async {
-        let fixture = Fixture::start(4096).await;
+        let fixture = Fixture::start_shared(4096).await;
         let mut clients =
             [connect_over_tcp(&fixture, false).await.0, connect_over_tcp(&fixture, true).await.0];
         for value in 0..100 {

@@ -53,17 +53,37 @@ pub async fn open_export(
     grid: &SimulatedGrid,
     capability: &Capability,
 ) -> Result<(Arc<Export>, Node), Error> {
+    open_export_with_sharing(grid, capability, false).await
+}
+
+async fn open_export_with_sharing(
+    grid: &SimulatedGrid,
+    capability: &Capability,
+    is_shared: bool,
+) -> Result<(Arc<Export>, Node), Error> {
     let client = grid.create_client();
     let options = ExportOptions { is_read_only: false, outage_timeout: OUTAGE_TIMEOUT };
-    let export = Export::open(&client, client.open_file(capability).await.unwrap(), options).await;
-    Ok((Arc::new(export?.allow_shared_writes()), client.process.get_node()))
+    let export =
+        Export::open(&client, client.open_file(capability).await.unwrap(), options).await?;
+    let export = if is_shared { export.allow_shared_writes() } else { export };
+    Ok((Arc::new(export), client.process.get_node()))
 }
 
 impl Fixture {
     pub async fn start(size: u64) -> Self {
+        Self::start_with_sharing(size, false).await
+    }
+
+    /// Starts an export that all connections may write.
+    pub async fn start_shared(size: u64) -> Self {
+        Self::start_with_sharing(size, true).await
+    }
+
+    pub async fn start_with_sharing(size: u64, is_shared: bool) -> Self {
         let grid = SimulatedGrid::start(GridOptions::default());
         let file = grid.create_client().create_file(Encoding::default(), size).await.unwrap();
-        let (export, export_node) = open_export(&grid, file.get_capability()).await.unwrap();
+        let (export, export_node) =
+            open_export_with_sharing(&grid, file.get_capability(), is_shared).await.unwrap();
         Self {
             grid,
             file,
@@ -81,8 +101,7 @@ impl Fixture {
         (self.export, self.export_node) = open_export(&self.grid, &capability).await.unwrap();
     }
 
-    /// Makes later connections go to an export of a new file of this size, with `outage_timeout` and
-    /// a single writer.
+    /// Makes later connections go to an export of a new file of this size, with `outage_timeout`.
     pub async fn reopen_with_timeout(&mut self, outage_timeout: Duration) {
         let (client, size) = (self.grid.create_client(), self.export.get_info().size);
         self.file = client.create_file(Encoding::default(), size).await.unwrap();

@@ -11,7 +11,7 @@ const ERR_UNKNOWN: u32 = 0x8000_0006;
 #[test]
 fn lists_and_describes_the_default_export() {
     run_simulation(async {
-        let fixture = Fixture::start(0x10_0000).await;
+        let fixture = Fixture::start_shared(0x10_0000).await;
         let mut client = fixture.start_handshake(3).await;
         assert_eq!(client.exchange_option(3, &[]).await, [(2, vec![0; 4]), (1, vec![])]);
         let export = vec![0, 0, 0, 0, 0, 0, 0, 0x10, 0, 0, 0x09, 0x6d];
@@ -30,7 +30,7 @@ fn lists_and_describes_the_default_export() {
 #[test]
 fn export_name_is_padded_unless_the_client_declines() {
     run_simulation(async {
-        let fixture = Fixture::start(4096).await;
+        let fixture = Fixture::start_shared(4096).await;
         for (client_flags, padding_bytes) in [(0, 124), (1, 124), (3, 0)] {
             let mut client = fixture.start_handshake(client_flags).await;
             client.send_option(1, b"").await;

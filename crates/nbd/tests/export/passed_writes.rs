@@ -11,7 +11,7 @@ use crate::fixture::*;
 const READ_COUNT: usize = 5000;
 
 async fn start_fixture() -> Fixture {
-    let mut fixture = Fixture::start(1 << 30).await;
+    let mut fixture = Fixture::start_shared(1 << 30).await;
     fixture.socket_buffer_bytes = 256 << 10;
     fixture
 }

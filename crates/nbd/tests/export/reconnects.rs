@@ -12,8 +12,8 @@ const BLOCK_BYTES: u64 = 512;
 const BLOCK_COUNTS: [u64; 3] = [200, 600, 5000];
 
 /// Starts an export whose sockets hold all of a test's requests, as the kernel's do.
-async fn start_fixture() -> Fixture {
-    let mut fixture = Fixture::start(4 << 20).await;
+async fn start_fixture(is_shared: bool) -> Fixture {
+    let mut fixture = Fixture::start_with_sharing(4 << 20, is_shared).await;
     fixture.socket_buffer_bytes = 4 << 20;
     fixture
 }
@@ -32,7 +32,7 @@ async fn count_blocks(fixture: &Fixture, value: u8) -> u64 {
 #[test]
 fn disconnect_request_applies_all_writes_although_the_socket_is_closed() {
     run_simulation(async {
-        let fixture = start_fixture().await;
+        let fixture = start_fixture(false).await;
         for (value, block_count) in (1..).zip(BLOCK_COUNTS) {
             let mut client = fixture.connect_client(false).await;
             send_blocks(&mut client, block_count, value).await;
@@ -54,8 +54,12 @@ enum Ending {
 
 /// The outages end at different phases of the two connections' retries.
 fn check_reconnect_during_outage(ending: Ending, is_flow_controlled: bool) {
+    check_reconnect_with_sharing(ending, is_flow_controlled, true);
+}
+
+fn check_reconnect_with_sharing(ending: Ending, is_flow_controlled: bool, is_shared: bool) {
     run_simulation(async move {
-        let mut fixture = start_fixture().await;
+        let mut fixture = start_fixture(is_shared).await;
         fixture.is_flow_controlled = is_flow_controlled;
         let network = fixture.grid.get_network();
         for block_count in BLOCK_COUNTS {
@@ -87,6 +91,13 @@ fn check_reconnect_during_outage(ending: Ending, is_flow_controlled: bool) {
 }
 
 #[test]
+fn writes_of_a_lost_connection_overwrite_no_later_write_of_a_single_writer() {
+    check_reconnect_with_sharing(Ending::Close, true, false);
+    check_reconnect_with_sharing(Ending::DisconnectRequest, false, false);
+    check_reconnect_with_sharing(Ending::HalfOpen, true, false);
+}
+
+#[test]
 fn writes_of_a_closed_connection_overwrite_no_later_write() {
     check_reconnect_during_outage(Ending::Close, false);
     check_reconnect_during_outage(Ending::Close, true);
@@ -113,7 +124,7 @@ fn unread_writes_precede_those_of_a_connection_that_was_already_open() {
 
 fn check_failover_to_open_connection(is_flow_controlled: bool) {
     run_simulation(async move {
-        let mut fixture = start_fixture().await;
+        let mut fixture = start_fixture(true).await;
         fixture.is_flow_controlled = is_flow_controlled;
         let mut spare_client = fixture.connect_client(false).await;
         let mut client = fixture.connect_client(false).await;
@@ -133,7 +144,7 @@ fn check_failover_to_open_connection(is_flow_controlled: bool) {
 fn check_order_behind_backlogs(block_counts: [u64; 2], old_index: usize, is_flow_controlled: bool) {
     const OFFSET: u64 = 3 << 20;
     run_simulation(async move {
-        let mut fixture = start_fixture().await;
+        let mut fixture = start_fixture(true).await;
         fixture.is_flow_controlled = is_flow_controlled;
         let mut clients =
             vec![fixture.connect_client(false).await, fixture.connect_client(false).await];
@@ -178,7 +189,7 @@ fn write_behind_a_closed_tcp_window_is_ordered_by_its_send_time() {
 #[test]
 fn backlog_of_a_client_that_reads_no_replies_blocks_no_write() {
     run_simulation(async {
-        let fixture = start_fixture().await;
+        let fixture = start_fixture(true).await;
         let mut stalled_client = fixture.connect_client(false).await;
         let reads = encode_request(READ, 0, 0, 0, 4 << 20).repeat(3000);
         stalled_client.send_bytes(&reads).await;
@@ -194,7 +205,7 @@ fn backlog_of_a_client_that_reads_no_replies_blocks_no_write() {
 fn check_passed_write_atomicity(has_passing_read: bool) {
     const READ_COUNT: usize = 5000;
     run_simulation(async move {
-        let mut fixture = start_fixture().await;
+        let mut fixture = start_fixture(true).await;
         fixture.socket_buffer_bytes = 256 << 10;
         let mut stalled_client = fixture.connect_client(true).await;
         stalled_client.send_bytes(&encode_request(READ, 0, 0, 0, 4096).repeat(READ_COUNT)).await;

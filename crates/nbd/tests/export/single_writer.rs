@@ -6,16 +6,10 @@ use crate::fixture::*;
 
 const CAN_MULTI_CONN: u16 = 1 << 8;
 
-async fn start_fixture() -> Fixture {
-    let mut fixture = Fixture::start(8192).await;
-    fixture.reopen_with_timeout(OUTAGE_TIMEOUT).await;
-    fixture
-}
-
 #[test]
 fn late_write_of_an_earlier_connection_is_refused() {
     run_simulation(async {
-        let fixture = start_fixture().await;
+        let fixture = Fixture::start(8192).await;
         let mut idle = fixture.connect_client(false).await;
         let mut old = fixture.connect_client(false).await;
         let mut new = fixture.connect_client(false).await;
@@ -41,7 +35,7 @@ fn late_write_of_an_earlier_connection_is_refused() {
 #[test]
 fn earlier_write_does_not_follow_a_later_one_whose_payload_is_incomplete() {
     run_simulation(async {
-        let fixture = start_fixture().await;
+        let fixture = Fixture::start(8192).await;
         let mut old = fixture.connect_client(false).await;
         let mut new = fixture.connect_client(false).await;
         new.send_bytes(&encode_request(WRITE, 0, 0, 0, 3)).await;
