@@ -59,6 +59,7 @@ mod subtree_state;
 mod sync_tag;
 mod transaction;
 mod trash;
+mod trash_search;
 mod tree;
 mod tree_purge;
 mod version_summary;

@@ -16,7 +16,7 @@ use rustix::process::Signal;
 
 use crate::common::Grid;
 use crate::harness::{
-    Mount, assert_errno, close_file, open_read_write, start_grid, wait_for_release,
+    Mount, assert_errno, close_file, open_read_write, read_range, start_grid, wait_for_release,
 };
 use crate::shell::run_script;
 
@@ -507,4 +507,18 @@ fn refused_page_fails_no_read_through_another_descriptor() {
     reader.read_exact_at(&mut byte, 0).expect("the read has failed");
     assert_eq!(byte, [2]);
     assert_eq!(mapping.flush().unwrap_err().raw_os_error(), Some(libc::ESTALE));
+}
+
+/// The page cache answers a `read` of a pinned inode, so only the request for its size can refuse it.
+#[test]
+fn cached_read_under_a_lock_fails_if_its_pin_is_outdated() {
+    let (grid, root, mount) = start_mount(&["--pin"]);
+    let [locked, bystander] = [(); 2].map(|()| File::open(mount.get_path("f")).unwrap());
+    assert_eq!(read_range(&locked, 0, 1).unwrap(), [1]);
+    put_version(&grid, &root, 2);
+    locked.lock_shared().unwrap();
+    for _ in 0..2 {
+        assert_eq!(read_range(&bystander, 0, 1).unwrap(), [1]);
+        assert_errno(read_range(&locked, 0, 1), Errno::STALE);
+    }
 }

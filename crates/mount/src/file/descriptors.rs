@@ -1,6 +1,7 @@
 //! Opens, locks, syncs and closes regular files.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use fuser::{Errno, FileHandle, LockOwner, LockType, OpenAccMode, OpenFlags};
@@ -38,10 +39,11 @@ impl Volume {
         if can_write && !node.is_writable() {
             return Err(Errno::EACCES.into());
         }
-        let source = match self.options.pins_open_files && !can_write {
-            true => ReadSource::Pinned(self.join_pin(&node).await?),
-            false => ReadSource::Latest(node.file.clone()),
+        let pin = match self.options.pins_open_files && !can_write {
+            true => self.join_pin(&node).await?,
+            false => None,
         };
+        let source = pin.map_or_else(|| ReadSource::Latest(node.file.clone()), ReadSource::Pinned);
         if can_write || node.get_pin().is_none() {
             node.state.lock().shown_versions = ShownVersions::Several;
         }
@@ -83,6 +85,7 @@ impl Volume {
             base,
             write_back: self.write_back.clone(),
             can_write,
+            has_outdated_pin: AtomicBool::new(false),
             foreign_namespace_writers: Mutex::default(),
         });
         self.open_files.assign_handle(handle, open_file.clone());
@@ -107,14 +110,22 @@ impl Volume {
     }
 
     /// Returns the pin of `node`, whose lookup has just found it current, or else a new one. That
-    /// becomes the node's pin unless other descriptors share its pages.
-    async fn join_pin(&self, node: &Node) -> Result<Arc<PinnedReader>> {
-        if let Some(pin) = node.get_pin() {
-            return Ok(pin);
-        }
+    /// becomes the node's pin unless other descriptors share its pages. Returns `None` during a rewrite on
+    /// this mount, which no version has yet.
+    async fn join_pin(&self, node: &Node) -> Result<Option<Arc<PinnedReader>>> {
         let find_session = || self.write_back.find_session(node.get_file_id());
+        // The lookup cannot have seen the stores into a mapping of another inode.
+        if find_session().is_some_and(|it| it.inspect_state(|state| state.has_writable_mapping())) {
+            self.check_unpinned(node)?;
+        }
+        if let Some(pin) = node.get_pin() {
+            return Ok(Some(pin));
+        }
         if let Some(session) = find_session() {
-            session.flush_changes(FlushScope::Ready).await?;
+            session.publish_changes(FlushScope::Ready).await?;
+            if session.inspect_state(|state| state.has_rewrite()) {
+                return self.check_unpinned(node).map(|()| None);
+            }
             let deadline = Instant::now() + MAX_RELEASE_WAIT;
             while session.inspect_state(|state| state.has_closing_writer())
                 && Instant::now() < deadline
@@ -131,7 +142,7 @@ impl Volume {
         if slot.strong_count() == 0 && !is_shared {
             *slot = Arc::downgrade(&pin);
         }
-        Ok(slot.upgrade().unwrap_or(pin))
+        Ok(slot.upgrade().or(Some(pin)))
     }
 
     /// Opens `node`, whose lookup is current. `max_depth` is as for [`Self::track_base`].
@@ -192,6 +203,10 @@ impl Volume {
         open_file
             .session
             .add_lock_barrier(caller, locker_pid.into_iter().chain([open_file.base.process.pid]));
+        if request.lock_type != LockType::Unlock {
+            open_file.node.forget_rename();
+            self.expire_outdated_pins(&open_file, &request)?;
+        }
         open_file.base.record_script();
         open_file.base.forget_rewrite_read();
         Ok(())

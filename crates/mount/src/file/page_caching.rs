@@ -47,9 +47,9 @@ impl Volume {
     pub(crate) fn get_attribute_timeout(&self, handle: Option<FileHandle>) -> Duration {
         let is_fixed = handle.is_some_and(|handle| match self.version_readers.get_handle(handle) {
             Ok(reader) => reader.is_immutable,
-            Err(_) => {
-                self.open_files.get_handle(handle).is_ok_and(|it| it.node.get_pin().is_some())
-            }
+            Err(_) => self.open_files.get_handle(handle).is_ok_and(|it| {
+                it.node.get_pin().is_some() && !it.node.state.lock().has_outdated_reader
+            }),
         });
         if is_fixed { FIXED_ATTRIBUTE_TIMEOUT } else { Duration::ZERO }
     }

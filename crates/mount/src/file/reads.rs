@@ -29,6 +29,7 @@ impl Volume {
         let open_file = self.open_files.get_handle(handle)?;
         let OpenFile { session, reader, base, .. } = &*open_file;
         let bytes = offset..offset.saturating_add(length.into());
+        open_file.check_pin()?;
         session.inspect_state(|state| state.check_reader(handle, false))?;
         let drop_flag = open_file.find_rewrite_drop_flag();
         let (view, data) = match reader.is_pinned() {

@@ -24,7 +24,7 @@ impl Volume {
         let open_file = self.open_files.get_handle(handle)?;
         let session = &open_file.session;
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
-            let result = open_file.apply_change(caller, Change::Pages { offset, data }).await;
+            let result = Box::pin(session.write_pages((handle, caller), offset, data)).await;
             if result.is_err() {
                 session.wait_for_unsaved_data().await;
             }

@@ -102,6 +102,15 @@ impl ShownVersions {
     }
 }
 
+/// What has become of the entry at a node's [`Location`].
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum EntryState {
+    #[default]
+    Present,
+    Renamed,
+    Removed,
+}
+
 #[derive(Default)]
 pub(crate) struct NodeState {
     /// The last link and the last owning entry under which the node was found.
@@ -117,12 +126,16 @@ pub(crate) struct NodeState {
     pub(crate) shown_versions: ShownVersions,
     /// Whether the kernel has read a page of a pinned version.
     pub(crate) has_pinned_pages: bool,
+    /// Whether the reads of any descriptor fail because of its pin, so that no attributes may be cached.
+    pub(crate) has_outdated_reader: bool,
     pub(crate) scan: Option<Scan>,
     /// Whether the last request for a cache lease failed, as it does while another client edits the file.
     pub(crate) is_lease_declined: bool,
     /// Whether the last lookup may have relied on a cache lease.
     pub(crate) is_lookup_cached: bool,
+    /// Whether this mount has removed or replaced its entry.
     pub(crate) is_unlinked: bool,
+    pub(crate) entry_state: EntryState,
     /// The last backup rename after which the file was still found at `location`.
     pub(crate) checked_rename_id: Option<RenameId>,
     /// The version that the node's attributes and page cache show while pinned descriptors are open.
@@ -208,6 +221,7 @@ impl Node {
         state.entries[usize::from(is_owner)] = Some(location.entry.clone());
         if self.number != INodeNo::ROOT {
             (*self.location.lock(), state.is_unlinked) = (location, false);
+            state.entry_state = EntryState::Present;
         }
     }
 

@@ -43,6 +43,10 @@ impl LockRequest {
         Self { kind, owner, lock_type, start: 0, end: i64::MAX as u64, pid }
     }
 
+    pub(crate) fn is_whole_file(&self) -> bool {
+        self.start == 0 && self.end >= i64::MAX as u64
+    }
+
     fn get_range(&self) -> Range<u64> {
         self.start..self.end.saturating_add(1)
     }
@@ -144,6 +148,15 @@ impl LockTable {
                 locks.map(|held| held.lock).collect()
             }
         }
+    }
+
+    /// Returns whether `removal` ends a write lock.
+    pub(crate) fn has_write_lock(&self, removal: LockRemoval) -> bool {
+        let locks = match removal {
+            LockRemoval::Range(request) => self.list_own_locks(&request),
+            LockRemoval::Descriptor(_) => self.plan_removal(removal),
+        };
+        locks.iter().any(|lock| lock.lock_type == LockType::Write)
     }
 
     pub(crate) fn find_conflict(&self, request: &LockRequest) -> Option<HeldLock> {

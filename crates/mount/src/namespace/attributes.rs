@@ -10,8 +10,8 @@ use truckee_client::File;
 use truckee_directory::{Attributes, FileKind};
 
 use crate::errno::Result;
-use crate::inode::Node;
 use crate::inode::attributes::InodeAttributes;
+use crate::inode::{EntryState, Node};
 use crate::kernel::ThreadId;
 use crate::open_file::OpenFile;
 use crate::session::{Change, FlushScope, Session, SizeRequest};
@@ -93,7 +93,7 @@ impl Volume {
         let data_bytes = snapshot.version.and_then(|version| node.file.get_data_bytes(version));
         let file_attr = FileAttr {
             blocks: data_bytes.unwrap_or(size).div_ceil(512),
-            nlink: u32::from(!state.is_unlinked),
+            nlink: u32::from(!state.is_unlinked && state.entry_state != EntryState::Removed),
             ..self.convert_attributes(node.stat_number, node.kind, snapshot)
         };
         let Some(target) = node.find_virtual_target() else { return file_attr };
@@ -138,22 +138,38 @@ impl Volume {
         let node = self.get_node(number)?;
         let follows_lookup = self.recent_paths.lock().take_lookup(caller, number);
         let epoch = self.write_back.barriers.get_epoch();
+        let open_file = handle.and_then(|handle| self.open_files.get_handle(handle).ok());
+        open_file.as_deref().map(OpenFile::check_pin).transpose()?;
         // The program may write at the end that `SEEK_END` has found.
-        if let Some(open_file) = handle.and_then(|handle| self.open_files.get_handle(handle).ok())
+        if let Some(open_file) = open_file
             && let Some(drop_flag) = open_file.find_rewrite_drop_flag()
             && open_file.can_write
             && !open_file.base.has_read_dropped_rewrite()
         {
             open_file.base.record_rewrite_read(u64::MAX, Some(drop_flag));
         }
-        let mut snapshot = match node.get_pin() {
-            Some(pin) => pin.get_status().into(),
-            None => {
-                let file = node.file.to_cached();
-                let (snapshot, ()) = tokio::join!(biased; self.fetch_attributes(&file), self.renew_path(caller, &node, None));
-                snapshot?
+        let fetch_snapshot = async {
+            if let Some(pin) = node.get_pin() {
+                return Ok(pin.get_status().into());
+            }
+            let file = node.file.to_cached();
+            tokio::join!(biased; self.fetch_attributes(&file), self.renew_path(caller, &node, None))
+                .0
+        };
+        let check_entry = async {
+            let session = self.write_back.find_session(node.get_file_id());
+            // An `fstat` after a `CREATE` of an existing file also directly follows a lookup.
+            let has_locks = session.is_some_and(|it| it.inspect_state(|state| state.has_locks()));
+            let is_fstat = has_locks || (!follows_lookup && node.get_pin().is_none());
+            let is_linked_file = node.kind == FileKind::File && !node.state.lock().is_unlinked;
+            match is_fstat && is_linked_file && handle.is_none() {
+                true => Box::pin(node.refresh_entry_state()).await,
+                false => Ok(()),
             }
         };
+        let (snapshot, entry_result) = tokio::join!(biased; fetch_snapshot, check_entry);
+        let mut snapshot: InodeAttributes = snapshot?;
+        entry_result?;
         let session = self.write_back.find_session(node.get_file_id());
         let build_request = |size| SizeRequest {
             inode: number,
@@ -212,6 +228,7 @@ impl Volume {
                 request.is_seek || had_pages || self.find_pass_size(&node) <= Some(size);
             Box::pin(session.prepare_size_reply(&node, request, may_resize)).await?;
             session.record_known_size(request, handle);
+            session.record_shown_size(request);
             if !(request.is_seek || had_pages) {
                 self.protect_pass_size(&node, size)?;
             }

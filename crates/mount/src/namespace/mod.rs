@@ -5,6 +5,7 @@ mod create_open;
 pub(crate) mod entries;
 pub(crate) mod extended_attributes;
 mod lease_renewal;
+mod link_count;
 mod listing;
 mod lock_file;
 mod lookup;

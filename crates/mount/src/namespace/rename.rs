@@ -3,6 +3,7 @@
 //! A save replaces its file by a rename, or first moves the file to a backup name.
 
 use fuser::{Errno, INodeNo, RenameFlags};
+use futures::future::join_all;
 use truckee_client::FileId;
 use truckee_directory::{Directory, Entry, Error, FileKind, Precondition, find_rename_id};
 
@@ -81,6 +82,17 @@ impl Volume {
         }
         record_outcome(true);
         Err(Errno::EBUSY.into())
+    }
+
+    /// Commits the open files below the directory `directory_id`, which `caller` is about to rename.
+    async fn flush_files_below(&self, directory_id: FileId, caller: ProcessId) -> Result<()> {
+        let mut writers = self.open_files.list_handles();
+        writers.retain(|file| {
+            let list_ancestors = || self.list_ancestors(&file.node.get_location());
+            file.can_write && list_ancestors().iter().any(|it| it.get_file_id() == directory_id)
+        });
+        let flushes = writers.iter().map(|file| file.session.flush_for_rename(caller.pid));
+        join_all(flushes).await.into_iter().collect()
     }
 
     /// Returns the precondition of an `unlink` by `thread_id`.
@@ -218,6 +230,9 @@ impl Rename<'_> {
         }
         // Otherwise a crash could leave the new name with an incomplete file.
         volume.write_back.flush_for_rename(source.file_id, self.caller.pid).await?;
+        if source.kind == FileKind::Directory {
+            Box::pin(volume.flush_files_below(source.file_id, self.caller)).await?;
+        }
         // Replacing a link to the same file is no save.
         if target.as_ref().is_some_and(|target| target.file_id == source.file_id) {
             // The two lookups may have seen one entry, before and after another client's rename.

@@ -43,6 +43,8 @@ pub(crate) struct OpenFile {
     pub(crate) range_copy: Mutex<Option<RangeCopy>>,
     pub(crate) base: BaseTracker,
     pub(crate) can_write: bool,
+    /// Whether the file had other contents than the pin of `reader` when a lock was granted.
+    pub(crate) has_outdated_pin: AtomicBool,
     /// The lock owners of the unmapped processes that have written it since their last `close`.
     pub(crate) foreign_namespace_writers: Mutex<BTreeSet<LockOwner>>,
     pub(crate) _hold: FileHold,
@@ -141,10 +143,14 @@ impl OpenFile {
             Change::Attributes(AttributeChange::from_write(false))
         } else {
             self.apply_change(caller, Change::Claim(None)).await?;
+            // The earlier stores belong to the contents that remain if the rewrite is dropped.
+            Box::pin(self.session.write_back_mappings()).await;
             Change::Rewrite
         };
         self.check_save(SaveKind::Replacement).await?;
-        self.apply_change(caller, change).await
+        self.apply_change(caller, change).await?;
+        self.session.invalidate_overwrites().await;
+        Ok(())
     }
 }
 

@@ -13,6 +13,8 @@ use super::batch::{Batch, BatchKind};
 use super::descriptor::{EmptyOpen, Revision};
 use super::event::{Change, ChangeOutcome, Reply, WriteRequest};
 use super::job::Job;
+use super::page_merges::PageMerge;
+use super::rewrite::RewriteState;
 use super::split_calls::EndedCalls;
 use super::state::State;
 use super::upload::WritePattern;
@@ -53,6 +55,7 @@ enum Admission {
     /// Without a lease, another client may lock or replace the file at any time. So an append is
     /// committed outside the queue, and readers never see one that is refused.
     CommitAppend,
+    MergePages,
 }
 
 impl Change {
@@ -98,7 +101,9 @@ impl State {
             && let Some(mut waiting) = self.waiting_changes.remove(index)
         {
             let admission = match &waiting.change {
-                Change::Pages { offset, data } => self.admit_pages(&waiting, *offset, data),
+                Change::Pages { offset, data, merge } => {
+                    self.admit_pages(&waiting, (*offset, data), *merge)
+                }
                 _ => self.admit_change(&waiting),
             };
             match admission {
@@ -107,6 +112,7 @@ impl State {
                     let result = self.buffer_change(&mut waiting);
                     waiting.reply.send(result.map(|()| ChangeOutcome::Buffered));
                 }
+                Ok(Admission::MergePages) => waiting.reply.send(Ok(ChangeOutcome::Stale)),
                 Ok(Admission::CommitAppend) => match self.buffer_change(&mut waiting) {
                     Ok(()) => self.start_append(waiting),
                     Err(failure) => waiting.reply.send(Err(failure)),
@@ -195,18 +201,25 @@ impl State {
         Ok(if has_room { Admission::Buffer } else { Admission::Wait })
     }
 
-    /// The kernel sends a page through any mapped descriptor, so all of them must be current.
-    fn check_mappings(&self, lease_error: Option<&Error>) -> Result<(), (Failure, String)> {
+    /// The kernel sends a page through any mapped descriptor, so all of them must be current, or be closed
+    /// if `can_merge`.
+    fn check_mappings(
+        &self,
+        lease_error: Option<&Error>,
+        can_merge: bool,
+    ) -> Result<(), (Failure, String)> {
+        let is_temporary =
+            |error: &Error| error.is_transient() || matches!(error, Error::Leased { .. });
         if self.write_back.shutdown.is_cancelled() {
             return Err((Errno::ENOTCONN.into(), "the mount was stopped".into()));
         } else if self.are_locks_lost {
             return Err((Errno::ESTALE.into(), "the lease was broken, or expired".into()));
-        } else if let Some(error) = lease_error.filter(|error| !error.is_transient()) {
+        } else if let Some(error) = lease_error.filter(|error| !is_temporary(error)) {
             return Err((error.clone().into(), error.to_string()));
         }
         for (handle, descriptor) in self.descriptors.iter().filter(|(_, other)| other.can_write) {
             let Some(base) = descriptor.mapped_base else { continue };
-            if !self.is_current(base) {
+            if !(self.is_current(base) || (can_merge && descriptor.is_closed_mapping())) {
                 let conflict = Error::Conflict { base: base.version, current: self.base.version };
                 return Err((Errno::ESTALE.into(), conflict.to_string()));
             } else if let Some(failure) = descriptor.failure {
@@ -238,14 +251,16 @@ impl State {
         oldest.unwrap_or((&self.base).into())
     }
 
-    /// In an outage, pages are buffered without a lease. They still commit only on top of the base.
+    /// In an outage, or once another client's lease has outlasted the busy timeout, pages are buffered without
+    /// a lease. They still commit only on top of the base.
     fn admit_pages(
         &mut self,
         waiting: &WaitingChange,
-        offset: u64,
-        data: &Bytes,
+        (offset, data): (u64, &Bytes),
+        merge: PageMerge,
     ) -> Result<Admission> {
-        let mut result = self.check_mappings(waiting.lease_error.as_ref());
+        let mut result =
+            self.check_mappings(waiting.lease_error.as_ref(), merge != PageMerge::Failed);
         let inode = self.get_descriptor(waiting.handle)?.inode;
         if self.overwrites.has_conflict(inode, offset..offset + data.len() as u64) {
             let reason = "the same pages were changed under another name of the file";
@@ -267,7 +282,11 @@ impl State {
             || self.queue.is_positional()
             || waiting.lease_error.is_some();
         if can_buffer {
-            return Ok(Admission::Buffer);
+            return Ok(if self.needs_merge(merge) {
+                Admission::MergePages
+            } else {
+                Admission::Buffer
+            });
         }
         Ok(self.start_preparation(Job::AcquireLease(waiting.arrival.time)))
     }
@@ -280,6 +299,15 @@ impl State {
         }
         let (has_lease, inode) =
             (self.exclusive_lease.is_some(), self.get_descriptor(handle)?.inode);
+        let mut page_ranges = Vec::new();
+        if let Change::Pages { offset, data, .. } = change {
+            // No store extends a file, so any bytes past the end were cached before a truncation.
+            let bytes = size.min(*offset)..size.min(offset + data.len() as u64);
+            page_ranges = self.overwrites.list_current_ranges(inode, bytes);
+            if page_ranges.iter().all(Range::is_empty) {
+                return Ok(());
+            }
+        }
         self.record_overwrite(inode, change, size);
         self.remove_unseen_growth(change);
         // Linux holds back the write-back of pages during a truncation, so the reply cannot wait for this.
@@ -307,8 +335,11 @@ impl State {
         self.size_versions.retain(|inode, _| *inode == descriptor.inode);
         descriptor.record_writer(&*self.write_back.kernel, waiting.caller);
         if has_lease && change.needs_lease() {
-            descriptor.holds_lease |= !self.locks.needs_lease(LeaseMode::Exclusive);
-            if !matches!(change, Change::Pages { .. }) {
+            let is_write_back = matches!(change, Change::Pages { .. });
+            // Other clients' mappings need the lease for their own write-backs.
+            descriptor.holds_lease |= !(self.locks.needs_lease(LeaseMode::Exclusive)
+                || (is_write_back && descriptor.is_closed_mapping()));
+            if !is_write_back {
                 descriptor.advance_base((&self.base).into(), None);
                 descriptor.record_range(change.get_target().unwrap_or_default());
             }
@@ -339,9 +370,8 @@ impl State {
                 attributes.drops_privileges = request.drops_privileges;
                 kind = if has_lease { kind } else { BatchKind::Append };
             }
-            Change::Pages { offset, data } => {
-                let bytes = *offset..offset + data.len() as u64;
-                for Range { start, end } in self.overwrites.list_current_ranges(inode, bytes) {
+            Change::Pages { offset, data, .. } => {
+                for Range { start, end } in page_ranges {
                     let part = data.slice((start - offset) as usize..(end - offset) as usize);
                     batch.write_pages(start, part);
                 }
@@ -365,6 +395,14 @@ impl State {
             // The rewrite would have replaced the data of an earlier drop.
             self.write_back.unreported_drops.remove_file(self.file.get_capability().get_file_id());
             batch.begin_rewrite(handle, !matches!(change, Change::Truncate(0)));
+        }
+        if let Some(RewriteState { locked_file_ids, .. }) = &mut batch.rewrite {
+            if starts_rewrite {
+                locked_file_ids.extend(self.write_back.locked_files.list_write_locked_ids());
+            }
+            if self.locks.needs_lease(LeaseMode::Exclusive) {
+                locked_file_ids.insert(self.file.get_capability().get_file_id());
+            }
         }
         match change {
             // Without the lease, an append may still move.

@@ -27,6 +27,8 @@ const RECENT_VERSION_COUNT: usize = 16;
 #[derive(Default)]
 pub(super) struct CommitState {
     pub(super) is_running: bool,
+    /// Whether the last attempt has had mapped pages that were buffered without the exclusive lease.
+    has_unleased_pages: bool,
     pub(super) is_paused: bool,
     /// Whether the last attempt has left the first batch in the queue. It is repeated only on request.
     pub(super) is_delayed: bool,
@@ -95,6 +97,9 @@ impl State {
             && (is_forced || is_requested || (!is_delayed && self.queue.is_commit_due()))
         {
             (self.queue.batches[0].is_sealed, self.commits.is_running) = (true, true);
+            self.commits.has_unleased_pages = self.exclusive_lease.is_none()
+                && self.queue.is_positional()
+                && self.queue.batches.iter().all(|batch| batch.kind != BatchKind::Replacement);
             let pattern = take(&mut self.queue.batches[0].pattern);
             self.jobs.push(Job::Commit(Attempt::new(self, &self.queue.batches[0], pattern).into()));
         }
@@ -152,7 +157,7 @@ impl State {
                 attempt.protection.as_ref().inspect(|protection| self.retain_locks(protection));
                 self.delay_batch(&error, Errno::EIO);
             }
-            Error::Leased { .. } if !attempt.is_conditional => {
+            Error::Leased { .. } if !attempt.is_conditional || self.commits.has_unleased_pages => {
                 self.delay_batch(&error, Errno::EBUSY);
             }
             Error::Leased { .. } | Error::Conflict { .. } if attempt.is_conditional => {

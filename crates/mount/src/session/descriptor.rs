@@ -87,6 +87,10 @@ pub(crate) struct Descriptor {
     /// Whether it has written outside any lock, and keeps the exclusive lease until it is closed.
     pub(super) holds_lease: bool,
     pub(super) has_locked: bool,
+    /// The size that its opener's thread was last told for its inode, and when.
+    pub(super) shown_size: Option<(u64, Instant)>,
+    /// Whether its last `close` was a system call of a running process, while the file had a lock.
+    pub(super) is_closed_by_call: bool,
     /// A process that was killed during a rewrite, while it had a lock through this descriptor.
     pub(super) killed_holder_pid: Option<u32>,
     pub(super) retention: RetentionTracker,
@@ -142,6 +146,8 @@ impl Descriptor {
             failure: None,
             holds_lease: false,
             has_locked: false,
+            shown_size: None,
+            is_closed_by_call: false,
             killed_holder_pid: None,
             retention: RetentionTracker::default(),
             saved_version: None,
@@ -170,6 +176,11 @@ impl Descriptor {
         if self.writer_pids.len() < MAX_WRITER_COUNT {
             self.writer_pids.entry(thread.0).or_insert_with(|| kernel.get_process_id(thread).pid);
         }
+    }
+
+    /// Iterates over the processes that are known to have opened or written it.
+    pub(super) fn list_user_pids(&self) -> impl Iterator<Item = u32> {
+        self.writer_pids.values().copied()
     }
 
     /// Returns whether process `pid` has opened or written it.

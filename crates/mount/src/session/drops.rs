@@ -159,7 +159,7 @@ impl Session {
     /// Commits the changes that a rename by process `pid` acknowledges. It fails for as long as that
     /// process has a descriptor whose writes were dropped.
     pub(crate) async fn flush_for_rename(self: &Arc<Self>, pid: u32) -> Result<()> {
-        let result = self.flush_changes(FlushScope::Process(pid)).await;
+        let result = self.publish_changes(FlushScope::Process(pid)).await;
         self.wait_for_unsaved_data().await;
         self.inspect_state(|state| {
             // The release of a closed descriptor may arrive after the process's next request.

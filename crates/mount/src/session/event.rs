@@ -13,6 +13,7 @@ use super::admission::WaitingChange;
 use super::attempt::{Attempt, AttemptError, Commit};
 use super::descriptor::{Descriptor, EmptyOpen, Revision};
 use super::locking::LockBlocker;
+use super::page_merges::PageMerge;
 use super::split_calls::EndedCalls;
 use crate::errno::{Failure, Result};
 use crate::kernel::ProcessId;
@@ -52,6 +53,7 @@ pub(crate) enum Change {
     Pages {
         offset: u64,
         data: Bytes,
+        merge: PageMerge,
     },
     /// Sets the size. A size of 0 starts a rewrite unless the file is empty.
     Truncate(u64),
@@ -70,6 +72,8 @@ pub(super) enum ChangeOutcome {
     Committed,
     /// Such an append has changed nothing.
     Refused(Error),
+    /// The pages must first be merged with another client's change.
+    Stale,
 }
 
 /// Which of the buffered changes a flush covers.
@@ -101,6 +105,7 @@ pub(super) enum Event {
     Close {
         handle: FileHandle,
         process: Option<ProcessId>,
+        is_call: bool,
     },
     Release(FileHandle),
     OpenEmpty(FileHandle, EmptyOpen),

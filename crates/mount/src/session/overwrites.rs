@@ -23,7 +23,7 @@ impl State {
                 (start..start + request.data.len() as u64, false)
             }
             Change::Allocate { zeros, .. } => (zeros.clone(), false),
-            Change::Pages { offset, data } => (*offset..offset + data.len() as u64, true),
+            Change::Pages { offset, data, .. } => (*offset..offset + data.len() as u64, true),
             Change::Truncate(new_size) => (*new_size..size, true),
             Change::Rewrite => (0..size, true),
             Change::Claim(_) | Change::Attributes(_) => return,
@@ -31,9 +31,12 @@ impl State {
         let readers = self.descriptors.values().filter(|reader| reader.page_reader.is_some());
         let mut inodes: BTreeSet<_> =
             readers.map(|reader| reader.inode).chain(self.pages.keys().copied()).collect();
-        // The kernel itself updates the pages of the inode that it truncates or writes back.
-        inodes.retain(|inode| !(self.can_keep_pages(*inode) || (is_conflict && *inode == source)));
+        // The kernel itself updates the pages of the inode that it truncates or writes back. But an `O_TRUNC`
+        // holds back no write-back.
+        let is_updated = is_conflict && !matches!(change, Change::Rewrite);
+        inodes.retain(|inode| !(self.can_keep_pages(*inode) || (is_updated && *inode == source)));
         for inode in inodes.into_iter().filter(|_| !bytes.is_empty()) {
+            let is_conflict = is_conflict && inode != source;
             self.overwrites.sequence_number += 1;
             let overwrite =
                 Overwrite { sequence_number: self.overwrites.sequence_number, is_conflict };
@@ -52,8 +55,8 @@ impl Session {
         let kernel = &self.write_back.kernel;
         let find_forgotten_version =
             |state: &State| Some(state.forgotten_pages.get(&inode)?.version);
-        let dropped_version =
-            self.inspect_state(find_forgotten_version).filter(|_| bytes.is_none());
+        let is_complete = bytes.is_none();
+        let dropped_version = self.inspect_state(find_forgotten_version).filter(|_| is_complete);
         let (sequence_number, invalidation) = match bytes {
             Some((bytes, number)) => (number, kernel.invalidate_range(inode, bytes)),
             None => {
@@ -66,6 +69,9 @@ impl Session {
         }
         let state = &mut *self.state.lock();
         state.overwrites.remove_ranges(inode, sequence_number);
+        if is_complete {
+            state.remove_page_origins(inode, sequence_number);
+        }
         if find_forgotten_version(state) == dropped_version {
             state.forgotten_pages.remove(&inode);
         }

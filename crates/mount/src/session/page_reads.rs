@@ -45,7 +45,8 @@ impl Session {
             attempt_count += 1;
             if let Some((contents, reader)) = self.update_pages(|state| {
                 state.record_mappings(read);
-                state.find_pinned_source(read)
+                let source = state.find_pinned_source(read);
+                source.inspect(|_| state.reset_page_origins(read.inode, bytes.clone()))
             }) {
                 match reader.read_range(bytes.clone()).await {
                     // Servers may have lost the pin, while a later version has the same contents.
@@ -58,7 +59,14 @@ impl Session {
                 _ => self.read_range(reader, bytes.clone()).await?,
             };
             let (status, may_retry) = (view.get_status(), attempt_count < MAX_FIRST_READ_COUNT);
-            match self.update_pages(|state| state.finish_page_read(read, &view, may_retry)) {
+            let verdict = self.update_pages(|state| {
+                let verdict = state.finish_page_read(read, &view, may_retry);
+                if matches!(verdict, PageVerdict::Serve) {
+                    state.reset_page_origins(read.inode, bytes.clone());
+                }
+                verdict
+            });
+            match verdict {
                 PageVerdict::Retry => continue,
                 PageVerdict::Refuse => return Err(Errno::ESTALE.into()),
                 PageVerdict::Serve => {}

@@ -31,9 +31,9 @@ use crate::lock::contention::RELEASE_DELAY;
 const MAX_FIRST_STATUS_DELAY: Duration = Duration::from_secs(5);
 
 pub(super) struct CachedPages {
-    revision: Revision,
+    pub(super) revision: Revision,
     /// It reads `revision` after another client has replaced it.
-    pinned_reader: Option<Arc<Prefetcher>>,
+    pub(super) pinned_reader: Option<Arc<Prefetcher>>,
     /// Whether lookups no longer return the inode.
     is_detached: bool,
     /// The reader that has since asked for the file's attributes by path. Unless that was part of an
@@ -214,6 +214,7 @@ impl State {
     ) {
         let is_rewritten =
             self.find_page_view(inode).is_some_and(|view| self.is_rewritten(view.get_status()));
+        self.record_page_origins(inode);
         self.forgotten_pages.extend(self.pages.remove(&inode).map(|pages| (inode, pages.revision)));
         if !is_rewritten {
             return;
@@ -420,6 +421,10 @@ impl State {
             && pages.revision.content_id == old_contents
             && (self.can_keep_pages(inode) || !self.is_changing())
         {
+            // The last page has zeros in place of the new bytes.
+            if self.record_page_origins(inode) {
+                self.jobs.push(Job::InvalidatePages(inode));
+            }
             let (revision, pinned_reader) = (view.get_status().into(), Some(self.pin_view(view)));
             self.pages
                 .entry(inode)

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use fuser::{Errno, FileHandle};
+use truckee_client::FileId;
 
 use super::Session;
 use super::batch::Batch;
@@ -25,6 +26,8 @@ pub(super) struct RewriteState {
     is_from_open: bool,
     /// The writable descriptors that have read the new contents, and that a drop makes stale.
     readers: BTreeSet<FileHandle>,
+    /// The files that were locked for writing at its start, and its own if it was changed under that lock.
+    pub(super) locked_file_ids: BTreeSet<FileId>,
 }
 
 impl Batch {
@@ -34,6 +37,7 @@ impl Batch {
             handle,
             is_from_open,
             readers: BTreeSet::new(),
+            locked_file_ids: BTreeSet::new(),
         });
         rewrite.is_from_open = is_from_open || (rewrite.is_from_open && rewrite.handle == handle);
         (rewrite.handle, self.kind) = (handle, BatchKind::Replacement);
@@ -100,10 +104,25 @@ impl State {
         }
     }
 
-    /// Returns what the unlock of `holders` commits, each the descriptor and the PID of a lock. That
-    /// includes a rewrite only if a holder takes part in it, or a descendant of one that was not killed.
+    /// Returns the processes that take part in an unfinished rewrite under a write lock on `file_id`.
+    pub(super) fn list_rewriters_under_lock(&self, file_id: FileId) -> Vec<u32> {
+        if !self.find_rewrite_state().is_some_and(|it| it.locked_file_ids.contains(&file_id)) {
+            return Vec::new();
+        }
+        let writers = self.descriptors.iter().filter(|it| self.is_rewritten_through(*it.0));
+        writers.flat_map(|(_, writer)| writer.list_user_pids()).collect()
+    }
+
+    /// Returns what the unlock of `holders` commits, each the descriptor and the PID of a lock. That includes
+    /// a rewrite under the lock only if a holder takes part in it, or a descendant of one that was not killed.
     pub(super) fn choose_unlock_scope(&self, holders: &[(FileHandle, u32)]) -> FlushScope {
-        let Some(batch) = self.queue.find_rewrite() else { return FlushScope::All };
+        let Some(batch) = self.queue.find_rewrite() else {
+            let has_unlocked_writer = self.descriptors.values().any(|writer| writer.holds_lease);
+            return if has_unlocked_writer { FlushScope::Ready } else { FlushScope::All };
+        };
+        if self.list_rewriters_under_lock(self.get_file_id()).is_empty() {
+            return FlushScope::Ready;
+        }
         let kernel = &*self.write_back.kernel;
         let mut writers = self.descriptors.iter().filter(|it| batch.writers.contains_key(it.0));
         let is_related = writers.any(|(handle, writer)| {

@@ -6,18 +6,20 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use fuser::{Errno, FileHandle, INodeNo};
+use rangemap::RangeMap;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use truckee_client::{Error, File, FileId, FileStatus, Lease, LeaseMode, Version, VersionView};
 use truckee_directory::Attributes;
 
 use super::admission::WaitingChange;
-use super::batch::{Batch, BatchQueue};
+use super::batch::{Batch, BatchKind, BatchQueue};
 use super::commits::CommitState;
 use super::descriptor::{Descriptor, Revision};
 use super::drops::Drops;
 use super::event::Event;
 use super::job::Job;
+use super::page_merges::PageOrigin;
 use super::pages::CachedPages;
 use super::split_calls::EndedCalls;
 use super::write_back::WriteBack;
@@ -68,6 +70,7 @@ pub(crate) struct State {
     pub(super) pages: BTreeMap<INodeNo, CachedPages>,
     /// What was last removed from `pages` for each inode, until an invalidation has dropped those pages.
     pub(super) forgotten_pages: BTreeMap<INodeNo, Revision>,
+    pub(super) page_origins: BTreeMap<INodeNo, RangeMap<u64, PageOrigin>>,
     /// The descriptors whose pages must be current until the last of `locks` is removed.
     pub(super) lock_followers: BTreeSet<FileHandle>,
     /// When each descriptor was opened, until its thread's first `fstat`.
@@ -112,6 +115,7 @@ impl State {
             are_locks_lost: false,
             pages: BTreeMap::new(),
             forgotten_pages: BTreeMap::new(),
+            page_origins: BTreeMap::new(),
             lock_followers: BTreeSet::new(),
             open_times: BTreeMap::new(),
             redirected_opens: BTreeMap::new(),
@@ -201,8 +205,9 @@ impl State {
                     reader.record_read(bytes, view);
                 }
             }
-            Event::Close { handle, process } => {
+            Event::Close { handle, process, is_call } => {
                 self.descriptors.entry(handle).and_modify(|descriptor| {
+                    descriptor.is_closed_by_call = is_call;
                     descriptor.close_time = Some(Instant::now());
                     descriptor.is_closed_by_opener |= process == Some(descriptor.process);
                 });
@@ -313,6 +318,7 @@ impl State {
         if self.list_descriptors(inode).next().is_none() {
             self.pages.remove(&inode);
             self.forgotten_pages.remove(&inode);
+            self.page_origins.remove(&inode);
             self.overwrites.remove_ranges(inode, u64::MAX);
             self.size_versions.remove(&inode);
         }
@@ -389,6 +395,21 @@ impl State {
 
     pub(crate) fn has_writers(&self) -> bool {
         self.descriptors.values().any(|descriptor| descriptor.can_write)
+    }
+
+    pub(crate) fn has_writable_mapping(&self) -> bool {
+        self.descriptors.values().any(Descriptor::has_writable_mapping)
+    }
+
+    /// Returns whether the newest known contents, with all buffered changes, are those of `status`.
+    pub(crate) fn has_contents(&self, status: &FileStatus) -> bool {
+        self.base.content_id == status.content_id
+            && self.queue.batches.iter().all(|batch| batch.kind == BatchKind::Attributes)
+    }
+
+    /// Returns the descriptors that process `pid` has opened.
+    pub(crate) fn list_process_handles(&self, pid: u32) -> Vec<FileHandle> {
+        self.descriptors.iter().filter(|(_, it)| it.process.pid == pid).map(|it| *it.0).collect()
     }
 
     /// Returns whether the last close of a writing descriptor may not have been reported yet.

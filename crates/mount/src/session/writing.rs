@@ -151,16 +151,26 @@ impl Session {
         change: Change,
     ) -> Result<bool> {
         let changes_contents = !matches!(change, Change::Attributes(_));
-        let is_write_back = matches!(change, Change::Pages { .. });
         let result = self.submit_until_admitted((handle, caller), change).await;
         if let Err(failure) = result
             && changes_contents
         {
             self.abandon_rewrite(handle, failure).await;
-            // No program gets the error of a write-back.
-            if !is_write_back {
-                _ = self.inspect_state(|state| state.report_writer_failure(handle));
-            }
+            _ = self.inspect_state(|state| state.report_writer_failure(handle));
+        }
+        result
+    }
+
+    /// Submits the write-back `pages`. No program gets its error, so a drop stays unreported.
+    pub(super) async fn submit_pages(
+        self: &Arc<Self>,
+        (handle, caller): (FileHandle, ThreadId),
+        pages: Change,
+    ) -> Result<ChangeOutcome> {
+        let timing = (Arrival::from_current_request(), false);
+        let result = self.submit_change((handle, caller), pages, timing).await;
+        if let Err(failure) = result {
+            self.abandon_rewrite(handle, failure).await;
         }
         result
     }
@@ -179,6 +189,7 @@ impl Session {
             match self.submit_change((handle, caller), change.clone(), timing).await? {
                 ChangeOutcome::Buffered => return Ok(false),
                 ChangeOutcome::Committed => return Ok(true),
+                ChangeOutcome::Stale => return Err(Errno::ESTALE.into()),
                 ChangeOutcome::Refused(Error::Leased { .. }) if arrival.is_interrupted() => {
                     return Err(Errno::EINTR.into());
                 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use fuser::{Errno, OpenFlags, Whence, WriteFlags};
-use libc::{O_APPEND, O_RDONLY, O_RDWR, O_WRONLY};
+use libc::{O_APPEND, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
 
 use crate::page_cache::{SECOND, TwoMounts, run_with_page_cache};
 use crate::process::{File, Process};
@@ -171,5 +171,23 @@ fn pages_that_another_process_has_cached_are_the_base_of_a_save() {
         read_page(viewer, &viewer.open_file("file", O_RDONLY).await.unwrap()).await;
         mounts.write_remotely("file", 0, "new").await;
         assert_eq!(editor.write_file("file", "stale").await, Err(Errno::ESTALE));
+    });
+}
+
+#[test]
+fn truncating_open_discards_the_earlier_stores_into_a_mapping() {
+    run_with_page_cache(async |mounts| {
+        let mapped = mounts.open_file("file", O_RDWR).await;
+        mounts.pages.store_bytes(&mapped, 0, "olX").await;
+        let writer = mounts.open_file("file", O_WRONLY | O_TRUNC).await;
+        mounts.pages.write_back().await;
+        assert_eq!(mounts.read_remotely("file").await, "olX", "the store precedes the rewrite");
+        writer.write_bytes(0, "N").await.unwrap();
+        // Linux sends a write-back that it has queued before the truncation.
+        let flags = (OpenFlags(0), WriteFlags::FUSE_WRITE_CACHE);
+        let caller = truckee_mount::ThreadId::UNMAPPED;
+        mounts.local.write_file(mapped.handle, 1, "lY".into(), flags, caller).await.unwrap();
+        writer.close_file().await;
+        assert_eq!(mounts.read_remotely("file").await, "N");
     });
 }

@@ -97,9 +97,12 @@ pub struct TwoMounts {
     pub remote: Volume,
 }
 
-async fn start_cached_volume(fixture: &Fixture) -> (Arc<PageCache>, Arc<Volume>) {
+async fn start_cached_volume(fixture: &Fixture, has_pins: bool) -> (Arc<PageCache>, Arc<Volume>) {
     let pages = Arc::new(PageCache::default());
-    let volume = Arc::new(fixture.start_volume_with_kernel(pages.clone()).await);
+    let volume = Arc::new(match has_pins {
+        true => fixture.start_pinning_volume(pages.clone()).await,
+        false => fixture.start_volume_with_kernel(pages.clone()).await,
+    });
     pages.volume.get_or_init(|| Arc::downgrade(&volume));
     (pages, volume)
 }
@@ -107,7 +110,7 @@ async fn start_cached_volume(fixture: &Fixture) -> (Arc<PageCache>, Arc<Volume>)
 pub fn run_with_page_cache(test: impl AsyncFnOnce(&TwoMounts)) {
     run_simulation(async {
         let fixture = Fixture::start().await;
-        let (pages, local) = start_cached_volume(&fixture).await;
+        let (pages, local) = start_cached_volume(&fixture, false).await;
         let remote = fixture.start_volume().await;
         let mounts = TwoMounts { fixture, pages, local, remote };
         mounts.create_file("file", "old").await;
@@ -118,7 +121,12 @@ pub fn run_with_page_cache(test: impl AsyncFnOnce(&TwoMounts)) {
 impl TwoMounts {
     /// Starts a further mount that has a page cache.
     pub async fn start_volume(&self) -> (Arc<PageCache>, Arc<Volume>) {
-        start_cached_volume(&self.fixture).await
+        start_cached_volume(&self.fixture, false).await
+    }
+
+    /// Like [`Self::start_volume`], with `--pin`.
+    pub async fn start_pinning_volume(&self) -> (Arc<PageCache>, Arc<Volume>) {
+        start_cached_volume(&self.fixture, true).await
     }
 
     /// Creates `name` through the remote mount.

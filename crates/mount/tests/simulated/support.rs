@@ -83,21 +83,31 @@ impl Fixture {
     }
 
     pub async fn start_volume_with_kernel(&self, kernel: Arc<dyn Kernel>) -> Volume {
-        self.start_volume_on_client(connect_client(&self.grid), kernel).await
+        self.start_volume_on_client(connect_client(&self.grid), kernel, false).await
+    }
+
+    /// Starts a volume with `--pin`.
+    pub async fn start_pinning_volume(&self, kernel: Arc<dyn Kernel>) -> Volume {
+        self.start_volume_on_client(connect_client(&self.grid), kernel, true).await
     }
 
     /// Also returns the volume's client.
     pub async fn start_observed_volume(&self) -> (Volume, SimulatedClient) {
         let client = self.grid.create_client();
         let directories = Directories::new((*client).clone(), Default::default());
-        (self.start_volume_on_client(directories, Arc::new(EmptyKernel)).await, client)
+        (self.start_volume_on_client(directories, Arc::new(EmptyKernel), false).await, client)
     }
 
-    async fn start_volume_on_client(&self, client: Directories, kernel: Arc<dyn Kernel>) -> Volume {
+    async fn start_volume_on_client(
+        &self,
+        client: Directories,
+        kernel: Arc<dyn Kernel>,
+        pins_open_files: bool,
+    ) -> Volume {
         let root = client.open_root(&self.root).await.unwrap();
         let options = MountOptions {
             recovery_directory: self.recovery_directory.path().into(),
-            pins_open_files: false,
+            pins_open_files,
             is_read_only: false,
             allows_other_users: false,
             hides_versions: false,

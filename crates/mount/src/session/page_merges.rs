@@ -1,0 +1,217 @@
+//! Merges the stores into a stale mapping with other clients' edits, once its opener has closed the descriptor.
+//!
+//! No call could report their refusal. Linux sends whole pages, so the stored bytes are those that differ from
+//! the *origin* of the page: its contents when it was read, or last written back.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fuser::{FileHandle, INodeNo};
+use truckee_client::{Prefetcher, ReadSource, Version};
+
+use super::Session;
+use super::descriptor::{Descriptor, Revision};
+use super::event::{Change, ChangeOutcome};
+use super::state::State;
+use crate::errno::Result;
+use crate::kernel::ThreadId;
+
+/// How often a write-back is merged while other clients keep changing the file.
+const MAX_MERGE_COUNT: usize = 16;
+
+/// What is known about the other clients' changes in the range of a write-back.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum PageMerge {
+    Pending,
+    /// The data has their changes up to this version.
+    Complete(Version),
+    Failed,
+}
+
+enum OriginSource {
+    /// The reader is `None` if the version has no pin.
+    Version(Revision, Option<Arc<Prefetcher>>),
+    WriteBack {
+        offset: u64,
+        data: Bytes,
+    },
+}
+
+/// The origin of pages that may still be cached, although the inode's record of its pages has moved on.
+#[derive(Clone)]
+pub(super) struct PageOrigin {
+    /// An invalidation that starts at this number drops the pages.
+    sequence_number: u64,
+    source: Arc<OriginSource>,
+}
+
+impl PartialEq for PageOrigin {
+    fn eq(&self, other: &Self) -> bool {
+        self.sequence_number == other.sequence_number && Arc::ptr_eq(&self.source, &other.source)
+    }
+}
+
+impl Eq for PageOrigin {}
+
+/// The parts of a write-back whose origins lack another client's change.
+type StaleRanges = Vec<(Range<u64>, PageOrigin)>;
+
+impl Descriptor {
+    /// Returns whether its stores are merged instead of refused.
+    pub(super) fn is_closed_mapping(&self) -> bool {
+        self.has_writable_mapping() && self.is_closed_by_opener
+    }
+}
+
+impl State {
+    /// Precedes a change of the record of the pages of `inode`, which an invalidation must follow. Returns
+    /// whether any of them may be dirty.
+    pub(super) fn record_page_origins(&mut self, inode: INodeNo) -> bool {
+        let may_be_dirty = self.list_descriptors(inode).any(Descriptor::has_writable_mapping);
+        let Some(pages) = self.pages.get(&inode).filter(|_| may_be_dirty) else { return false };
+        let source = Arc::new(OriginSource::Version(pages.revision, pages.pinned_reader.clone()));
+        self.overwrites.sequence_number += 1;
+        let origin = PageOrigin { sequence_number: self.overwrites.sequence_number, source };
+        let origins = self.page_origins.entry(inode).or_default();
+        for gap in Vec::from_iter(origins.gaps(&(0..u64::MAX))) {
+            origins.insert(gap, origin.clone());
+        }
+        true
+    }
+
+    /// Follows a read of `bytes` into the page cache, from the version in the record of `inode`.
+    pub(super) fn reset_page_origins(&mut self, inode: INodeNo, bytes: Range<u64>) {
+        if let Some(origins) = self.page_origins.get_mut(&inode).filter(|_| !bytes.is_empty()) {
+            origins.remove(bytes);
+        }
+    }
+
+    /// Follows an invalidation of all pages of `inode` that has started at `sequence_number`.
+    pub(super) fn remove_page_origins(&mut self, inode: INodeNo, sequence_number: u64) {
+        let origins = self.page_origins.remove(&inode).into_iter().flatten();
+        for (bytes, origin) in origins.filter(|(_, it)| it.sequence_number > sequence_number) {
+            self.page_origins.entry(inode).or_default().insert(bytes, origin);
+        }
+    }
+
+    /// Returns whether a write-back in the state `merge` may lack another client's change.
+    pub(super) fn needs_merge(&self, merge: PageMerge) -> bool {
+        let is_stale = |it: &Descriptor| it.mapped_base.is_some_and(|base| !self.is_current(base));
+        merge != PageMerge::Complete(self.last_foreign_change.version)
+            && self.descriptors.values().any(|it| it.is_closed_mapping() && is_stale(it))
+    }
+
+    /// Returns whether `reader` has a version that no other client has since replaced as a whole.
+    fn can_merge_from(&self, reader: Option<&Prefetcher>) -> bool {
+        matches!(reader.map(Prefetcher::get_source), Some(ReadSource::Pinned(pin)) if !self.is_rewritten(pin.get_status()))
+    }
+
+    /// Moves the pages of `inode` to the latest version, since a later page read must have the merged bytes.
+    /// Returns `None` if `bytes` cannot be merged.
+    fn begin_merge(&mut self, inode: INodeNo, bytes: Range<u64>) -> Option<StaleRanges> {
+        if self.has_stale_pages(inode) {
+            if !self.can_merge_from(self.pages[&inode].pinned_reader.as_deref()) {
+                return None;
+            }
+            self.drop_pages_in_background(inode);
+        }
+        let mut stale_ranges = Vec::new();
+        let origins = self.page_origins.get(&inode).into_iter();
+        for (range, origin) in origins.flat_map(|origins| origins.overlapping(&bytes)) {
+            match &*origin.source {
+                OriginSource::Version(revision, _) if self.is_current(*revision) => continue,
+                OriginSource::Version(_, reader) if !self.can_merge_from(reader.as_deref()) => {
+                    return None;
+                }
+                _ => {}
+            }
+            stale_ranges
+                .push((range.start.max(bytes.start)..range.end.min(bytes.end), origin.clone()));
+        }
+        Some(stale_ranges)
+    }
+
+    /// Makes the write-back of `data` at `offset` the origin of each page that has an older one.
+    fn finish_merge(&mut self, inode: INodeNo, offset: u64, data: Bytes) {
+        let bytes = offset..offset + data.len() as u64;
+        let source = Arc::new(OriginSource::WriteBack { offset, data });
+        let Some(origins) = self.page_origins.get_mut(&inode) else { return };
+        let overlaps =
+            origins.overlapping(&bytes).map(|(range, it)| (range.clone(), it.sequence_number));
+        for (range, sequence_number) in Vec::from_iter(overlaps) {
+            let range = range.start.max(bytes.start)..range.end.min(bytes.end);
+            origins.insert(range, PageOrigin { sequence_number, source: source.clone() });
+        }
+    }
+}
+
+/// Replaces each byte of `page` that is unchanged since `origin` with that of `latest`. Both count as zeros
+/// past their end. Returns `None` if `page` and `latest` have changed one byte to different values.
+fn merge_bytes(page: &mut [u8], origin: &[u8], latest: &[u8]) -> Option<()> {
+    for (index, byte) in page.iter_mut().enumerate() {
+        let [old_byte, latest_byte] =
+            [origin, latest].map(|it| it.get(index).copied().unwrap_or(0));
+        if *byte == old_byte {
+            *byte = latest_byte;
+        } else if latest_byte != old_byte && latest_byte != *byte {
+            return None;
+        }
+    }
+    Some(())
+}
+
+impl Session {
+    /// Returns `data`, a write-back of `inode` at `offset`, with the other clients' changes.
+    async fn merge_pages(
+        self: &Arc<Self>,
+        inode: INodeNo,
+        offset: u64,
+        data: &Bytes,
+    ) -> Option<Change> {
+        let (stale_ranges, version) = self.update_pages(|state| {
+            let stale_ranges = state.begin_merge(inode, offset..offset + data.len() as u64)?;
+            Some((stale_ranges, state.last_foreign_change.version))
+        })?;
+        let latest_reader =
+            Prefetcher::new(ReadSource::Latest(self.get_file()), self.get_prefetch_budget());
+        let mut merged = data.to_vec();
+        for (bytes, origin) in stale_ranges {
+            let to_indexes =
+                |start: u64| (bytes.start - start) as usize..(bytes.end - start) as usize;
+            let origin = match &*origin.source {
+                OriginSource::Version(_, reader) => {
+                    reader.as_ref()?.read_range(bytes.clone()).await.ok()?.1
+                }
+                OriginSource::WriteBack { offset, data } => data.slice(to_indexes(*offset)),
+            };
+            let (_, latest, _) = self.read_range(&latest_reader, bytes.clone()).await.ok()?;
+            merge_bytes(&mut merged[to_indexes(offset)], &origin, &latest)?;
+        }
+        Some(Change::Pages { offset, data: merged.into(), merge: PageMerge::Complete(version) })
+    }
+
+    /// Buffers the dirty pages `data` at `offset`, which Linux writes back through `handle`.
+    pub(crate) async fn write_pages(
+        self: &Arc<Self>,
+        (handle, caller): (FileHandle, ThreadId),
+        offset: u64,
+        data: Bytes,
+    ) -> Result<()> {
+        let inode = self.inspect_state(|state| state.get_descriptor(handle).map(|it| it.inode))?;
+        let build_change = |merge| Change::Pages { offset, data: data.clone(), merge };
+        let (mut change, mut merge_count) = (build_change(PageMerge::Pending), 0);
+        while let ChangeOutcome::Stale = self.submit_pages((handle, caller), change).await? {
+            merge_count += 1;
+            let merged = match merge_count <= MAX_MERGE_COUNT {
+                true => Box::pin(self.merge_pages(inode, offset, &data)).await,
+                false => None,
+            };
+            change = merged.unwrap_or_else(|| build_change(PageMerge::Failed));
+        }
+        if merge_count > 0 {
+            self.state.lock().finish_merge(inode, offset, data);
+        }
+        Ok(())
+    }
+}

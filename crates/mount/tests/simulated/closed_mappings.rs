@@ -1,0 +1,131 @@
+//! Stores into a mapping whose descriptor is closed, so that no call could report their refusal.
+
+use fuser::{LockType, OpenFlags, WriteFlags};
+use libc::{O_APPEND, O_RDONLY, O_RDWR, O_WRONLY};
+use tokio::time::sleep;
+use truckee_mount::ThreadId;
+
+use crate::page_cache::{SECOND, TwoMounts, run_with_page_cache};
+use crate::process::Process;
+use crate::support::Descriptor;
+
+/// Returns a closed descriptor of `file` whose mapping has changed the cached page to `page`.
+async fn store_page<'a>(mounts: &'a TwoMounts, page: &'static str) -> Descriptor<'a> {
+    let file = mounts.open_file("file", O_RDWR).await;
+    file.close_file().await;
+    mounts.pages.store_bytes(&file, 0, page).await;
+    file
+}
+
+/// Serves `munmap`, and returns the stored contents once all commits have ended.
+async fn unmap_file(mounts: &TwoMounts, file: Descriptor<'_>) -> bytes::Bytes {
+    mounts.pages.write_back().await;
+    file.release_file().await;
+    sleep(3 * SECOND).await;
+    mounts.read_remotely("file").await
+}
+
+#[test]
+fn store_is_merged_with_a_remote_write_of_other_bytes() {
+    for next_call in ["none", "stat", "open", "lock"] {
+        run_with_page_cache(async |mounts| {
+            let file = store_page(mounts, "Nld").await;
+            mounts.write_remotely("file", 2, "R").await;
+            let process = Process::new(&mounts.local, 1);
+            if next_call != "none" {
+                let flags = if next_call == "stat" { O_RDONLY } else { O_RDWR };
+                let other_file = process.open_file("file", flags).await.unwrap();
+                if next_call == "lock" {
+                    other_file.lock_file().await;
+                }
+                other_file.close_file().await.unwrap();
+            }
+            assert_eq!(unmap_file(mounts, file).await, "NlR", "{next_call}");
+            assert!(mounts.list_recovery_directories().is_empty());
+        });
+    }
+}
+
+/// The kernel pads the last page with zeros once it has the larger size.
+#[test]
+fn store_keeps_a_remote_append_to_its_page() {
+    run_with_page_cache(async |mounts| {
+        let file = store_page(mounts, "Nld\0").await;
+        let appender = Process::new(&mounts.remote, 2);
+        appender.write_at("file", O_WRONLY | O_APPEND, 0, "R").await.unwrap();
+        mounts.local.look_up_entry(fuser::INodeNo::ROOT, b"file", ThreadId(1)).await.unwrap();
+        assert_eq!(unmap_file(mounts, file).await, "NldR");
+    });
+}
+
+#[test]
+fn store_that_undoes_a_merged_one_is_committed() {
+    run_with_page_cache(async |mounts| {
+        let file = store_page(mounts, "olX").await;
+        mounts.write_remotely("file", 1, "R").await;
+        // The invalidation that the first write-back starts finds the page dirty again.
+        let flags = (OpenFlags(0), WriteFlags::FUSE_WRITE_CACHE);
+        let first =
+            mounts.local.write_file(file.handle, 0, "Nld".into(), flags, ThreadId::UNMAPPED);
+        first.await.unwrap();
+        assert_eq!(unmap_file(mounts, file).await, "oRX");
+    });
+}
+
+#[test]
+fn store_after_a_merge_replaces_the_remote_bytes_that_it_has_seen() {
+    run_with_page_cache(async |mounts| {
+        let file = store_page(mounts, "Nld").await;
+        mounts.write_remotely("file", 2, "R").await;
+        mounts.pages.write_back().await;
+        mounts.pages.store_bytes(&file, 0, "Nld").await;
+        assert_eq!(unmap_file(mounts, file).await, "Nld");
+    });
+}
+
+#[test]
+fn store_reverts_no_remote_write_of_the_same_bytes_and_joins_no_rewrite() {
+    for (is_rewrite, expected) in [(false, "Rld"), (true, "olR")] {
+        run_with_page_cache(async |mounts| {
+            let file = store_page(mounts, "Nld").await;
+            match is_rewrite {
+                true => Process::new(&mounts.remote, 2).write_file("file", "olR").await.unwrap(),
+                false => mounts.write_remotely("file", 0, "R").await,
+            }
+            assert_eq!(unmap_file(mounts, file).await, expected);
+            assert_eq!(mounts.list_recovery_directories().len(), 1);
+        });
+    }
+}
+
+#[test]
+fn store_is_committed_once_a_remote_reader_has_unlocked() {
+    run_with_page_cache(async |mounts| {
+        let file = store_page(mounts, "new").await;
+        let reader = Descriptor::open_file(&mounts.remote, "file", O_RDONLY).await;
+        reader.set_lock(1, LockType::Read).await.unwrap();
+        assert_eq!(unmap_file(mounts, file).await, "old");
+        sleep(60 * SECOND).await;
+        reader.set_lock(1, LockType::Unlock).await.unwrap();
+        sleep(3 * SECOND).await;
+        assert_eq!(mounts.read_remotely("file").await, "new");
+    });
+}
+
+/// A known bug: pages that were buffered without the lease commit only on top of their base.
+#[test]
+#[should_panic(expected = "the store is in the recovery directory")]
+fn store_is_committed_after_a_remote_writer_that_outlasts_the_busy_timeout() {
+    run_with_page_cache(async |mounts| {
+        let file = store_page(mounts, "Nld").await;
+        let writer = Descriptor::open_file(&mounts.remote, "file", O_RDWR).await;
+        writer.set_lock(1, LockType::Write).await.unwrap();
+        unmap_file(mounts, file).await;
+        writer.write_bytes(2, "R").await.unwrap();
+        writer.set_lock(1, LockType::Unlock).await.unwrap();
+        sleep(3 * SECOND).await;
+        let directories = mounts.list_recovery_directories();
+        assert!(directories.is_empty(), "the store is in the recovery directory");
+        assert_eq!(mounts.read_remotely("file").await, "NlR");
+    });
+}

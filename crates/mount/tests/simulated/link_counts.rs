@@ -1,0 +1,63 @@
+//! `fstat` shows whether another client has removed an open file.
+
+use libc::{O_CREAT, O_RDWR};
+
+use crate::process::{File, Process, run_on_two_mounts};
+
+async fn get_link_count(process: Process<'_>, file: &File<'_>) -> u32 {
+    let request = process.volume.get_attributes(file.number, None, process.caller);
+    Box::pin(request).await.unwrap().nlink
+}
+
+#[test]
+fn link_count_is_0_after_a_remote_removal_but_not_after_a_rename() {
+    for (change, expected) in [("unlink", 0), ("recreation", 0), ("replacement", 0), ("rename", 1)]
+    {
+        for has_lock in [true, false] {
+            run_on_two_mounts(async |local, remote| {
+                remote.write_file("lock", "").await.unwrap();
+                let file = local.open_file("lock", O_RDWR).await.unwrap();
+                assert_eq!(get_link_count(local, &file).await, 1);
+                match change {
+                    "unlink" | "recreation" => remote.remove_file("lock").await.unwrap(),
+                    "replacement" => {
+                        remote.write_file("new", "").await.unwrap();
+                        remote.rename_file("new", "lock").await.unwrap();
+                    }
+                    _ => remote.rename_file("lock", "moved").await.unwrap(),
+                }
+                if change == "recreation" {
+                    remote.write_file("lock", "").await.unwrap();
+                }
+                if has_lock {
+                    file.lock_file().await;
+                }
+                assert_eq!(get_link_count(local, &file).await, expected, "{change}");
+            });
+        }
+    }
+}
+
+#[test]
+fn lock_shows_the_removal_of_a_file_that_was_renamed_first() {
+    run_on_two_mounts(async |local, remote| {
+        let file = local.open_file("lock", O_RDWR | O_CREAT).await.unwrap();
+        remote.rename_file("lock", "moved").await.unwrap();
+        assert_eq!(get_link_count(local, &file).await, 1);
+        remote.remove_file("moved").await.unwrap();
+        file.lock_file().await;
+        assert_eq!(get_link_count(local, &file).await, 0);
+    });
+}
+
+/// Linux sends no permission check after `CREATE`, so the `fstat` is the first request after the lookup.
+#[test]
+fn lock_shows_the_removal_of_a_file_whose_creation_has_lost_a_race() {
+    run_on_two_mounts(async |local, remote| {
+        remote.write_file("lock", "").await.unwrap();
+        let file = local.create_file("lock", O_RDWR | O_CREAT).await.unwrap();
+        remote.remove_file("lock").await.unwrap();
+        file.lock_file().await;
+        assert_eq!(get_link_count(local, &file).await, 0);
+    });
+}
