@@ -72,23 +72,10 @@ pub trait Kernel: Send + Sync {
     /// in the reply to each request that is in flight. It does not block.
     fn invalidate_attributes(&self, number: INodeNo) -> io::Result<()>;
 
-    /// Raises the kernel's size of inode `number` to `size`, if it is smaller, by caching the file's
-    /// `last_byte`. It then waits for any read of that byte's page.
-    fn extend_size(
-        &self,
-        number: INodeNo,
-        size: u64,
-        last_byte: u8,
-    ) -> BoxFuture<'static, io::Result<()>>;
-
     /// Makes the kernel request the size of inode `number`, and returns the size that it keeps
-    /// afterwards, if any. It ignores the reply if another has overtaken it.
+    /// afterwards, if any. It ignores the reply if another has overtaken it. The probe holds the
+    /// result of `Volume::begin_probe` until its thread has returned, even if the future is dropped.
     fn refresh_size(&self, number: INodeNo) -> BoxFuture<'static, io::Result<Option<u64>>>;
-
-    /// Returns the smallest size that an unfinished [`Self::refresh_size`] of inode `number` has got.
-    fn find_min_probed_size(&self, _number: INodeNo) -> Option<u64> {
-        None
-    }
 
     /// Takes the lock of inode `number`, which each `write` call and truncation holds from its first
     /// request to its last. Waiters get it in the order of their arrival.

@@ -311,3 +311,23 @@ fn sendfile_returns_no_old_version_after_an_unrelated_lock() {
     assert_ne!(values, "[1]\n", "the old pages have outlasted the lock");
     assert_eq!(values, "ESTALE\n");
 }
+
+/// `chmod` and `readlink` send a lookup that no request for the attributes follows.
+#[test]
+fn size_after_a_lone_lookup_is_the_size_of_the_kernel() {
+    let (grid, root) = start_grid();
+    let appender = Mount::start(&grid, &root, &[]);
+    let mount = Mount::start_in_shared_namespace(&grid, &root);
+    fs::write(appender.get_path("log"), [1; 100]).unwrap();
+    let input = File::open(mount.get_path("log")).unwrap();
+    let grow_after_lookup = || {
+        assert_errno(fs::read_link(mount.get_path("log")), Errno::INVAL);
+        let mut output = File::options().append(true).open(appender.get_path("log")).unwrap();
+        output.write_all(&[1; 100]).unwrap();
+    };
+    grow_after_lookup();
+    assert_eq!(seek(&input, SeekFrom::End(0)).unwrap(), 200);
+    grow_after_lookup();
+    assert_eq!(input.metadata().unwrap().len(), 300);
+    assert_eq!(send_bytes(&input, MIB).unwrap(), [1; 100]);
+}

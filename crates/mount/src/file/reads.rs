@@ -97,7 +97,7 @@ impl Volume {
         let drop_flag = drop_flag.or_else(|| open_file.find_rewrite_drop_flag());
         session.set_page_drop_flag(node.number, drop_flag.clone());
         session.verify_page_size(node).await?;
-        session.wait_for_truncations(node.number, offset + data.len() as u64).await?;
+        session.wait_for_truncations(node, offset + data.len() as u64).await?;
         open_file.base.record_read(offset, data.len(), contents, open_file.session.get_size());
         open_file.base.record_rewrite_read(offset.max(1), drop_flag.clone());
         for other in other_readers {

@@ -234,13 +234,9 @@ impl Filesystem for Dispatcher {
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let caller = get_caller(request);
         if let Some(number) = self.size_probe.find_target(caller) {
-            let size_probe = self.size_probe.clone();
+            let record = self.size_probe.find_record(caller);
             return self.run_request(async move |volume| {
-                let result = volume.look_up_node(parent, number);
-                if let Some(file_attr) = result.as_ref().ok().filter(|it| it.ino == number) {
-                    size_probe.record_size(caller, file_attr.size);
-                }
-                send_entry(reply, result)
+                send_entry(reply, volume.look_up_node(parent, number, record.as_deref()))
             });
         }
         let name = name.as_bytes().to_vec();
@@ -267,9 +263,12 @@ impl Filesystem for Dispatcher {
         reply: ReplyAttr,
     ) {
         let caller = get_caller(request);
-        if self.size_probe.find_target(caller).is_some() && self.volume.can_describe_node(number) {
+        if let Some(target) = self.size_probe.find_target(caller)
+            && self.volume.can_describe_node(number)
+        {
+            let record = self.size_probe.find_record(caller).filter(|_| target == number);
             return self.run_request(async move |volume| {
-                send_attributes(reply, volume.describe_node(number))
+                send_attributes(reply, volume.answer_probe(number, record.as_deref()))
             });
         }
         self.run_request(async move |volume| {

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use fuser::{INodeNo, Notifier};
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, ready};
 use tokio::task::spawn_blocking;
 
 use crate::caller;
@@ -27,29 +27,11 @@ impl Kernel for LinuxKernel {
         self.notifier.wait().inval_inode(number, -1, 0)
     }
 
-    fn extend_size(
-        &self,
-        number: INodeNo,
-        size: u64,
-        last_byte: u8,
-    ) -> BoxFuture<'static, io::Result<()>> {
-        let notifier = self.notifier.wait().clone();
-        async move { spawn_blocking(move || notifier.store(number, size - 1, &[last_byte])).await? }
-            .boxed()
-    }
-
     fn refresh_size(&self, number: INodeNo) -> BoxFuture<'static, io::Result<Option<u64>>> {
-        let volume = self.volume.wait().clone();
-        let record_size = move |size| {
-            let node = volume.upgrade().and_then(|volume| volume.get_node(number).ok());
-            node.inspect(|node| node.set_kernel_size(size));
-            Some(size)
-        };
-        self.size_probe.clone().refresh_size(number).map(|size| size.map(record_size)).boxed()
-    }
-
-    fn find_min_probed_size(&self, number: INodeNo) -> Option<u64> {
-        self.size_probe.find_min_size(number)
+        match self.volume.wait().upgrade().and_then(|volume| volume.begin_probe(number)) {
+            Some(record) => self.size_probe.clone().refresh_size(number, Some(record)).boxed(),
+            None => ready(Ok(None)).boxed(),
+        }
     }
 
     fn lock_inode(&self, number: INodeNo) -> BoxFuture<'static, io::Result<InodeGuard>> {

@@ -1,7 +1,7 @@
 //! Makes Linux adopt the current size of an inode, by looking the inode up from inside the mount.
 //!
 //! No notification lowers a size, and the one that raises it overwrites a cached byte. The reply to a
-//! lookup does both. A thread of the mount therefore looks up a name that only it can resolve.
+//! lookup sets any size. A thread of the mount therefore looks up a name that only it can resolve.
 //!
 //! A first lookup waits for its directory's lock, which a rename can hold for seconds. So the names are
 //! in a directory of their own, which the kernel caches from the start of the mount.
@@ -21,6 +21,7 @@ use tokio::sync::oneshot;
 
 use crate::errno::Result;
 use crate::inode::attributes::InodeAttributes;
+use crate::inode::kernel_size::ProbeRecord;
 use crate::kernel::{InodeGuard, ThreadId};
 use crate::volume::Volume;
 
@@ -46,8 +47,8 @@ struct Probe {
     /// Concurrent probes of `target` use different names, because Linux serializes the first lookups of one.
     name_index: usize,
     guard_sender: Option<oneshot::Sender<InodeGuard>>,
-    /// The smallest size in its replies, to which its thread may truncate the page cache until it ends.
-    min_size: Option<u64>,
+    /// It is `None` if the probe must not change the size.
+    record: Option<Arc<ProbeRecord>>,
 }
 
 pub(crate) struct SizeProbe {
@@ -99,24 +100,16 @@ impl SizeProbe {
         Some(self.probes.lock().get(&caller.0)?.target)
     }
 
-    /// Precedes the reply with `size` to the probing thread `caller`.
-    pub(crate) fn record_size(&self, caller: ThreadId, size: u64) {
-        if let Some(probe) = self.probes.lock().get_mut(&caller.0) {
-            probe.min_size = Some(probe.min_size.map_or(size, |it| it.min(size)));
-        }
+    pub(crate) fn find_record(&self, caller: ThreadId) -> Option<Arc<ProbeRecord>> {
+        self.probes.lock().get(&caller.0)?.record.clone()
     }
 
-    pub(crate) fn find_min_size(&self, number: INodeNo) -> Option<u64> {
-        let probes = self.probes.lock();
-        probes.values().filter(|it| it.target == number).filter_map(|it| it.min_size).min()
-    }
-
-    /// Starts a thread that runs `call` on the path of the target of `probe`.
-    fn run_probe<T: Send + 'static>(
+    /// Starts a thread that runs `call` on the path of the target of `probe`. It returns any size that it has read.
+    fn run_probe(
         self: Arc<Self>,
         probe: Probe,
-        call: fn(&Path) -> rustix::io::Result<T>,
-    ) -> impl Future<Output = io::Result<T>> {
+        call: fn(&Path) -> rustix::io::Result<Option<u64>>,
+    ) -> impl Future<Output = io::Result<Option<u64>>> {
         let (sender, receiver) = oneshot::channel();
         let run_call = move || {
             let number = probe.target;
@@ -138,7 +131,11 @@ impl SizeProbe {
                 probe = self.probes.lock().remove(&thread_id);
                 result
             });
-            Ok(result??)
+            let size = result??;
+            if let Some((record, size)) = probe.and_then(|probe| probe.record).zip(size) {
+                record.record_result(size);
+            }
+            Ok(size)
         };
         let thread = std::thread::Builder::new().spawn(move || _ = sender.send(run_call()));
         async move {
@@ -151,8 +148,9 @@ impl SizeProbe {
     pub(crate) async fn lock_inode(self: Arc<Self>, number: INodeNo) -> io::Result<InodeGuard> {
         let (sender, receiver) = oneshot::channel();
         let probe =
-            Probe { target: number, name_index: 0, guard_sender: Some(sender), min_size: None };
-        let removal = self.run_probe(probe, |path| lremovexattr(path, ATTRIBUTE_NAME));
+            Probe { target: number, name_index: 0, guard_sender: Some(sender), record: None };
+        let removal =
+            self.run_probe(probe, |path| lremovexattr(path, ATTRIBUTE_NAME).map(|()| None));
         match receiver.await {
             Ok(guard) => Ok(guard),
             Err(error) => removal.await.and(Err(io::Error::other(error))),
@@ -169,17 +167,26 @@ impl SizeProbe {
 
     /// Makes the kernel cache the directory. If that fails, the first probe does.
     pub(crate) async fn cache_directory(self: Arc<Self>) {
-        _ = self.refresh_size(DIRECTORY_NUMBER).await;
+        _ = self.refresh_size(DIRECTORY_NUMBER, None).await;
     }
 
     /// Looks up inode `number`, and returns the size that the kernel has afterwards.
-    pub(crate) async fn refresh_size(self: Arc<Self>, number: INodeNo) -> io::Result<u64> {
+    pub(crate) async fn refresh_size(
+        self: Arc<Self>,
+        number: INodeNo,
+        record: Option<ProbeRecord>,
+    ) -> io::Result<Option<u64>> {
         let get_size = |path: &Path| {
             let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
-            Ok(statx(CWD, path, flags, StatxFlags::SIZE)?.stx_size)
+            Ok(Some(statx(CWD, path, flags, StatxFlags::SIZE)?.stx_size))
         };
         self.run_probe(
-            Probe { target: number, name_index: 0, guard_sender: None, min_size: None },
+            Probe {
+                target: number,
+                name_index: 0,
+                guard_sender: None,
+                record: record.map(Arc::new),
+            },
             get_size,
         )
         .await
@@ -193,8 +200,30 @@ impl Volume {
             || self.get_node(number).is_ok_and(|node| !node.state.lock().recent_sizes.is_empty())
     }
 
-    /// Answers a probing thread's request for the attributes of inode `number`. It asks no server.
-    pub fn describe_node(&self, number: INodeNo) -> Result<FileAttr> {
+    /// Precedes the lookup by a probe that may change the size of inode `number`. Returns `None` if the kernel
+    /// has forgotten that.
+    pub fn begin_probe(&self, number: INodeNo) -> Option<ProbeRecord> {
+        self.get_node(number).ok().map(ProbeRecord::new)
+    }
+
+    /// Answers a probing thread's request for the attributes of inode `number`. Without the `record` of a probe
+    /// of that inode, the kernel keeps its size.
+    pub fn answer_probe(&self, number: INodeNo, record: Option<&ProbeRecord>) -> Result<FileAttr> {
+        record.inspect(|record| record.begin_reply());
+        let result = self.describe_node(number);
+        let size = result.as_ref().ok().map(|file_attr| file_attr.size);
+        match (record, self.get_node(number).ok().zip(size)) {
+            (Some(record), _) => record.finish_reply(size),
+            (None, Some((node, size))) if node.has_other_size(size) => {
+                self.kernel.invalidate_attributes(number)?
+            }
+            (None, _) => {}
+        }
+        result
+    }
+
+    /// Returns the attributes of inode `number` for a probe. It asks no server.
+    fn describe_node(&self, number: INodeNo) -> Result<FileAttr> {
         if number == DIRECTORY_NUMBER {
             let root = self.describe_node(INodeNo::ROOT)?;
             return Ok(FileAttr { ino: number, uid: self.user_id, perm: 0o100, ..root });
@@ -222,11 +251,16 @@ impl Volume {
     }
 
     /// Answers a probing thread's lookup in `parent`, on its way to inode `number`.
-    pub(crate) fn look_up_node(&self, parent: INodeNo, number: INodeNo) -> Result<FileAttr> {
+    pub(crate) fn look_up_node(
+        &self,
+        parent: INodeNo,
+        number: INodeNo,
+        record: Option<&ProbeRecord>,
+    ) -> Result<FileAttr> {
         if parent == INodeNo::ROOT {
             return self.describe_node(DIRECTORY_NUMBER);
         }
-        let file_attr = self.describe_node(number)?;
+        let file_attr = self.answer_probe(number, record)?;
         self.nodes.lock().count_lookup(number)?;
         Ok(FileAttr { ino: number, ..file_attr })
     }
@@ -276,12 +310,12 @@ mod tests {
             target: INodeNo::ROOT,
             name_index: 0,
             guard_sender: Some(guard_sender),
-            min_size: None,
+            record: None,
         };
         let mut completion =
             pin!(Arc::new(SizeProbe::new(PathBuf::new())).run_probe(probe, |_| {
                 POLL_BARRIER.wait();
-                Ok(())
+                Ok(None)
             }));
         let mut guard_receiver = pin!(guard_receiver);
         assert!(completion.as_mut().poll(&mut context).is_pending());

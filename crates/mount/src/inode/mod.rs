@@ -4,6 +4,7 @@ pub(crate) mod attributes;
 pub(crate) mod contents;
 pub(crate) mod directory_link;
 mod eviction;
+pub(crate) mod kernel_size;
 pub(crate) mod number;
 pub(crate) mod scan;
 
@@ -20,6 +21,7 @@ use crate::errno::Result;
 use crate::inode::contents::Contents;
 use crate::inode::directory_link::{build_target_name, is_directory_link};
 use crate::inode::eviction::EvictionOrder;
+use crate::inode::kernel_size::KernelSize;
 use crate::inode::number::compute_inode_number;
 use crate::inode::scan::Scan;
 
@@ -119,10 +121,9 @@ pub(crate) struct NodeState {
     pub(crate) attributes: Attributes,
     /// The last sizes that the kernel was told, any of which it may have.
     pub(crate) recent_sizes: VecDeque<u64>,
-    /// The largest size to which a write or a notification has raised the kernel's.
+    /// The largest size to which a write has raised the kernel's.
     pub(crate) extended_size: u64,
-    /// The size that the kernel has. A reply to a program's thread must not change it.
-    pub(crate) kernel_size: Option<u64>,
+    pub(crate) kernel_size: KernelSize,
     pub(crate) shown_versions: ShownVersions,
     /// Whether the kernel has read a page of a pinned version.
     pub(crate) has_pinned_pages: bool,
@@ -143,7 +144,7 @@ pub(crate) struct NodeState {
 }
 
 impl NodeState {
-    /// Records that a reply or a notification tells the kernel `size`.
+    /// Records that a reply tells the kernel `size`.
     pub(crate) fn record_size(&mut self, size: u64) {
         self.recent_sizes.truncate(RECENT_SIZE_COUNT - 1);
         self.recent_sizes.push_front(size);

@@ -14,6 +14,7 @@ use crate::inode::attributes::InodeAttributes;
 use crate::inode::{EntryState, Node};
 use crate::kernel::ThreadId;
 use crate::open_file::OpenFile;
+use crate::session::kernel_cache::MAX_PROBE_WAIT;
 use crate::session::{Change, FlushScope, Session, SizeRequest};
 use crate::volume::Volume;
 use crate::write::attribute_change::{AttributeChange, SET_GROUP_ID, TimeChange};
@@ -88,7 +89,7 @@ impl Volume {
         state.attributes = attributes;
         state.shown_versions = state.shown_versions.add_version(snapshot.version);
         state.record_size(size);
-        state.kernel_size.get_or_insert(size);
+        state.kernel_size.initialize_size(size);
         // An older count could make a dense file look sparse, which `cp` reads in several steps.
         let data_bytes = snapshot.version.and_then(|version| node.file.get_data_bytes(version));
         let file_attr = FileAttr {
@@ -136,7 +137,8 @@ impl Volume {
             return Ok(self.convert_attributes(number, node.get_kind(), attributes));
         }
         let node = self.get_node(number)?;
-        let follows_lookup = self.recent_paths.lock().take_lookup(caller, number);
+        let follows_lookup =
+            self.recent_paths.lock().take_lookup(caller, number) && handle.is_none();
         let epoch = self.write_back.barriers.get_epoch();
         let open_file = handle.and_then(|handle| self.open_files.get_handle(handle).ok());
         open_file.as_deref().map(OpenFile::check_pin).transpose()?;
@@ -233,7 +235,8 @@ impl Volume {
                 self.protect_pass_size(&node, size)?;
             }
         } else {
-            Box::pin(node.prepare_reply(&*self.kernel, file_attr.size, !follows_lookup)).await?;
+            let reply = (file_attr.size, !follows_lookup);
+            Box::pin(node.prepare_reply(&*self.kernel, reply, MAX_PROBE_WAIT)).await?;
         }
         Ok(file_attr)
     }
@@ -297,6 +300,10 @@ impl Volume {
         };
         let session = self.write_back.find_session(node.get_file_id());
         let size = session.map_or(snapshot.size, |it| it.get_kernel_size(number, snapshot.size));
+        // The kernel adopts any size in this reply, and truncates the page cache in the caller's thread.
+        let kept_size =
+            node.state.lock().kernel_size.find_exact_size().filter(|_| request.size.is_none());
+        let size = kept_size.unwrap_or(size);
         node.set_kernel_size(size);
         Ok(self.build_file_attr(&node, InodeAttributes { size, ..snapshot }))
     }

@@ -112,7 +112,11 @@ impl Volume {
     ) -> Result<(FileAttr, FileHandle)> {
         let mut file_attr =
             self.look_up_entry(creation.parent, &creation.name, creation.caller).await?;
+        // The kernel adopts the size in this reply, even if the lookup has started no probe.
+        let is_resized =
+            self.get_node(file_attr.ino).is_ok_and(|it| it.has_other_size(file_attr.size));
         let can_open = file_attr.kind == FileType::RegularFile
+            && !is_resized
             && is_permitted(&file_attr, creation.owner.uid, flags);
         let result = match can_open {
             true => self.open_inode(file_attr.ino, flags, creation.caller).await,

@@ -11,6 +11,7 @@ use crate::inode::attributes::InodeAttributes;
 use crate::inode::directory_link::{is_directory_link, parse_target_name};
 use crate::inode::{Content, Location, Node, ShownVersions};
 use crate::kernel::ThreadId;
+use crate::session::kernel_cache::MAX_PROBE_WAIT;
 use crate::versions::node::VersionNode;
 use crate::versions::table::is_version_number;
 use crate::volume::Volume;
@@ -222,7 +223,8 @@ impl Volume {
         let session = self.write_back.find_session(node.get_file_id());
         let may_resize = self.find_pass_size(&node) <= Some(file_attr.size)
             && session.is_none_or(|session| node.has_other_size(session.get_size()));
-        Box::pin(node.prepare_reply(&*self.kernel, file_attr.size, may_resize)).await?;
+        Box::pin(node.prepare_reply(&*self.kernel, (file_attr.size, may_resize), MAX_PROBE_WAIT))
+            .await?;
         node.record_lease_outcome();
         node.state.lock().is_lookup_cached = is_cached;
         self.recent_paths.lock().record_lookup(caller, parent.number, node.number);

@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use lru::LruCache;
 use parking_lot::Mutex;
-use truckee_client::Version;
+use truckee_client::{FileId, Version};
 
 use super::Session;
 use crate::kernel::{ThreadId, list_ancestor_pids};
@@ -48,14 +48,31 @@ impl<T> EpochTable<T> {
 }
 
 /// The barriers that apply to all files of a mount.
-#[derive(Default)]
 pub(crate) struct MountBarriers {
     count: AtomicU64,
+    /// The recent pairs of a process and a file that it has locked.
+    locked_files: Mutex<LruCache<(u32, FileId), ()>>,
     locking_processes: Mutex<EpochTable>,
     locking_threads: Mutex<EpochTable>,
 }
 
+impl Default for MountBarriers {
+    fn default() -> Self {
+        Self {
+            count: AtomicU64::new(0),
+            locked_files: Mutex::new(LruCache::sparse(MAX_TABLE_ENTRY_COUNT)),
+            locking_processes: Mutex::default(),
+            locking_threads: Mutex::default(),
+        }
+    }
+}
+
 impl MountBarriers {
+    /// Returns whether process `pid` is known to have locked `file_id`.
+    pub(super) fn has_locked_file(&self, pid: u32, file_id: FileId) -> bool {
+        self.locked_files.lock().contains(&(pid, file_id))
+    }
+
     pub(crate) fn get_epoch(&self) -> Epoch {
         Epoch(self.count.load(Ordering::SeqCst))
     }
@@ -96,7 +113,10 @@ impl Session {
         let processes = &mut mount.locking_processes.lock().0;
         file.last_lock = mount.advance_epoch();
         mount.locking_threads.lock().0.put(caller.0, (file.last_lock, ()));
-        pids.into_iter().for_each(|pid| _ = processes.put(pid, (file.last_lock, ())));
+        for pid in pids {
+            processes.put(pid, (file.last_lock, ()));
+            mount.locked_files.lock().put((pid, self.file_id), ());
+        }
     }
 
     /// Follows a change of the contents by `caller`.

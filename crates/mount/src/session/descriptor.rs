@@ -116,6 +116,8 @@ pub(crate) struct Descriptor {
     pub(super) has_lost_pages: bool,
     /// Whether a call that did not use it has replaced them with those of another client's rewrite.
     pub(super) may_mix_pages: bool,
+    /// Whether it had then read some of them itself.
+    pub(super) has_revoked_pages: bool,
 }
 
 impl Descriptor {
@@ -161,6 +163,7 @@ impl Descriptor {
             may_share_pages: false,
             has_lost_pages: false,
             may_mix_pages: false,
+            has_revoked_pages: false,
         }
     }
 

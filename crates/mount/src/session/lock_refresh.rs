@@ -11,6 +11,7 @@ use fuser::{Errno, FileHandle, INodeNo};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
+use truckee_client::FileId;
 
 use super::Session;
 use super::descriptor::Descriptor;
@@ -75,8 +76,7 @@ impl State {
 impl Session {
     /// Returns once the kernel has the current size of `inode`. Adopting a reply makes it ignore those
     /// to all earlier requests, and later ones are current. It ignores all during a truncation, which may
-    /// wait for another client. A notification can then still raise the size. If it must be lowered, a call
-    /// without `interrupt` fails with `EAGAIN`.
+    /// wait for another client. A call without `interrupt` then fails with `EAGAIN`.
     async fn refresh_size(
         &self,
         inode: INodeNo,
@@ -96,13 +96,6 @@ impl Session {
                 return Ok(Ok(()));
             }
             let is_blocked = |state: &State| state.is_preparing && state.exclusive_lease.is_none();
-            if kernel_size < new_size && self.inspect_state(is_blocked) {
-                // The next probe shows whether this has failed.
-                _ = self.raise_kernel_size(inode, new_size).await;
-                if kernel.refresh_size(inode).await? == Some(new_size) {
-                    return Ok(Ok(()));
-                }
-            }
             match interrupt {
                 _ if retry_delay < MAX_RETRY_DELAY => {}
                 Some(interrupt) if interrupt.is_cancelled() => return Ok(Err(Errno::EINTR.into())),
@@ -137,16 +130,19 @@ impl Session {
             !Arc::ptr_eq(other, self)
                 && other.inspect_state(|it| it.descriptors.values().any(is_reader))
         });
-        join_all(others.iter().map(|other| other.refresh_readers(is_reader, interrupt)))
-            .await
-            .into_iter()
-            .collect()
+        join_all(
+            others.iter().map(|other| other.refresh_readers(is_reader, self.file_id, interrupt)),
+        )
+        .await
+        .into_iter()
+        .collect()
     }
 
-    /// Gives the descriptors that `is_selected` accepts the latest pages and size, after a lock on another file.
+    /// Gives the descriptors that `is_selected` accepts the latest pages and size, after a lock on `lock_file_id`.
     async fn refresh_readers(
         self: &Arc<Self>,
         is_selected: impl Fn(&Descriptor) -> bool,
+        lock_file_id: FileId,
         interrupt: Option<&CancellationToken>,
     ) -> Result<()> {
         if !self.inspect_state(State::has_lease) {
@@ -156,7 +152,8 @@ impl Session {
             };
         }
         let version = self.inspect_state(|state| state.last_foreign_change.version);
-        let inodes = self.update_pages(|state| state.take_selected_pages(&is_selected));
+        let inodes =
+            self.update_pages(|state| state.take_selected_pages(&is_selected, Some(lock_file_id)));
         self.invalidate_inodes(inodes.clone()).await;
         self.update_pages(|state| state.refresh_mappings(&inodes));
         self.refresh_sizes(|it| it.opened_version < version && is_selected(it), None, interrupt)
@@ -177,9 +174,10 @@ impl Session {
         let inodes = self.update_pages(|state| {
             let written =
                 state.get_descriptor(handle).ok().filter(|_| !state.pages.is_empty())?.inode;
-            Some(
-                state.take_selected_pages(|it| it.inode != written && it.is_held_by(kernel, &pids)),
-            )
+            Some(state.take_selected_pages(
+                |it| it.inode != written && it.is_held_by(kernel, &pids),
+                None,
+            ))
         });
         for inode in inodes.into_iter().flatten() {
             Box::pin(self.invalidate_inodes([inode])).await;

@@ -20,7 +20,7 @@ mod extended_attributes;
 mod first_lock;
 pub(crate) mod inode_queue;
 mod job;
-mod kernel_cache;
+pub(crate) mod kernel_cache;
 mod lock_refresh;
 mod locking;
 pub(crate) mod name_check;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle, INodeNo};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use truckee_client::{Prefetcher, VersionView};
 
 use super::Session;
@@ -24,8 +24,8 @@ const MAX_FIRST_READ_COUNT: usize = 4;
 /// How long an invalidation of the attributes waits for short reads.
 const MAX_SHORT_READ_WAIT: Duration = Duration::from_secs(5);
 const SHORT_READ_POLL_INTERVAL: Duration = Duration::from_millis(2);
-/// How long a `getattr` waits for a probe. Its caller may hold the lock of the root, which the probe needs.
-pub(super) const MAX_PROBE_WAIT: Duration = Duration::from_secs(1);
+/// How long a request for the size of an open file waits until the kernel has adopted it.
+const MAX_RESIZE_WAIT: Duration = Duration::from_secs(10);
 
 impl Session {
     /// Reads `bytes` into the page cache of the inode of `handle`, and returns them with the
@@ -146,10 +146,18 @@ impl Session {
             return Err(Errno::ESTALE.into());
         }
         for (stale_inode, old_size) in stale_inodes {
-            if old_size < size && stale_inode != inode {
-                self.raise_kernel_size(stale_inode, size).await?;
-            }
             self.invalidate_inodes([stale_inode]).await;
+            // `sendfile` sends no request for a page past the old size.
+            if old_size < size && stale_inode != inode {
+                let get_size = || self.get_kernel_size(stale_inode, self.get_size());
+                let result = timeout(
+                    MAX_RESIZE_WAIT,
+                    Box::pin(self.probe_until_adopted(stale_inode, get_size)),
+                )
+                .await;
+                self.reset_size_verification(stale_inode);
+                result.ok().and_then(std::io::Result::ok).ok_or(Errno::ESTALE)?;
+            }
         }
         if is_seek && self.inspect_state(|state| state.find_min_size(inode) > Some(size)) {
             return Err(Errno::ESTALE.into());
@@ -158,24 +166,13 @@ impl Session {
             self.wait_for_short_reads().await;
             return node.discard_size_reply(&**kernel, size);
         }
-        let may_resize = !request.follows_lookup || request.caller == ThreadId::UNMAPPED;
         // A local write may have overtaken the reply.
-        let may_resize = may_resize && may_change_size && node.has_other_size(self.get_size());
-        node.prepare_reply(&**kernel, size, may_resize).await
-    }
-
-    /// Raises the kernel's size of `inode` to `size`, if the latest version has that many bytes.
-    pub(crate) async fn raise_kernel_size(&self, inode: INodeNo, size: u64) -> Result<()> {
-        if let Some(last_byte) = self.get_file().read(size - 1, 1).await?.data.first() {
-            self.write_back.kernel.extend_size(inode, size, *last_byte).await?;
-            let state = &mut *self.state.lock();
-            if let Some(descriptor) = state.list_descriptors(inode).next() {
-                descriptor.node.state.lock().record_size(size);
-                descriptor.node.set_kernel_size(size);
-            }
-            state.reset_size_verification(inode);
+        let may_resize = may_change_size && node.has_other_size(self.get_size());
+        match node.prepare_reply(&**kernel, (size, may_resize), MAX_RESIZE_WAIT).await? {
+            true => Ok(()),
+            // `SEEK_END` and `sendfile` would use the old size.
+            false => Err(Errno::ESTALE.into()),
         }
-        Ok(())
     }
 
     async fn wait_for_short_reads(&self) {
@@ -205,8 +202,10 @@ impl Session {
     pub(crate) fn get_kernel_size(&self, inode: INodeNo, size: u64) -> u64 {
         self.inspect_state(|state| {
             let is_kept = state.has_stale_pages(inode) && state.keeps_other_version(inode, size);
-            let size = state.get_page_cache_size(inode).filter(|_| is_kept).unwrap_or(size);
-            size.max(state.find_min_size(inode).unwrap_or(0))
+            let kept_size = state.get_page_cache_size(inode).filter(|_| is_kept).unwrap_or(size);
+            let min_size =
+                state.is_revalidating(inode).then_some(size).max(state.find_min_size(inode));
+            kept_size.max(min_size.unwrap_or(0))
         })
     }
 

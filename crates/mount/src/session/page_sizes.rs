@@ -38,7 +38,7 @@ impl Session {
     ///
     /// The probe that changes the size then waits for the page read that is being served. So a further one
     /// starts after each interval, and reports the result.
-    async fn probe_until_adopted(
+    pub(super) async fn probe_until_adopted(
         &self,
         inode: INodeNo,
         get_size: impl Fn() -> u64,
@@ -78,11 +78,10 @@ impl Session {
     }
 
     /// Follows [`Self::verify_page_size`] for a reply that ends at `end_offset`. Fails with `ESTALE` while
-    /// a probe may still truncate the page cache of `inode` below that offset.
-    pub(crate) async fn wait_for_truncations(&self, inode: INodeNo, end_offset: u64) -> Result<()> {
-        let kernel = &self.write_back.kernel;
+    /// a probe may still truncate the page cache of `node` below that offset.
+    pub(crate) async fn wait_for_truncations(&self, node: &Node, end_offset: u64) -> Result<()> {
         let wait = async {
-            while kernel.find_min_probed_size(inode).is_some_and(|size| size < end_offset) {
+            while node.state.lock().kernel_size.may_truncate_below(end_offset) {
                 sleep(MIN_PROBE_INTERVAL).await;
             }
         };

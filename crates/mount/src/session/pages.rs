@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo};
 use tokio::sync::OnceCell;
-use truckee_client::{ContentId, FileStatus, Prefetcher, ReadSource, VersionView};
+use truckee_client::{ContentId, FileId, FileStatus, Prefetcher, ReadSource, VersionView};
 use truckee_directory::Attributes;
 
 use super::batch::Batch;
@@ -136,7 +136,7 @@ impl State {
     ///
     /// Until it is released, the inode gets no page and no smaller size, so the copy's next call fails.
     pub(crate) fn has_revoked_pages(&self, inode: INodeNo) -> bool {
-        self.list_descriptors(inode).any(|it| it.may_mix_pages)
+        self.list_descriptors(inode).any(|it| it.has_revoked_pages)
     }
 
     fn is_changing(&self) -> bool {
@@ -170,8 +170,8 @@ impl State {
 
     /// Returns the size below which the kernel's must not fall, if `inode` has revoked pages.
     pub(super) fn find_min_size(&self, inode: INodeNo) -> Option<u64> {
-        let descriptor = self.list_descriptors(inode).find(|it| it.may_mix_pages)?;
-        descriptor.node.state.lock().kernel_size
+        let descriptor = self.list_descriptors(inode).find(|it| it.has_revoked_pages)?;
+        descriptor.node.state.lock().kernel_size.find_max_size()
     }
 
     /// Returns whether `inode` keeps the pages of a version other than the newest, or than one with
@@ -231,9 +231,12 @@ impl State {
         let participants =
             BTreeSet::from_iter(writers.chain(borrower).chain(followers.iter().copied()));
         for it in self.descriptors.values_mut().filter(|it| it.inode == inode) {
-            it.may_mix_pages |= it.may_share_pages
+            let is_bystander = it.may_share_pages
                 && Some(it.thread) != caller
                 && !participants.contains(&it.process);
+            it.may_mix_pages |= is_bystander;
+            // An idle descriptor must not fail the mappings of the others.
+            it.has_revoked_pages |= is_bystander && it.page_reader.is_some();
         }
     }
 
@@ -259,6 +262,11 @@ impl State {
     pub(super) fn drop_pages_in_background(&mut self, inode: INodeNo) {
         self.forget_pages(inode, None);
         self.jobs.push(Job::InvalidatePages(inode));
+    }
+
+    /// Returns whether the next page read of `inode` may start the latest version.
+    pub(super) fn is_revalidating(&self, inode: INodeNo) -> bool {
+        self.pages.get(&inode).is_some_and(|pages| pages.revalidating_thread.is_some())
     }
 
     /// Precedes a page read of `inode` by `caller`. Another thread's read shows that the old version
@@ -550,6 +558,7 @@ impl State {
         for it in self.descriptors.values_mut().filter(|it| it.thread == caller) {
             it.has_lost_pages = false;
             it.may_mix_pages &= follows_lookup || it.inode != target;
+            it.has_revoked_pages &= it.may_mix_pages;
         }
         let mut old_sizes = Vec::new();
         let stale_inodes = self.pages.keys().copied().filter(|inode| self.has_stale_pages(*inode));
@@ -604,14 +613,19 @@ impl State {
     }
 
     /// Forgets the stale pages of the descriptors that `predicate` selects, and returns their inodes. One that has
-    /// sent no page read may still use the pages that another has cached.
+    /// sent no page read may still use the pages that another has cached. A process that has ever locked
+    /// `lock_file_id` uses them only under that lock.
     pub(super) fn take_selected_pages(
         &mut self,
         predicate: impl Fn(&Descriptor) -> bool,
+        lock_file_id: Option<FileId>,
     ) -> BTreeSet<INodeNo> {
         self.remove_pages(
             |state, it| state.has_stale_pages(it.inode) && predicate(it),
-            |_, _, it| predicate(it),
+            |state, _, it| {
+                let has_locked = |id| state.write_back.barriers.has_locked_file(it.process.pid, id);
+                predicate(it) || lock_file_id.is_some_and(has_locked)
+            },
         )
     }
 

@@ -246,3 +246,37 @@ fn lock_file_revokes_pages_that_only_another_process_has_read() {
         assert_eq!(Access::PageCache.run_step(&idle_file, 0).await, Ok(b'b'));
     });
 }
+
+#[test]
+fn lock_gives_new_pages_beside_an_idle_descriptor_or_another_user_of_the_lock() {
+    for is_idle in [true, false] {
+        run_with_open_file(OPENER, async |opener, file, remote| {
+            let stranger = Process::new(opener.volume, STRANGER);
+            let other_file = stranger.open_file("f", O_RDONLY).await.unwrap();
+            if !is_idle {
+                let lock_file = stranger.open_file("lock", O_RDWR).await.unwrap();
+                lock_file.lock_file().await;
+                Access::PageCache.run_step(&other_file, 0).await.unwrap();
+                lock_file.close_file().await.unwrap();
+            }
+            Access::PageCache.run_step(&file, 0).await.unwrap();
+            save_version(remote, "b").await;
+            opener.open_file("lock", O_RDWR).await.unwrap().lock_file().await;
+            assert_eq!(Access::PageCache.run_step(&file, 0).await, Ok(b'b'), "is_idle={is_idle}");
+        });
+    }
+}
+
+/// A known bug: a mapping sends the same requests as a copy, which must not continue in the new version.
+#[test]
+#[should_panic(expected = "the lock has revoked the pages of its holder")]
+fn lock_gives_new_pages_beside_the_mapping_of_a_process_without_locks() {
+    run_with_open_file(OPENER, async |opener, file, remote| {
+        let mapped = Process::new(opener.volume, STRANGER).open_file("f", O_RDONLY).await.unwrap();
+        Access::PageCache.run_step(&mapped, 0).await.unwrap();
+        save_version(remote, "b").await;
+        opener.open_file("lock", O_RDWR).await.unwrap().lock_file().await;
+        let result = Access::PageCache.run_step(&file, 0).await;
+        assert_eq!(result, Ok(b'b'), "the lock has revoked the pages of its holder");
+    });
+}

@@ -25,15 +25,6 @@ impl Kernel for KillingKernel {
         EmptyKernel.invalidate_attributes(number)
     }
 
-    fn extend_size(
-        &self,
-        number: INodeNo,
-        size: u64,
-        byte: u8,
-    ) -> BoxFuture<'static, io::Result<()>> {
-        EmptyKernel.extend_size(number, size, byte)
-    }
-
     fn refresh_size(&self, number: INodeNo) -> BoxFuture<'static, io::Result<Option<u64>>> {
         EmptyKernel.refresh_size(number)
     }

@@ -54,10 +54,6 @@ impl Kernel for PageCache {
         Ok(())
     }
 
-    fn extend_size(&self, _: INodeNo, _: u64, _: u8) -> BoxFuture<'static, io::Result<()>> {
-        ready(Ok(())).boxed()
-    }
-
     fn refresh_size(&self, _: INodeNo) -> BoxFuture<'static, io::Result<Option<u64>>> {
         ready(Ok(None)).boxed()
     }

@@ -31,10 +31,6 @@ impl Kernel for EmptyKernel {
         Ok(())
     }
 
-    fn extend_size(&self, _: INodeNo, _: u64, _: u8) -> BoxFuture<'static, io::Result<()>> {
-        Box::pin(async { Ok(()) })
-    }
-
     fn refresh_size(&self, _: INodeNo) -> BoxFuture<'static, io::Result<Option<u64>>> {
         ready(Ok(None)).boxed()
     }

@@ -4,17 +4,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::{FileHandle, INodeNo, LockOwner, LockType, OpenFlags, Owner, Whence, WriteFlags};
-use parking_lot::MutexGuard;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::OFlags;
 use truckee_mount::{Creation, Failure, LockKind, LockRequest, MAX_REQUEST_BYTES, ThreadId};
 
 use super::kernel::Superblock;
-use super::page_cache::PageCache;
+use super::page_cache::{PageCache, READAHEAD_BYTES, adopt_size};
 use super::system_calls::{convert_failure, retry_stale};
 use crate::large_files::{DataCalls, Method};
 use crate::workload::Result;
-
-const READAHEAD_BYTES: u64 = 128 << 10;
 
 /// The calls of one simulated process. Its kernel forgets no inode.
 pub(super) struct SimulatedDataCalls {
@@ -62,11 +60,17 @@ impl SimulatedDataCalls {
         self.lock_cache().inodes[&file.number].size
     }
 
+    async fn adopt_size(&self, number: INodeNo, size: u64, attribute_version: u64) {
+        let kernel = &self.superblock.kernel;
+        adopt_size(&kernel.page_cache, (number, size, attribute_version), kernel.preempt_thread())
+            .await;
+    }
+
     async fn fetch_size(&self, number: INodeNo) -> std::result::Result<u64, Failure> {
         let version = self.lock_cache().attribute_version;
         let request = self.superblock.volume.get_attributes(number, None, self.caller);
         let size = self.wait_for_reply(format!("getattr of {number}"), request).await?.size;
-        self.lock_cache().adopt_size(number, size, version);
+        self.adopt_size(number, size, version).await;
         Ok(size)
     }
 
@@ -87,7 +91,7 @@ impl SimulatedDataCalls {
             )
             .await?;
         let number = attributes.ino;
-        self.lock_cache().adopt_size(number, attributes.size, version);
+        self.adopt_size(number, attributes.size, version).await;
         // This is the permission check.
         self.fetch_size(number).await?;
         let handle = self
@@ -100,6 +104,8 @@ impl SimulatedDataCalls {
     /// Returns the cached bytes from `offset` to the end of their window or of the file.
     async fn read_cached(&self, file: &OpenFile, offset: u64) -> Result<Bytes> {
         let start = offset - offset % READAHEAD_BYTES;
+        let page_lock = self.lock_cache().inodes[&file.number].page_lock.clone();
+        let page_guard = page_lock.read().await;
         let (cached, invalidation_count) = {
             let inode = &self.lock_cache().inodes[&file.number];
             (inode.windows.get(&start).cloned(), inode.invalidation_count)
@@ -118,16 +124,22 @@ impl SimulatedDataCalls {
                     Err(_) => read_pages().await?,
                 });
                 data.resize(READAHEAD_BYTES as usize, 0);
-                data.into()
+                Arc::new(Mutex::new(data))
             }
         };
-        let cache = &mut *self.lock_cache();
-        let inode = cache.inodes.entry(file.number).or_default();
-        if inode.invalidation_count == invalidation_count {
-            inode.windows.insert(start, window.clone());
-        }
-        let end = inode.size.clamp(offset, start + READAHEAD_BYTES);
-        Ok(window.slice((offset - start) as usize..(end - start) as usize))
+        let end = {
+            let cache = &mut *self.lock_cache();
+            let inode = cache.inodes.entry(file.number).or_default();
+            if inode.invalidation_count == invalidation_count {
+                inode.windows.insert(start, window.clone());
+            }
+            inode.size.clamp(offset, start + READAHEAD_BYTES)
+        };
+        drop(page_guard);
+        self.superblock.kernel.preempt_thread().await;
+        Ok(Bytes::copy_from_slice(
+            &window.lock()[(offset - start) as usize..(end - start) as usize],
+        ))
     }
 }
 

@@ -14,7 +14,7 @@ use tokio::sync::OwnedMutexGuard;
 use tokio::time::sleep;
 use truckee_mount::{InodeGuard, Kernel, ProcessId, ThreadId, Volume};
 
-use super::page_cache::PageCache;
+use super::page_cache::{PageCache, adopt_size};
 use crate::workload::Random;
 
 /// Exceeds each timer of the mount's read path.
@@ -63,27 +63,25 @@ impl Kernel for SimulatedKernel {
         Ok(())
     }
 
-    fn extend_size(&self, number: INodeNo, size: u64, _: u8) -> BoxFuture<'static, io::Result<()>> {
-        if let Some(inode) = self.page_cache.lock().invalidate_attributes(number) {
-            inode.size = inode.size.max(size);
-        }
-        ready(Ok(())).boxed()
-    }
-
     fn refresh_size(&self, number: INodeNo) -> BoxFuture<'static, io::Result<Option<u64>>> {
         let (cache, volume) = (self.page_cache.clone(), self.volume.get().and_then(Weak::upgrade));
-        let [request_delay, reply_delay] = [(); 2].map(|()| self.preempt_thread());
-        let look_up_inode = async move {
-            let volume = volume.filter(|_| cache.lock().inodes.contains_key(&number))?;
-            let version = cache.lock().attribute_version;
-            request_delay.await;
-            let size = volume.describe_node(number).ok()?.size;
-            reply_delay.await;
-            let cache = &mut *cache.lock();
-            cache.adopt_size(number, size, version);
-            Some(cache.inodes[&number].size)
+        let Some(volume) = volume.filter(|_| cache.lock().inodes.contains_key(&number)) else {
+            return ready(Ok(None)).boxed();
         };
-        look_up_inode.map(Ok).boxed()
+        let [request_delay, reply_delay, truncation_delay] =
+            [(); 3].map(|()| self.preempt_thread());
+        let look_up_inode = async move {
+            let (record, version) = (volume.begin_probe(number)?, cache.lock().attribute_version);
+            request_delay.await;
+            let size = volume.answer_probe(number, Some(&record)).ok()?.size;
+            reply_delay.await;
+            adopt_size(&cache, (number, size, version), truncation_delay).await;
+            let size = cache.lock().inodes[&number].size;
+            record.record_result(size);
+            Some(size)
+        };
+        // The probe's thread continues if the mount stops waiting for it.
+        tokio::spawn(look_up_inode).map(|result| result.map_err(io::Error::other)).boxed()
     }
 
     fn lock_inode(&self, number: INodeNo) -> BoxFuture<'static, io::Result<InodeGuard>> {

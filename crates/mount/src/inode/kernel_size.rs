@@ -1,0 +1,145 @@
+//! What is known of the size that the kernel has for an inode, and of the probes that may still change it.
+//!
+//! The thread that gets a reply with a new size stores it, and then truncates the page cache at an unknown
+//! time. So only a *probe*, whose end the mount sees, gets such a reply for another client's change.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::Node;
+
+/// The smallest and the largest of some sizes.
+type Bounds = Option<(u64, u64)>;
+
+fn join_bounds(first: Bounds, second: Bounds) -> Bounds {
+    first.into_iter().chain(second).reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)))
+}
+
+#[derive(Default)]
+struct RunningProbe {
+    /// Whether the size for its reply is being computed, and may thus be any earlier one.
+    is_replying: bool,
+    replied_sizes: Bounds,
+    /// The sizes that the kernel may adopt after this probe has read its result.
+    concurrent_sizes: Bounds,
+}
+
+#[derive(Default)]
+pub(crate) struct KernelSize {
+    /// The sizes that the kernel may have, or may be about to adopt.
+    sizes: Bounds,
+    probes: BTreeMap<u64, RunningProbe>,
+    /// Each probe's ID is this count after its start.
+    pub(crate) probe_count: u64,
+    /// The ID of the latest probe whose size the kernel has adopted.
+    pub(crate) last_adopted_id: u64,
+    /// The sizes that programs' threads have got since the last successful probe, because probes failed.
+    unprobed_sizes: Bounds,
+}
+
+impl KernelSize {
+    fn get_replied_sizes(&self) -> Bounds {
+        self.probes.values().map(|probe| probe.replied_sizes).fold(None, join_bounds)
+    }
+
+    fn add_size(&mut self, size: u64) {
+        self.sizes = join_bounds(self.sizes, Some((size, size)));
+        for probe in self.probes.values_mut() {
+            probe.concurrent_sizes = join_bounds(probe.concurrent_sizes, Some((size, size)));
+        }
+    }
+
+    /// Precedes any reply with `size`. The kernel adopts the first.
+    pub(crate) fn initialize_size(&mut self, size: u64) {
+        self.sizes.get_or_insert((size, size));
+    }
+
+    /// Precedes a reply from which the kernel always takes `size`.
+    pub(crate) fn set_size(&mut self, size: u64) {
+        self.sizes = self.get_replied_sizes();
+        self.add_size(size);
+    }
+
+    /// Precedes a reply after which the kernel raises any smaller size to `size`.
+    pub(crate) fn raise_size(&mut self, size: u64) {
+        if let Some((_, max_size)) = self.sizes.filter(|(min_size, _)| *min_size < size) {
+            self.sizes = join_bounds(self.get_replied_sizes(), Some((size, max_size.max(size))));
+            self.add_size(size);
+        }
+    }
+
+    /// Precedes a reply with `size` to a program's thread, which no probe could replace.
+    pub(crate) fn set_unprobed_size(&mut self, size: u64) {
+        self.unprobed_sizes = join_bounds(self.unprobed_sizes, Some((size, size)));
+        self.add_size(size);
+    }
+
+    /// Returns the kernel's size, unless it may have several.
+    pub(crate) fn find_exact_size(&self) -> Option<u64> {
+        self.sizes.filter(|(min_size, max_size)| min_size == max_size).map(|(size, _)| size)
+    }
+
+    pub(crate) fn find_max_size(&self) -> Option<u64> {
+        self.sizes.map(|(_, max_size)| max_size)
+    }
+
+    /// Returns whether a thread may still truncate the page cache below `offset`.
+    pub(crate) fn may_truncate_below(&self, offset: u64) -> bool {
+        let sizes = join_bounds(self.get_replied_sizes(), self.unprobed_sizes);
+        self.probes.values().any(|probe| probe.is_replying)
+            || sizes.is_some_and(|(min_size, _)| min_size < offset)
+    }
+}
+
+/// Stands for one probe, from before its lookup until its thread has returned.
+pub struct ProbeRecord {
+    node: Arc<Node>,
+    id: u64,
+}
+
+impl ProbeRecord {
+    pub(crate) fn new(node: Arc<Node>) -> Self {
+        let id = {
+            let kernel_size = &mut node.state.lock().kernel_size;
+            let concurrent_sizes = kernel_size.get_replied_sizes();
+            kernel_size.probe_count += 1;
+            let probe = RunningProbe { concurrent_sizes, ..RunningProbe::default() };
+            kernel_size.probes.insert(kernel_size.probe_count, probe);
+            kernel_size.probe_count
+        };
+        Self { node, id }
+    }
+
+    /// Precedes the computation of the size for its reply.
+    pub(crate) fn begin_reply(&self) {
+        let probes = &mut self.node.state.lock().kernel_size.probes;
+        probes.entry(self.id).and_modify(|probe| probe.is_replying = true);
+    }
+
+    /// Precedes its reply, which has `size` unless it is an error.
+    pub(crate) fn finish_reply(&self, size: Option<u64>) {
+        let kernel_size = &mut self.node.state.lock().kernel_size;
+        let Some(mut probe) = kernel_size.probes.remove(&self.id) else { return };
+        size.inspect(|size| kernel_size.add_size(*size));
+        probe.replied_sizes = join_bounds(probe.replied_sizes, size.zip(size));
+        kernel_size.probes.insert(self.id, RunningProbe { is_replying: false, ..probe });
+    }
+
+    /// Ends the probe, after which the kernel has had `size`.
+    pub fn record_result(&self, size: u64) {
+        let kernel_size = &mut self.node.state.lock().kernel_size;
+        if let Some(probe) = kernel_size.probes.remove(&self.id) {
+            kernel_size.sizes = join_bounds(probe.concurrent_sizes, Some((size, size)));
+            kernel_size.unprobed_sizes = None;
+            if probe.replied_sizes == Some((size, size)) {
+                kernel_size.last_adopted_id = kernel_size.last_adopted_id.max(self.id);
+            }
+        }
+    }
+}
+
+impl Drop for ProbeRecord {
+    fn drop(&mut self) {
+        self.node.state.lock().kernel_size.probes.remove(&self.id);
+    }
+}
