@@ -1,0 +1,18 @@
+# A store into a mapping was dropped without an error
+
+**Found by.** A model tester that checked the documented caveats.
+
+**Symptom.** A program mapped a file, closed its descriptor, stored and unmapped, as `numpy.memmap` does. The store went to the recovery directory if another machine had written any other byte, or had merely held a read lock for 5 s.
+
+**Cause.** A mapping takes the lease only at its write-back, which then met a conflict or `EBUSY`. After the `close` no call could report that.
+
+**Fix.** Once the opener has closed the descriptor, a stale write-back is merged: the bytes that differ from the page's origin are applied to the latest version. `page_merges.rs` keeps the origin of each range until an invalidation has dropped it, so that a store which undoes an earlier one is seen too.
+Pages that meet another client's lease are buffered without it, as in an outage, and are committed when it ends.
+
+**Options.** The tester proposed the exclusive lease from the first page read on. But a page read does not say whether a store follows, and `numpy.memmap` maps read-write by default, so a second machine that only reads would get `SIGBUS`.
+Waiting for the lease within the write-back would hold the mount's 64 background requests, and a killed process, for as long as a reader has its lock.
+Three cases still reach only the recovery directory and the log: the other machine has changed the same bytes, has rewritten the file, or writes under a lease that has outlasted `--busy-timeout`. In the first two no order of the two writes is known. The last needs a merge of buffered pages, and is an expected failure.
+
+**Cost.** A merge reads the range from two versions, and moves the mapping to the latest one.
+
+**Test.** `closed_mappings.rs`.
