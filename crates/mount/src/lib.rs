@@ -168,7 +168,7 @@ impl Mount {
             MountOption::CUSTOM(format!("max_read={MAX_REQUEST_BYTES}")),
             if options.is_read_only { MountOption::RO } else { MountOption::RW },
         ];
-        let size_probe = Arc::new(SizeProbe::new(mount_point.clone()));
+        let size_probe = Arc::new(SizeProbe::new(&mount_point).map_err(&to_error)?);
         let kernel = Arc::new(LinuxKernel {
             notifier: OnceLock::new(),
             volume: OnceLock::new(),
@@ -179,8 +179,8 @@ impl Mount {
         let (runner, _runtime_guard) = RequestRunner::new();
         let dispatcher = Dispatcher::new(volume.clone(), size_probe.clone(), runner);
         let mut session = Session::new(dispatcher, &mount_point, &config).map_err(&to_error)?;
-        let device = get_device(&mount_point).map_err(to_error)?;
-        let unmounter = session.unmount_callable();
+        let device = get_device(&mount_point).map_err(&to_error)?;
+        let mut unmounter = session.unmount_callable();
         kernel.notifier.get_or_init(|| session.notifier());
         let _inode_pruner = InodePruner::start_task(volume.clone(), session.notifier());
         let _watchdog = (session.as_fd().try_clone_to_owned().and_then(Watchdog::start_process))
@@ -189,7 +189,10 @@ impl Mount {
             })
             .ok();
         let request_loop = spawn_blocking(|| session.run());
-        size_probe.cache_directory().await;
+        if let Err(error) = size_probe.cache_directory().await {
+            _ = spawn_blocking(move || unmounter.unmount()).await;
+            return Err(to_error(error));
+        }
         Ok(Self {
             volume,
             mount_point,

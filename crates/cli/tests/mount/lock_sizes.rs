@@ -71,3 +71,18 @@ fn locked_store_past_the_previous_size_is_committed() {
     file.unlock().unwrap();
     grid.assert_contents(&format!("{root}/file"), b"one TWO");
 }
+
+#[test]
+fn lock_has_the_current_size_after_a_rename_above_the_mount_point() {
+    let (grid, root) = start_grid();
+    let [first, second] = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    fs::write(first.get_path("file"), "one").unwrap();
+    let mut file = File::options().append(true).open(second.get_path("file")).unwrap();
+    fs::write(first.get_path("file"), "one two").unwrap();
+    let directory = second.get_path("").parent().unwrap().to_owned();
+    let moved_directory = directory.with_extension("moved");
+    fs::rename(&directory, &moved_directory).unwrap();
+    let result = file.lock().and_then(|()| file.write_all(b"!"));
+    fs::rename(&moved_directory, &directory).unwrap();
+    assert_eq!(result.and_then(|()| file.stream_position()).unwrap(), 8);
+}

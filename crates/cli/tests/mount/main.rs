@@ -4,6 +4,7 @@
 mod common;
 
 mod aio;
+mod append_offsets;
 mod asynchronous_calls;
 mod atomicity;
 mod benchmark;

@@ -64,6 +64,12 @@ impl Volume {
         let descriptor = Descriptor::new(node.clone(), (caller, process), access, view);
         let handle = self.open_files.allocate_handle();
         let session = Session::join_file(&self.write_back, handle, descriptor, status);
+        if can_write
+            && self.list_access_modes(&node).iter().filter(|(.., can_write)| *can_write).count()
+                == 1
+        {
+            node.state.lock().kernel_size.record_first_writer();
+        }
         let has_own_pin = matches!(source, ReadSource::Pinned(_)) && node.get_pin().is_none();
         let page_reader = has_own_pin.then(|| {
             Prefetcher::new(
@@ -162,7 +168,7 @@ impl Volume {
             open_file.record_flags(flags);
             if has_flag(flags, OFlags::TRUNC) {
                 open_file.begin_rewrite(caller).await?;
-                node.set_kernel_size(0);
+                node.state.lock().kernel_size.record_truncating_open();
             }
             Ok(open_file.handle)
         };

@@ -98,6 +98,9 @@ impl Volume {
         session.set_page_drop_flag(node.number, drop_flag.clone());
         session.verify_page_size(node).await?;
         session.wait_for_truncations(node, offset + data.len() as u64).await?;
+        if data.len() < length as usize {
+            node.state.lock().kernel_size.record_short_read(offset + data.len() as u64);
+        }
         open_file.base.record_read(offset, data.len(), contents, open_file.session.get_size());
         open_file.base.record_rewrite_read(offset.max(1), drop_flag.clone());
         for other in other_readers {

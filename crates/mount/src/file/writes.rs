@@ -32,10 +32,24 @@ impl Volume {
             session.add_write_barrier(ThreadId::UNMAPPED);
             return result;
         }
+        let end_offset = offset.saturating_add(data.len() as u64);
         let result =
             Self::write_directly(&open_file, offset, data, (flags, write_flags), caller).await;
+        open_file.node.state.lock().kernel_size.finish_write(end_offset, result.is_ok());
         session.set_write_failure(handle, result.is_err());
         result
+    }
+
+    /// Fails if Linux cannot have chosen `offset` for an append through `handle`. A write with `RWF_NOAPPEND` has
+    /// its descriptor's flags too, so nothing else shows that it must not be appended.
+    pub(crate) fn check_append_offset(&self, handle: FileHandle, offset: u64) -> Result<()> {
+        let node = &self.open_files.get_handle(handle)?.node;
+        if node.state.lock().kernel_size.is_append_offset(offset) {
+            return Ok(());
+        }
+        let path = &node.get_location().path;
+        tracing::warn!("cannot write {path} at offset {offset} through an O_APPEND descriptor");
+        Err(Errno::EOPNOTSUPP.into())
     }
 
     /// Serves one request of a `write` call.

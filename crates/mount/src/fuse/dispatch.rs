@@ -477,6 +477,12 @@ impl Filesystem for Dispatcher {
         if let (ThreadId::UNMAPPED, Some(owner)) = (caller, owner) {
             self.volume.record_unmapped_writer(handle, owner);
         }
+        if has_flag(flags, OFlags::APPEND)
+            && !write_flags.contains(WriteFlags::FUSE_WRITE_CACHE)
+            && let Err(Failure(errno)) = self.volume.check_append_offset(handle, offset)
+        {
+            return reply.error(errno);
+        }
         let (length, data) = (data.len() as u32, Bytes::copy_from_slice(data));
         let is_parallel = self.parallel_writers.has_descriptor(handle);
         self.run_interruptible(request, async move |volume, _| {

@@ -11,12 +11,13 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::Path;
 use std::sync::Arc;
 
 use fuser::{Errno, FileAttr, INodeNo, ReplyEmpty};
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, StatxFlags, lremovexattr, statx};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, lremovexattr, open, statx};
 use tokio::sync::oneshot;
 
 use crate::errno::Result;
@@ -52,7 +53,9 @@ struct Probe {
 }
 
 pub(crate) struct SizeProbe {
-    mount_point: PathBuf,
+    /// The directory under the mount, whose path changes if an ancestor is renamed. A descriptor within the
+    /// mount would keep that busy.
+    mount_point: OwnedFd,
     /// The task of each running thread.
     probes: Mutex<BTreeMap<u32, Probe>>,
 }
@@ -91,8 +94,10 @@ fn run_detached<T: Send>(call: impl FnOnce(u32) -> T + Send) -> io::Result<T> {
 }
 
 impl SizeProbe {
-    pub(crate) fn new(mount_point: PathBuf) -> Self {
-        Self { mount_point, probes: Mutex::default() }
+    /// It must precede the mount at `mount_point`.
+    pub(crate) fn new(mount_point: &Path) -> io::Result<Self> {
+        let mount_point = open(mount_point, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        Ok(Self { mount_point, probes: Mutex::default() })
     }
 
     /// Returns the inode that `caller` looks up, if it is a probing thread.
@@ -113,6 +118,8 @@ impl SizeProbe {
         let (sender, receiver) = oneshot::channel();
         let run_call = move || {
             let number = probe.target;
+            let mount_point =
+                std::fs::read_link(format!("/proc/self/fd/{}", self.mount_point.as_raw_fd()))?;
             // The probe returns to this thread, which drops its sender.
             let mut probe = Some(probe);
             let result = run_detached(|thread_id| {
@@ -123,7 +130,7 @@ impl SizeProbe {
                 let name_index = (0..probes.len()).find(is_free).unwrap_or(probes.len());
                 probes.extend(probe.take().map(|probe| (thread_id, Probe { name_index, ..probe })));
                 drop(probes);
-                let mut path = self.mount_point.join(DIRECTORY_NAME);
+                let mut path = mount_point.join(DIRECTORY_NAME);
                 path.extend(
                     (number != DIRECTORY_NUMBER).then(|| format!("{}-{name_index}", number.0)),
                 );
@@ -165,9 +172,16 @@ impl SizeProbe {
         }
     }
 
-    /// Makes the kernel cache the directory. If that fails, the first probe does.
-    pub(crate) async fn cache_directory(self: Arc<Self>) {
-        _ = self.refresh_size(DIRECTORY_NUMBER, None).await;
+    /// Makes the kernel cache the directory. It fails if the mount may not search its own root, and so
+    /// could start no probe. After any other failure, the first probe caches it.
+    pub(crate) async fn cache_directory(self: Arc<Self>) -> io::Result<()> {
+        match self.refresh_size(DIRECTORY_NUMBER, None).await {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Err(io::Error::new(
+                error.kind(),
+                "the mounting user needs search permission (x) on the mounted directory",
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// Looks up inode `number`, and returns the size that the kernel has afterwards.
@@ -313,7 +327,7 @@ mod tests {
             record: None,
         };
         let mut completion =
-            pin!(Arc::new(SizeProbe::new(PathBuf::new())).run_probe(probe, |_| {
+            pin!(Arc::new(SizeProbe::new(Path::new("/")).unwrap()).run_probe(probe, |_| {
                 POLL_BARRIER.wait();
                 Ok(None)
             }));

@@ -35,6 +35,10 @@ pub(crate) struct KernelSize {
     pub(crate) last_adopted_id: u64,
     /// The sizes that programs' threads have got since the last successful probe, because probes failed.
     unprobed_sizes: Bounds,
+    /// The sizes that the kernel may have had since the last write, and so may have made the offset of an append.
+    append_offsets: Bounds,
+    /// Whether an open descriptor has used `O_TRUNC`, whose size the kernel may store after a later write's.
+    has_truncating_open: bool,
 }
 
 impl KernelSize {
@@ -44,6 +48,7 @@ impl KernelSize {
 
     fn add_size(&mut self, size: u64) {
         self.sizes = join_bounds(self.sizes, Some((size, size)));
+        self.append_offsets = join_bounds(self.append_offsets, self.sizes);
         for probe in self.probes.values_mut() {
             probe.concurrent_sizes = join_bounds(probe.concurrent_sizes, Some((size, size)));
         }
@@ -52,6 +57,35 @@ impl KernelSize {
     /// Precedes any reply with `size`. The kernel adopts the first.
     pub(crate) fn initialize_size(&mut self, size: u64) {
         self.sizes.get_or_insert((size, size));
+        self.append_offsets = join_bounds(self.append_offsets, Some((size, size)));
+    }
+
+    /// Precedes the reply to an `open` with `O_TRUNC`.
+    pub(crate) fn record_truncating_open(&mut self) {
+        self.set_size(0);
+        self.has_truncating_open = true;
+    }
+
+    /// Follows the open of the inode's only writable descriptor, so that no write is in progress.
+    pub(crate) fn record_first_writer(&mut self) {
+        (self.has_truncating_open, self.append_offsets) = (false, self.sizes);
+    }
+
+    /// Follows a write request that ends at `end_offset`. After a failure the size may be any earlier one.
+    pub(crate) fn finish_write(&mut self, end_offset: u64, has_succeeded: bool) {
+        if !has_succeeded {
+            self.add_size(0);
+        } else if !self.has_truncating_open {
+            self.append_offsets = self.append_offsets.map(|(_, max_size)| {
+                (self.get_replied_sizes().map_or(end_offset, |it| it.0.min(end_offset)), max_size)
+            });
+        }
+    }
+
+    /// Returns whether the kernel may have taken `offset` from its size.
+    pub(crate) fn is_append_offset(&self, offset: u64) -> bool {
+        self.append_offsets
+            .is_none_or(|(min_size, max_size)| (min_size..=max_size).contains(&offset))
     }
 
     /// Precedes a reply from which the kernel always takes `size`.
@@ -72,6 +106,13 @@ impl KernelSize {
     pub(crate) fn set_unprobed_size(&mut self, size: u64) {
         self.unprobed_sizes = join_bounds(self.unprobed_sizes, Some((size, size)));
         self.add_size(size);
+    }
+
+    /// Precedes a page read's reply that ends early, at `size`. The kernel may then lower a larger size to that.
+    pub(crate) fn record_short_read(&mut self, size: u64) {
+        if self.find_max_size() > Some(size) {
+            self.add_size(size);
+        }
     }
 
     /// Returns the kernel's size, unless it may have several.

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, INodeNo, OpenAccMode, Owner, SetAttr, TimeOrNow,
 };
-use truckee_client::File;
+use truckee_client::{Expiry, File};
 use truckee_directory::{Attributes, FileKind};
 
 use crate::errno::Result;
@@ -173,9 +173,10 @@ impl Volume {
         let mut snapshot: InodeAttributes = snapshot?;
         entry_result?;
         let session = self.write_back.find_session(node.get_file_id());
-        let build_request = |size| SizeRequest {
+        let build_request = |size, version| SizeRequest {
             inode: number,
             size,
+            version,
             caller,
             is_seek: handle.is_some(),
             follows_lookup,
@@ -183,7 +184,7 @@ impl Volume {
         };
         let mut has_waited = false;
         while let Some(session) = &session
-            && session.wait_for_page_users(build_request(snapshot.size)).await
+            && session.wait_for_page_users(build_request(snapshot.size, snapshot.version)).await
         {
             has_waited = true;
             snapshot = Box::pin(self.fetch_attributes(&node.file)).await?;
@@ -225,7 +226,7 @@ impl Volume {
                     open_file.passes.record_sparse_status(view, epoch);
                 }
             }
-            let request = SizeRequest { has_waited, ..build_request(size) };
+            let request = SizeRequest { has_waited, ..build_request(size, snapshot.version) };
             let may_resize =
                 request.is_seek || had_pages || self.find_pass_size(&node) <= Some(size);
             Box::pin(session.prepare_size_reply(&node, request, may_resize)).await?;
@@ -258,6 +259,22 @@ impl Volume {
         }
     }
 
+    /// Precedes an unbuffered change of the attributes of `node` by `caller`. It fails if a lock that may protect
+    /// them is lost. Returns the change's expiry.
+    pub(super) async fn check_attribute_locks(
+        &self,
+        node: &Node,
+        caller: ThreadId,
+    ) -> Result<Option<Expiry>> {
+        let session = self.write_back.find_session(node.get_file_id());
+        if session.is_some_and(|it| it.inspect_state(|state| state.is_exempt_from_locks())) {
+            return Ok(None);
+        }
+        let location = node.get_location();
+        let files = [(&*location.path, Some(node.get_file_id()))];
+        self.write_back.check_lost_locks(self.kernel.get_process_id(caller), &files).await
+    }
+
     /// Applies `request`. If the caller has the file open for writing, it is buffered with the writes.
     pub async fn set_attributes(
         &self,
@@ -288,9 +305,15 @@ impl Volume {
                     session.apply_change((handle, caller), Change::Attributes(change)).await?;
                     Some(session)
                 }
-                None => session.commit_attributes(&node.file, change).await.map(|()| None)?,
+                None => {
+                    let expiry = Box::pin(self.check_attribute_locks(&node, caller)).await?;
+                    session.commit_attributes(&node.file, change, expiry).await.map(|()| None)?
+                }
             },
-            (None, _, None) => change.commit_alone(&node.file).await.map(|_| None)?,
+            (None, _, None) => {
+                let expiry = Box::pin(self.check_attribute_locks(&node, caller)).await?;
+                change.commit_alone(&node.file, expiry).await.map(|_| None)?
+            }
         };
         let mut attributes = node.state.lock().attributes;
         change.update_attributes(&mut attributes, SystemTime::UNIX_EPOCH);

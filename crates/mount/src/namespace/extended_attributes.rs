@@ -136,6 +136,8 @@ impl Volume {
         let edit = change.extend_edit(edit, SystemTime::UNIX_EPOCH).retry_on_conflict();
         let deadline = Instant::now() + self.directories.get_options().busy_timeout;
         loop {
+            let edit =
+                edit.clone().set_expiry(Box::pin(self.check_attribute_locks(&node, caller)).await?);
             let pause = match self.write_back.find_session(node.get_file_id()) {
                 Some(session) => Some(session.pause_commits().await?),
                 None => None,
@@ -144,7 +146,7 @@ impl Volume {
                 clippy::disallowed_methods,
                 reason = "attributes may change on a replaced file"
             )]
-            let Err(error) = node.file.commit(edit.clone()).await else { return Ok(()) };
+            let Err(error) = node.file.commit(edit).await else { return Ok(()) };
             drop(pause);
             match error {
                 Error::Leased { .. } if Instant::now() < deadline => sleep(RELEASE_DELAY).await,

@@ -353,7 +353,7 @@ impl Rename<'_> {
             && !volume.is_blind_save(new_location, caller, replaced)
         {
             let change = AttributeChange { is_blind_write: Some(false), ..Default::default() };
-            match change.commit_alone(&node.file).await {
+            match change.commit_alone(&node.file, None).await {
                 // A link to a deleted file can still be renamed.
                 Ok(_) | Err(truckee_client::Error::Deleted) => {}
                 Err(error) => return Err(error.into()),

@@ -15,7 +15,6 @@ use super::event::{Change, ChangeOutcome, Reply, WriteRequest};
 use super::job::Job;
 use super::page_merges::PageMerge;
 use super::rewrite::RewriteState;
-use super::split_calls::EndedCalls;
 use super::state::State;
 use super::upload::WritePattern;
 use crate::errno::{Failure, Result};
@@ -151,7 +150,8 @@ impl State {
         if matches!(change, Change::Write(_)) && self.get_descriptor(handle)?.lacks_space {
             return Err(Errno::ENOSPC.into());
         }
-        if !matches!(change, Change::Attributes(_))
+        // The `O_TRUNC` of an empty lock file changes only its times.
+        if !matches!(change, Change::Attributes(attributes) if !attributes.is_explicit())
             && let Some(reason) = self.find_lost_lock(handle)
         {
             return Err(LockError::Lost(reason).report_refusal(&self.path));
@@ -316,20 +316,11 @@ impl State {
         {
             self.drop_pages_in_background(inode);
         }
-        let mut needs_own_batch = false;
-        match change {
-            Change::Write(request) => {
-                // The end of its call must delay no requested commit, and no other for long.
-                needs_own_batch = request.is_partial()
-                    && has_lease
-                    && (is_maximal_request(request.data.len() as u64)
-                        || self.queue.batches.back().is_some_and(|last| last.is_requested));
-            }
-            Change::Truncate(_) | Change::Allocate { .. } => {
-                self.end_calls(EndedCalls::Inode(inode))
-            }
-            _ => {}
-        }
+        // The end of a write's call must delay no requested commit, and no other for long.
+        let needs_own_batch = matches!(change, Change::Write(request) if request.is_partial()
+            && has_lease
+            && (is_maximal_request(request.data.len() as u64)
+                || self.queue.batches.back().is_some_and(|last| last.is_requested)));
         let descriptor = self.descriptors.get_mut(&handle).ok_or(Errno::EBADF)?;
         // The kernel updates only the size of the inode that is written.
         self.size_versions.retain(|inode, _| *inode == descriptor.inode);

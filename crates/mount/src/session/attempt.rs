@@ -110,7 +110,7 @@ impl Attempt {
             continues_save: state.continues_save(batch),
             protection: state
                 .find_protection(&batch.pids)
-                .filter(|_| batch.kind != BatchKind::Attributes),
+                .filter(|_| batch.kind != BatchKind::Attributes || batch.attributes.is_explicit()),
             has_verified_locks: false,
             start_time: Instant::now(),
             is_conditional: batch.kind != BatchKind::Attributes

@@ -108,6 +108,8 @@ pub(crate) struct Descriptor {
     pub(super) close_time: Option<Instant>,
     /// The oldest contents that a mapping of it may have shown.
     pub(super) mapped_base: Option<Revision>,
+    /// Whether another client is known to have rewritten the file since `mapped_base`.
+    pub(super) is_mapped_base_rewritten: bool,
     /// The thread of its first read into the page cache.
     pub(super) page_reader: Option<ThreadId>,
     /// Whether it may have used cached pages with no request.
@@ -159,6 +161,7 @@ impl Descriptor {
             is_closed_by_opener: false,
             close_time: None,
             mapped_base: None,
+            is_mapped_base_rewritten: false,
             page_reader: None,
             may_share_pages: false,
             has_lost_pages: false,
@@ -238,14 +241,16 @@ impl Descriptor {
         self.used_ranges.insert(bytes);
     }
 
-    /// Records a request for `bytes` that was served from `view`.
-    pub(super) fn record_read(&mut self, bytes: Range<u64>, view: VersionView) {
+    /// Records a request for `bytes` that was served from `view`. `is_current` is whether only this mount has
+    /// changed the file since the base.
+    pub(super) fn record_read(&mut self, bytes: Range<u64>, view: VersionView, is_current: bool) {
         let revision = Revision::from(view.get_status());
         // Unless the read shows the new end, the program may rely on the size at its open.
         let knows_size = revision.size <= self.base.size || bytes.end >= revision.size;
         if self.is_refused {
             self.reset_base(revision);
-        } else if self.used_ranges.is_empty() && knows_size {
+        } else if self.used_ranges.is_empty() && (knows_size || !is_current) {
+            self.unseen_growth.extend((!knows_size).then_some(self.base.size..revision.size));
             self.advance_base(revision, None);
         }
         let shown = if bytes.end >= revision.size { 0..revision.size } else { bytes.clone() };

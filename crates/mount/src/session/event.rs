@@ -144,6 +144,7 @@ pub(super) enum Event {
     Resumed,
     /// The mount holds the kernel's lock of the inode.
     InodeLocked(INodeNo),
+    InodeLockFailed(INodeNo),
     LeaseAcquired(Result<Arc<Lease>, Error>),
     Compared {
         handle: FileHandle,

@@ -36,7 +36,8 @@ pub(super) enum Job {
     Spill(Arc<ChangeSet>),
     WriteUnsavedData(UnsavedData),
     InvalidatePages(INodeNo),
-    LockInode(INodeNo),
+    /// Takes the kernel's lock of the inode after this delay.
+    LockInode(INodeNo, Duration),
     RefreshSize(INodeNo),
 }
 
@@ -178,10 +179,14 @@ impl Job {
                 Self::RefreshSize(inode) => {
                     return drop(write_back.kernel.refresh_size(inode).await);
                 }
-                Self::LockInode(inode) => {
+                Self::LockInode(inode, delay) => {
+                    if !delay.is_zero() {
+                        sleep(delay).await;
+                    }
                     let guard = lock_inode_with_retries(&*write_back.kernel, inode).await;
                     if let Err(error) = &guard {
                         tracing::debug!("cannot wait for the writes to inode {inode}: {error}");
+                        return session.send_event(Event::InodeLockFailed(inode));
                     }
                     return session.send_event(Event::InodeLocked(inode));
                 }

@@ -205,10 +205,7 @@ impl Session {
             let mapped = state.descriptors.values().filter(|other| other.has_writable_mapping());
             mapped.map(|descriptor| descriptor.inode).collect()
         });
-        if !inodes.is_empty() {
-            let _permit = self.write_back.mapping_write_backs.acquire().await;
-            self.invalidate_inodes(inodes).await;
-        }
+        self.invalidate_inodes(inodes).await;
     }
 
     /// Without `interrupt`, it waits for no holder.

@@ -52,7 +52,8 @@ impl Session {
     /// Makes the kernel write back and drop the pages of `inode` in `bytes`, or all of them. `bytes`
     /// must cover the overwrites up to its sequence number.
     pub(super) async fn invalidate_range(&self, inode: INodeNo, bytes: Option<(Range<u64>, u64)>) {
-        let kernel = &self.write_back.kernel;
+        let (kernel, _permit) =
+            (&self.write_back.kernel, self.write_back.invalidations.acquire().await);
         let find_forgotten_version =
             |state: &State| Some(state.forgotten_pages.get(&inode)?.version);
         let is_complete = bytes.is_none();

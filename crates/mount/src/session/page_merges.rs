@@ -60,7 +60,7 @@ type StaleRanges = Vec<(Range<u64>, PageOrigin)>;
 impl Descriptor {
     /// Returns whether its stores are merged instead of refused.
     pub(super) fn is_closed_mapping(&self) -> bool {
-        self.has_writable_mapping() && self.is_closed_by_opener
+        self.has_writable_mapping() && self.is_closed_by_opener && !self.is_mapped_base_rewritten
     }
 }
 

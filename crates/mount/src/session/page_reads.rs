@@ -13,6 +13,7 @@ use truckee_client::{Prefetcher, VersionView};
 use super::Session;
 use super::event::Event;
 use super::pages::{PageVerdict, SizeRequest};
+use super::state::State;
 use crate::errno::Result;
 use crate::inode::Node;
 use crate::inode::attributes::InodeAttributes;
@@ -101,11 +102,17 @@ impl Session {
 
     /// Moves the pages of each inode to the version of `view`, if that has only grown the file.
     pub(super) async fn extend_pages(self: &Arc<Self>, view: &VersionView) {
-        for (inode, old) in self.inspect_state(|state| state.list_shorter_pages(view.get_status()))
-        {
+        let list_pages = || self.inspect_state(|state| state.list_shorter_pages(view.get_status()));
+        let mut shorter_pages = list_pages();
+        while let Some((inode, old)) = shorter_pages.pop() {
             let (size, old_contents) = (old.get_status().size, old.get_status().content_id);
             if old.has_same_range(view, 0..size).await.unwrap_or(false) {
                 self.update_pages(|state| state.extend_pages(inode, old_contents, view));
+                // Another thread may have moved them to a version between the two.
+                let is_moved = |(other, pinned): &(INodeNo, VersionView)| {
+                    *other == inode && pinned.get_status().version > old.get_status().version
+                };
+                shorter_pages.extend(list_pages().into_iter().filter(is_moved));
             }
         }
     }
@@ -162,12 +169,16 @@ impl Session {
         if is_seek && self.inspect_state(|state| state.find_min_size(inode) > Some(size)) {
             return Err(Errno::ESTALE.into());
         }
-        if !is_seek && self.inspect_state(|state| state.keeps_other_version(inode, size)) {
+        let keeps_other_version = |state: &State| {
+            state.keeps_other_version(inode, size) && !state.has_requested_pages(request)
+        };
+        if !is_seek && self.inspect_state(keeps_other_version) {
             self.wait_for_short_reads().await;
             return node.discard_size_reply(&**kernel, size);
         }
         // A local write may have overtaken the reply.
-        let may_resize = may_change_size && node.has_other_size(self.get_size());
+        let may_resize =
+            may_change_size && node.has_other_size(self.get_kernel_size(inode, self.get_size()));
         match node.prepare_reply(&**kernel, (size, may_resize), MAX_RESIZE_WAIT).await? {
             true => Ok(()),
             // `SEEK_END` and `sendfile` would use the old size.

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo};
 use tokio::sync::OnceCell;
-use truckee_client::{ContentId, FileId, FileStatus, Prefetcher, ReadSource, VersionView};
+use truckee_client::{ContentId, FileId, FileStatus, Prefetcher, ReadSource, Version, VersionView};
 use truckee_directory::Attributes;
 
 use super::batch::Batch;
@@ -81,6 +81,8 @@ pub(super) enum PageVerdict {
 pub(crate) struct SizeRequest {
     pub(crate) inode: INodeNo,
     pub(crate) size: u64,
+    /// The version that has `size`, unless buffered changes follow it.
+    pub(crate) version: Option<Version>,
     pub(crate) caller: ThreadId,
     pub(crate) is_seek: bool,
     /// Whether it belongs to a call by path.
@@ -235,6 +237,7 @@ impl State {
                 && Some(it.thread) != caller
                 && !participants.contains(&it.process);
             it.may_mix_pages |= is_bystander;
+            it.is_mapped_base_rewritten = it.mapped_base.is_some();
             // An idle descriptor must not fail the mappings of the others.
             it.has_revoked_pages |= is_bystander && it.page_reader.is_some();
         }
@@ -509,10 +512,21 @@ impl State {
         recent.map(|it| *it.0).rfind(|handle| self.descriptors.get(handle).is_some_and(is_own))
     }
 
+    /// Returns whether the pages of the inode of `request` have at least its version and size. Another thread's
+    /// later round may have found them stale.
+    pub(super) fn has_requested_pages(&self, request: SizeRequest) -> bool {
+        self.pages.get(&request.inode).zip(request.version).is_some_and(|(pages, version)| {
+            !request.is_seek
+                && pages.revision.version >= version
+                && pages.revision.size >= request.size
+        })
+    }
+
     /// Returns whether `request` is an `fstat` of an inode whose stale pages have another size.
     fn meets_other_size(&self, request: SizeRequest) -> bool {
         !(request.is_seek || request.follows_lookup)
             && self.has_stale_pages(request.inode)
+            && !self.has_requested_pages(request)
             && self.get_page_cache_size(request.inode) != Some(request.size)
     }
 
@@ -531,6 +545,7 @@ impl State {
     pub(super) fn meets_page_user(&self, request: SizeRequest) -> bool {
         !(request.is_seek || request.follows_lookup)
             && self.has_stale_pages(request.inode)
+            && !self.has_requested_pages(request)
             && (self.has_size_conflict(request)
                 || (self.may_have_copier(request) && self.needs_latest_pages(request)))
     }
@@ -562,7 +577,9 @@ impl State {
         }
         let mut old_sizes = Vec::new();
         let stale_inodes = self.pages.keys().copied().filter(|inode| self.has_stale_pages(*inode));
-        for inode in Vec::from_iter(stale_inodes) {
+        let has_requested_pages = self.has_requested_pages(request);
+        for inode in Vec::from_iter(stale_inodes.filter(|it| *it != target || !has_requested_pages))
+        {
             if inode == target && self.needs_latest_pages(request) {
                 let process = self.write_back.kernel.get_process_id(caller);
                 self.forget_pages(inode, Some(caller));
@@ -650,6 +667,7 @@ impl State {
         for descriptor in self.descriptors.values_mut() {
             if inodes.contains(&descriptor.inode) && descriptor.mapped_base.is_some() {
                 descriptor.mapped_base = Some((&self.base).into());
+                descriptor.is_mapped_base_rewritten = false;
             }
         }
     }

@@ -102,12 +102,15 @@ impl State {
         }
     }
 
+    /// Returns whether no lock can protect the file, because it is new.
+    pub(crate) fn is_exempt_from_locks(&self) -> bool {
+        // A change without the lease would not notice that the next holder has used the file.
+        self.is_new_file() && (self.exclusive_lease.is_some() || self.is_created_after_loss)
+    }
+
     /// Returns the protection of a change by the processes `pids`, unless it needs none.
     pub(super) fn find_protection(&self, pids: &BTreeSet<u32>) -> Option<Protection> {
-        // A change without the lease would not notice that the next holder has used the file.
-        let is_exempt =
-            self.is_new_file() && (self.exclusive_lease.is_some() || self.is_created_after_loss);
-        (!is_exempt).then(|| self.build_protection(pids.clone()))
+        (!self.is_exempt_from_locks()).then(|| self.build_protection(pids.clone()))
     }
 
     /// Like [`Self::find_protection`], for a change through `handle`.

@@ -16,6 +16,7 @@ use truckee_client::LeaseMode;
 use super::Session;
 use super::admission::WaitingChange;
 use super::batch::{Batch, BatchKind, COMMIT_THRESHOLD_BYTES};
+use super::descriptor::Descriptor;
 use super::event::{Change, Event, WriteRequest};
 use super::job::{Job, TICK_INTERVAL};
 use super::state::State;
@@ -42,6 +43,7 @@ struct SplitCall {
     /// The offset of the next request.
     end: u64,
     is_maximal: bool,
+    time: Instant,
 }
 
 /// The calls that keep a batch incomplete.
@@ -129,7 +131,7 @@ impl State {
             idle_tick_count: 0,
         });
         let end = length + if request.is_append { size } else { request.offset };
-        let call = SplitCall { end, is_maximal: is_maximal_request(length) };
+        let call = SplitCall { end, is_maximal: is_maximal_request(length), time: now };
         partial_write.calls.insert((caller.0, inode), call);
         partial_write.idle_tick_count = 0;
     }
@@ -147,8 +149,19 @@ impl State {
     fn request_inode_locks(&mut self, inodes: impl IntoIterator<Item = INodeNo>) -> bool {
         let job_count = self.jobs.len();
         let new_inodes = inodes.into_iter().filter(|inode| self.awaited_inodes.insert(*inode));
-        self.jobs.extend(new_inodes.map(Job::LockInode));
+        self.jobs.extend(new_inodes.map(|inode| Job::LockInode(inode, Duration::ZERO)));
         self.jobs.len() > job_count
+    }
+
+    /// Follows the arrival of `waiting`. If it holds the lock of its inode, no write through that is in progress,
+    /// and a change through another inode must not wait for that lock.
+    pub(super) fn end_displaced_calls(&mut self, waiting: &WaitingChange) {
+        if matches!(waiting.change, Change::Truncate(_) | Change::Allocate { .. })
+            && let Ok(&Descriptor { inode, .. }) = self.get_descriptor(waiting.handle)
+        {
+            self.end_calls(EndedCalls::Inode(inode));
+            self.large_append.take_if(|(_, appended)| *appended == inode);
+        }
     }
 
     /// Returns the inodes whose calls `waiting` would split, and which its own call has not locked.
@@ -243,6 +256,27 @@ impl State {
         self.queue.request_commit();
         if self.large_append.take_if(|(_, appended)| *appended == inode).is_some() {
             drop(self.take_unused_leases());
+        }
+    }
+
+    /// Follows a failure to lock `inode`, as after a lazy unmount. A maximal request then ends its call only once
+    /// no other has followed it for [`TICK_INTERVAL`].
+    pub(super) fn end_idle_calls(&mut self, inode: INodeNo) {
+        let is_blocked = !self.waiting_changes.is_empty() || self.write_back.is_memory_exhausted();
+        let has_waiting_write = is_blocked
+            && self
+                .waiting_changes
+                .iter()
+                .all(|it| matches!(it.change, Change::Write(_)) && !it.change.is_append());
+        let mut calls = self.find_partial_write().into_iter().flat_map(|it| &it.calls);
+        let may_continue = calls.any(|((_, written), call)| {
+            *written == inode
+                && call.is_maximal
+                && (has_waiting_write || call.time.elapsed() < TICK_INTERVAL)
+        });
+        match may_continue {
+            true => self.jobs.push(Job::LockInode(inode, TICK_INTERVAL)),
+            false => self.end_split_calls(inode),
         }
     }
 

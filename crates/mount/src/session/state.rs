@@ -199,10 +199,12 @@ impl State {
                 self.drops.add_descriptor(handle);
             }
             Event::Read { handle, bytes, view, is_explicit } => {
+                let is_current =
+                    self.get_descriptor(handle).is_ok_and(|it| self.is_current(it.base));
                 if let Ok(reader) = self.edit_descriptor(handle)
                     && (is_explicit || !reader.is_refused)
                 {
-                    reader.record_read(bytes, view);
+                    reader.record_read(bytes, view, is_current);
                 }
             }
             Event::Close { handle, process, is_call } => {
@@ -217,7 +219,10 @@ impl State {
                 self.descriptors.entry(handle).and_modify(|writer| writer.empty_open = Some(kind));
             }
 
-            Event::Change(change) => self.waiting_changes.push_back(change),
+            Event::Change(change) => {
+                self.end_displaced_calls(&change);
+                self.waiting_changes.push_back(change);
+            }
             Event::ChangeRefused(handle, failure) => {
                 if self.is_rewritten_through(handle) {
                     self.drop_rewrite(failure, "a write of the new contents has failed");
@@ -281,6 +286,7 @@ impl State {
                 self.start_commit(false);
             }
             Event::InodeLocked(inode) => self.end_split_calls(inode),
+            Event::InodeLockFailed(inode) => self.end_idle_calls(inode),
             Event::LeaseAcquired(result) => self.finish_acquisition(result),
             Event::Compared { handle, current, target, is_unchanged } => {
                 self.finish_comparison(handle, (current, target), is_unchanged);

@@ -33,9 +33,9 @@ use crate::unsaved::writer::create_directories;
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 /// With less free memory than this, data that cannot be committed yet goes to the local disk.
 const MIN_FREE_BYTES: usize = 64 << 20;
-/// The files whose pages are written back at once. Each blocks one of the runtime's 512 blocking
-/// threads until its pages are buffered, which may need another for a spill.
-const MAX_MAPPING_WRITE_BACK_COUNT: usize = 64;
+/// The invalidations that run at once. Each blocks one of the runtime's 512 blocking threads until its
+/// dirty pages are buffered or refused, which may need another for the local disk.
+const MAX_INVALIDATION_COUNT: usize = 128;
 /// What the disk cache frees each time that the disk is full.
 const CACHE_EVICTION_BYTES: u64 = 64 << 20;
 /// How long a write waits through failed commits before it fails too.
@@ -52,7 +52,7 @@ pub(crate) struct WriteBack {
     pub(crate) lock_waits: LockWaits,
     pub(crate) locked_files: LockedFiles,
     pub(crate) entry_changes: EntryChanges,
-    pub(crate) mapping_write_backs: Semaphore,
+    pub(super) invalidations: Semaphore,
     pub(crate) recovery_directory: PathBuf,
     pub(crate) unreported_drops: UnreportedDrops,
     pub(crate) prefetch_budget: PrefetchBudget,
@@ -80,7 +80,7 @@ impl WriteBack {
             lock_waits: LockWaits::default(),
             entry_changes: EntryChanges::default(),
             locked_files: LockedFiles::default(),
-            mapping_write_backs: Semaphore::new(MAX_MAPPING_WRITE_BACK_COUNT),
+            invalidations: Semaphore::new(MAX_INVALIDATION_COUNT),
             recovery_directory,
             unreported_drops: UnreportedDrops::new(),
             prefetch_budget: PrefetchBudget::default(),
@@ -118,7 +118,7 @@ impl WriteBack {
         self.sessions.lock().values().filter_map(Weak::upgrade).collect()
     }
 
-    /// Checks a rename or removal by `process` of `files`, each given by its path and, if known, its ID.
+    /// Checks a rename, a removal or a change of attributes by `process` of `files`, each given by its path and, if known, its ID.
     /// It fails if a lock that may protect them is lost, or cannot be renewed. Returns the change's expiry.
     pub(crate) async fn check_lost_locks(
         &self,

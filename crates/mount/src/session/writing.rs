@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fuser::{Errno, FileHandle, LockType};
 use tokio::time::{Instant, sleep, sleep_until};
-use truckee_client::{Error, File, FileStatus, Lease, LeaseMode};
+use truckee_client::{Error, Expiry, File, FileStatus, Lease, LeaseMode};
 
 use super::Session;
 use super::admission::WaitingChange;
@@ -293,9 +293,10 @@ impl Session {
         self: &Arc<Self>,
         file: &File,
         change: AttributeChange,
+        expiry: Option<Expiry>,
     ) -> Result<()> {
         let _pause = self.pause_commits().await?;
-        change.commit_alone(file).await?;
+        change.commit_alone(file, expiry).await?;
         self.send_event(Event::AttributesCommitted(change));
         Ok(())
     }

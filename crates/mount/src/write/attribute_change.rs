@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use truckee_client::{Edit, File, Result, WriteReceipt};
+use truckee_client::{Edit, Expiry, File, Result, WriteReceipt};
 use truckee_directory::Attributes;
 
 const SET_USER_ID: u16 = 0o4000;
@@ -42,6 +42,14 @@ impl AttributeChange {
             drops_privileges,
             ..Self::default()
         }
+    }
+
+    /// Returns whether a program has set the mode, an owner or a time.
+    pub(crate) fn is_explicit(&self) -> bool {
+        self.mode.is_some()
+            || self.user_id.or(self.group_id).is_some()
+            || self.access_time.is_some()
+            || matches!(self.modification_time, Some(TimeChange::Explicit(_)))
     }
 
     pub(crate) fn merge_change(&mut self, later: Self) {
@@ -101,10 +109,14 @@ impl AttributeChange {
 
     /// Commits the change on top of any version of `file`, whoever holds a lease.
     #[expect(clippy::disallowed_methods, reason = "attributes may change on a replaced file")]
-    pub(crate) async fn commit_alone(self, file: &File) -> Result<WriteReceipt> {
+    pub(crate) async fn commit_alone(
+        self,
+        file: &File,
+        expiry: Option<Expiry>,
+    ) -> Result<WriteReceipt> {
         // Only a write needs a base time.
         let edit = self.extend_edit(Edit::new(), SystemTime::UNIX_EPOCH);
-        file.commit(edit.ignore_leases().retry_on_conflict()).await
+        file.commit(edit.set_expiry(expiry).ignore_leases().retry_on_conflict()).await
     }
 
     /// Makes `edit` apply the change to the attributes of its parent version.

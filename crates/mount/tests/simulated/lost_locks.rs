@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use fuser::Errno;
 use fuser::LockType::{Unlock, Write};
+use fuser::{Errno, Mode, SetAttr, XattrFlags};
 use libc::{O_APPEND, O_RDWR};
 use tokio::join;
 use tokio::time::sleep;
@@ -261,4 +261,33 @@ fn proposal_in_flight_arrives_before_a_lock_break_ends() {
 #[test]
 fn proposal_delayed_by_14_seconds_does_not_arrive_after_a_lock_break() {
     check_commit_in_flight(false, &[14, 20, 40]);
+}
+
+#[test]
+fn lost_lock_stops_changes_of_attributes() {
+    for call in ["setxattr", "chmod", "fchmod"] {
+        run_with_page_cache(async |mounts| {
+            let _lock_file = lock_locally(mounts).await;
+            let Process { volume, caller } = Process::new(&mounts.local, 1);
+            let flags = if call == "fchmod" { O_RDWR } else { libc::O_RDONLY };
+            let file = Process { volume, caller }.open_file("file", flags).await.unwrap();
+            mounts.open_with_library("lock").await.break_leases().await.unwrap();
+            lock_remotely(mounts).await;
+            let stored_file = mounts.open_with_library("file").await;
+            let version = stored_file.get_status().await.unwrap().version;
+            let result = if call == "setxattr" {
+                let (name, value) = ("user.name".into(), Some("value".into()));
+                volume
+                    .set_extended_attribute(file.number, name, value, XattrFlags::empty(), caller)
+                    .await
+            } else {
+                let mut request = SetAttr::default();
+                request.mode = Some(Mode::from_bits_truncate(0o600));
+                volume.set_attributes(file.number, request, None, caller).await.map(drop)
+            };
+            let result = result.map_err(|failure| failure.0).and(file.close_file().await);
+            assert_eq!(result, Err(Errno::ESTALE), "{call}");
+            assert_eq!(stored_file.get_status().await.unwrap().version, version, "{call}");
+        });
+    }
 }

@@ -1,5 +1,7 @@
 //! Cached pages beside writes, locks and saves of other descriptors.
 
+use std::sync::atomic::Ordering;
+
 use bytes::Bytes;
 use fuser::{Errno, OpenFlags, Whence, WriteFlags};
 use libc::{O_APPEND, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
@@ -189,5 +191,56 @@ fn truncating_open_discards_the_earlier_stores_into_a_mapping() {
         mounts.local.write_file(mapped.handle, 1, "lY".into(), flags, caller).await.unwrap();
         writer.close_file().await;
         assert_eq!(mounts.read_remotely("file").await, "N");
+    });
+}
+
+/// Each invalidation occupies one of 512 blocking threads, and may wait for a job that needs another.
+#[test]
+fn lock_invalidates_a_limited_number_of_stale_mappings_at_once() {
+    const FILE_COUNT: usize = 140;
+    run_with_page_cache(async |mounts| {
+        let process = Process::new(&mounts.local, 1);
+        let map_stale_file = async |index: usize| {
+            let name = index.to_string();
+            mounts.create_file(&name, "old").await;
+            let file = process.open_file(&name, O_RDWR).await.unwrap();
+            read_page(process, &file).await;
+            mounts.write_remotely(&name, 0, "new").await;
+            file
+        };
+        let mut files = Vec::new();
+        for index in 0..FILE_COUNT {
+            files.push(Box::pin(map_stale_file(index)).await);
+        }
+        process.open_file("file", O_RDWR).await.unwrap().lock_file().await;
+        let max_count = mounts.pages.max_running_invalidation_count.load(Ordering::Relaxed);
+        assert!((1..=128).contains(&max_count), "{max_count} invalidations ran at once");
+        assert_eq!(read_page(process, &files[FILE_COUNT - 1]).await, "new");
+    });
+}
+
+#[test]
+fn concurrent_fstat_calls_follow_a_file_that_only_grows() {
+    run_with_page_cache(async |mounts| {
+        let follow_file = async |pid: u32| {
+            let file = Process::new(&mounts.local, pid).open_file("file", O_RDONLY).await.unwrap();
+            for _ in 0..50 {
+                tokio::time::sleep(SECOND / 300 * pid).await;
+                let size = file.get_size().await.unwrap();
+                assert_eq!(file.read_pages(size - 1, 1).await.unwrap().len(), 1, "size={size}");
+            }
+        };
+        let append_bytes = async {
+            let remote = Process::new(&mounts.remote, 9);
+            let file = remote.open_file("file", O_WRONLY | O_APPEND).await.unwrap();
+            loop {
+                file.write_bytes(0, &"record".repeat(600)).await.unwrap();
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = futures::future::join_all((1..=4).map(|pid| Box::pin(follow_file(pid)))) => {}
+            () = append_bytes => {}
+        }
     });
 }

@@ -86,3 +86,21 @@ fn backup_rename_that_an_equal_remote_one_overtakes_keeps_the_remote_save() {
         assert!(refusal_count > 20, "only {refusal_count} renames were overtaken");
     });
 }
+
+/// A known bug: the mount remembers that it has replaced a file only if that was already open.
+#[test]
+#[should_panic(expected = "the append has a false conflict")]
+fn open_of_a_file_that_this_mount_has_replaced_since_the_lookup_gives_no_false_conflict() {
+    crate::process::run_on_two_mounts(async |saver, _| {
+        let Process { volume, caller } = Process::new(saver.volume, 7);
+        for name in ["f", "new"] {
+            saver.write_file(name, name).await.unwrap();
+        }
+        let number = volume.look_up_entry(fuser::INodeNo::ROOT, b"f", caller).await.unwrap().ino;
+        saver.rename_file("new", "f").await.unwrap();
+        let flags = (fuser::OpenFlags(libc::O_WRONLY | libc::O_APPEND), fuser::WriteFlags::empty());
+        let handle = volume.open_file(number, flags.0, caller).await.unwrap();
+        let result = volume.write_file(handle, 1, "x".into(), flags, caller).await;
+        assert_eq!(result.map_err(|failure| failure.0), Ok(()), "the append has a false conflict");
+    });
+}

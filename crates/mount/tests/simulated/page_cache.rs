@@ -31,6 +31,11 @@ pub struct PageCache {
     volume: OnceLock<Weak<Volume>>,
     dirty_bytes: Mutex<BTreeMap<u64, (FileHandle, Bytes)>>,
     pub invalidation_count: AtomicUsize,
+    /// Each invalidation holds a clone.
+    running_invalidations: Arc<()>,
+    pub max_running_invalidation_count: AtomicUsize,
+    /// Whether `lock_inode` fails as after a lazy unmount.
+    pub is_unreachable: AtomicBool,
     /// A test holds it for a call that has several requests.
     pub inode_lock: Arc<tokio::sync::Mutex<()>>,
     /// Whether `lock_inode` fails as if it could not start its thread.
@@ -62,6 +67,9 @@ impl Kernel for PageCache {
         if self.is_at_thread_limit.load(Ordering::Relaxed) {
             return ready(Err(io::Error::from_raw_os_error(libc::EAGAIN))).boxed();
         }
+        if self.is_unreachable.load(Ordering::Relaxed) {
+            return ready(Err(io::ErrorKind::NotFound.into())).boxed();
+        }
         self.inode_lock.clone().lock_owned().map(|guard| Ok(Box::new(guard) as InodeGuard)).boxed()
     }
 
@@ -69,7 +77,11 @@ impl Kernel for PageCache {
         let volume = self.volume.get().and_then(Weak::upgrade).unwrap();
         self.invalidation_count.fetch_add(1, Ordering::Relaxed);
         let dirty_bytes = std::mem::take(&mut *self.dirty_bytes.lock());
+        let running_count = Arc::strong_count(&self.running_invalidations);
+        self.max_running_invalidation_count.fetch_max(running_count, Ordering::Relaxed);
+        let invalidation = self.running_invalidations.clone();
         Box::pin(async move {
+            let _invalidation = invalidation;
             for (offset, (handle, data)) in dirty_bytes {
                 let flags = (OpenFlags(0), WriteFlags::FUSE_WRITE_CACHE);
                 // Linux does not pass the error of a write-back on to the invalidation.

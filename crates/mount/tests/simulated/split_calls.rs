@@ -1,13 +1,16 @@
 //! Calls that the kernel splits into several requests.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fuser::Errno;
 use libc::{O_RDONLY, O_SYNC, O_WRONLY};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use truckee_mount::{MAX_REQUEST_BYTES, ThreadId};
 use truckee_testkit::run_simulation;
 
+use crate::page_cache::run_with_page_cache;
+use crate::process::Process;
 use crate::support::{Descriptor, Fixture};
 
 const MIB: u64 = MAX_REQUEST_BYTES as u64;
@@ -88,5 +91,37 @@ fn threads_outside_the_pid_namespace_never_continue_in_each_others_version() {
         for expected in [Err(Errno::EINTR), Err(Errno::EINTR), Ok(2)] {
             assert_eq!(read_marker(&reader, 1).await, expected);
         }
+    });
+}
+
+/// Each truncation holds the kernel's lock of its inode, so the mount can take neither.
+#[test]
+fn truncations_through_two_inodes_do_not_wait_for_each_other() {
+    run_with_page_cache(async |mounts| {
+        let local = Process::new(&mounts.local, 1);
+        let older = local.open_file("file", O_WRONLY).await.unwrap();
+        Process::new(&mounts.remote, 3).rename_file("file", "moved").await.unwrap();
+        let newer = Process::new(&mounts.local, 2).open_file("moved", O_WRONLY).await.unwrap();
+        let _guard = mounts.pages.inode_lock.lock().await;
+        for file in [&older, &newer] {
+            file.write_bytes(0, &"x".repeat(1000)).await.unwrap();
+        }
+        let truncations = async { tokio::join!(older.set_size(0), newer.set_size(0)) };
+        assert_eq!(timeout(Duration::from_secs(60), truncations).await, Ok((Ok(()), Ok(()))));
+    });
+}
+
+#[test]
+fn large_write_stays_whole_if_the_mount_cannot_take_the_lock_of_its_inode() {
+    run_with_page_cache(async |mounts| {
+        mounts.pages.is_unreachable.store(true, Ordering::Relaxed);
+        let writer = mounts.open_file("file", O_WRONLY).await;
+        for index in 0..20 {
+            writer.write_bytes(index * MIB, vec![1; MAX_REQUEST_BYTES]).await.unwrap();
+            sleep(LONG_GAP / 3).await;
+            assert_eq!(mounts.read_remotely("file").await, "old", "after request {index}");
+        }
+        sleep(4 * LONG_GAP).await;
+        assert_eq!(mounts.read_remotely("file").await[0], 1);
     });
 }

@@ -79,3 +79,20 @@ fn written_range_counts_after_the_lease_has_ended() {
         }
     });
 }
+
+/// SQLite opens its log, waits for the database's lock, and then reads the log in parts.
+#[test]
+fn write_succeeds_if_the_bytes_changed_before_the_descriptor_first_read_them() {
+    for (reads_growth, expected) in [(true, Ok(())), (false, Err(Errno::ESTALE))] {
+        crate::process::run_on_two_mounts(async |local, remote| {
+            remote.write_file("log", "old").await.unwrap();
+            let file = local.open_file("log", O_RDWR).await.unwrap();
+            remote.write_at("log", O_RDWR, 0, "newer").await.unwrap();
+            assert_eq!(file.read_bytes(0, 3).await.unwrap(), "new");
+            if reads_growth {
+                assert_eq!(file.read_bytes(3, 2).await.unwrap(), "er");
+            }
+            assert_eq!(file.write_bytes(3, "X").await, expected);
+        });
+    }
+}

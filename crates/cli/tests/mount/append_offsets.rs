@@ -1,0 +1,40 @@
+//! The offsets of writes through an `O_APPEND` descriptor, which Linux takes from its cached size.
+
+use std::fs::{self, File};
+use std::io::{IoSlice, Seek, Write};
+
+use rustix::io::{Errno, ReadWriteFlags, pwritev2};
+
+use crate::harness::{Mount, start_grid};
+
+const RWF_NOAPPEND: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x20);
+
+fn open_log(mount: &Mount) -> File {
+    File::options().append(true).create(true).open(mount.get_path("log")).unwrap()
+}
+
+/// Linux before 6.9 refuses the flag with the same error.
+#[test]
+fn positional_write_is_not_appended() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start(&grid, &root, &[]);
+    let mut log = open_log(&mount);
+    log.write_all(b"count=0;").unwrap();
+    for offset in [0, 100] {
+        let result = pwritev2(&log, &[IoSlice::new(b"count=1")], offset, RWF_NOAPPEND);
+        assert_eq!(result, Err(Errno::OPNOTSUPP), "offset={offset}");
+    }
+    log.write_all(b"record").unwrap();
+    assert_eq!(fs::read(mount.get_path("log")).unwrap(), b"count=0;record");
+}
+
+/// A known bug: the reply to a write has only a count, which Linux adds to its cached size.
+#[test]
+#[should_panic(expected = "the offset lacks the other mount's append")]
+fn unlocked_append_reports_its_offset() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let [mut first, mut second] = mounts.each_ref().map(open_log);
+    first.write_all(b"one").and_then(|()| second.write_all(b"two")).unwrap();
+    assert_eq!(second.stream_position().unwrap(), 6, "the offset lacks the other mount's append");
+}
