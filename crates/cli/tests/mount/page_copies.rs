@@ -5,6 +5,7 @@ use std::io::{self, Read, Write};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use rustix::fs::{AtFlags, SeekFrom, StatxFlags, seek, statx};
 use rustix::io::Errno;
@@ -330,4 +331,37 @@ fn size_after_a_lone_lookup_is_the_size_of_the_kernel() {
     grow_after_lookup();
     assert_eq!(input.metadata().unwrap().len(), 300);
     assert_eq!(send_bytes(&input, MIB).unwrap(), [1; 100]);
+}
+
+#[test]
+fn copy_of_appended_bytes_succeeds_during_status_calls_on_one_mount() {
+    const RECORD_BYTES: u64 = 1000;
+    let (grid, root) = start_grid();
+    let mount = Mount::start(&grid, &root, &[]);
+    let (path, written_size) = (&mount.get_path("log"), &AtomicU64::new(RECORD_BYTES));
+    fs::write(path, [1; RECORD_BYTES as usize]).unwrap();
+    let inputs = [(); 3].map(|()| File::open(path).unwrap());
+    let mut output = File::options().append(true).open(path).unwrap();
+    let is_finished = || written_size.load(Ordering::SeqCst) > 300 * RECORD_BYTES;
+    std::thread::scope(|scope| {
+        for input in &inputs {
+            scope.spawn(move || {
+                while !is_finished() {
+                    seek(input, SeekFrom::Start(written_size.load(Ordering::SeqCst) - 1)).unwrap();
+                    assert_eq!(send_bytes(input, 1).unwrap(), [1]);
+                }
+            });
+            scope.spawn(move || {
+                while !is_finished() {
+                    path.metadata().unwrap();
+                }
+            });
+        }
+        while !is_finished() {
+            let result = output.write_all(&[1; RECORD_BYTES as usize]);
+            written_size
+                .fetch_add(if result.is_ok() { RECORD_BYTES } else { 1 << 32 }, Ordering::SeqCst);
+            result.unwrap();
+        }
+    });
 }

@@ -79,7 +79,13 @@ impl Volume {
             for reader in self.list_other_readers(&open_file).iter().chain([&open_file]) {
                 reader.base.record_cached_file(contents);
             }
-            return self.read_file(handle, offset, length, caller).await;
+            let data = self.read_file(handle, offset, length, caller).await?;
+            let bytes = offset..offset + data.len() as u64;
+            return open_file
+                .session
+                .wait_for_truncations(&open_file.node, bytes)
+                .await
+                .map(|()| data);
         }
         let bytes = offset..offset.saturating_add(length.into());
         let (OpenFile { session, node, .. }, drop_flag) =
@@ -97,7 +103,7 @@ impl Volume {
         let drop_flag = drop_flag.or_else(|| open_file.find_rewrite_drop_flag());
         session.set_page_drop_flag(node.number, drop_flag.clone());
         session.verify_page_size(node).await?;
-        session.wait_for_truncations(node, offset + data.len() as u64).await?;
+        session.wait_for_truncations(node, offset..offset + data.len() as u64).await?;
         if data.len() < length as usize {
             node.state.lock().kernel_size.record_short_read(offset + data.len() as u64);
         }

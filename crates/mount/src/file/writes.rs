@@ -1,5 +1,7 @@
 //! Writes through a descriptor.
 
+use std::pin::pin;
+
 use bytes::Bytes;
 use fuser::{Errno, FallocateFlags, FileHandle, OpenFlags, WriteFlags};
 use rustix::fs::OFlags;
@@ -33,9 +35,9 @@ impl Volume {
             return result;
         }
         let end_offset = offset.saturating_add(data.len() as u64);
-        let result =
-            Self::write_directly(&open_file, offset, data, (flags, write_flags), caller).await;
-        open_file.node.state.lock().kernel_size.finish_write(end_offset, result.is_ok());
+        let write =
+            pin!(Self::write_directly(&open_file, offset, data, (flags, write_flags), caller));
+        let result = open_file.node.track_extension(end_offset, write).await;
         session.set_write_failure(handle, result.is_err());
         result
     }
@@ -67,7 +69,6 @@ impl Volume {
             open_file.check_edit().await?;
         }
         let end = offset.saturating_add(data.len() as u64);
-        node.record_extension(end);
         // The fetch overlaps the lease's acquisition, or the commit before that of a synchronous write.
         if !is_append && (is_synchronous || !session.inspect_state(|state| state.has_lease())) {
             node.file.prefetch_partial_segments(offset..end);
@@ -110,7 +111,6 @@ impl Volume {
         open_file.check_edit().await?;
         let keeps_size = mode.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
         let min_size = if keeps_size { 0 } else { check_file_size(end)? };
-        open_file.node.record_extension(min_size);
         let zeroing = FallocateFlags::FALLOC_FL_PUNCH_HOLE | FallocateFlags::FALLOC_FL_ZERO_RANGE;
         let zeros = if mode.intersects(zeroing) { offset..end } else { 0..0 };
         let (base, size) = (&open_file.base, open_file.session.get_size());
@@ -121,7 +121,8 @@ impl Volume {
             false => base.classify_write(offset, end, size),
         };
         open_file.begin_save(caller, zeros.clone(), kind).await?;
-        let result = open_file.apply_change(caller, Change::Allocate { min_size, zeros }).await;
+        let change = pin!(open_file.apply_change(caller, Change::Allocate { min_size, zeros }));
+        let result = open_file.node.track_extension(min_size, change).await;
         open_file.session.invalidate_overwrites().await;
         result
     }

@@ -4,6 +4,7 @@
 //! time. So only a *probe*, whose end the mount sees, gets such a reply for another client's change.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::Node;
@@ -20,6 +21,8 @@ struct RunningProbe {
     /// Whether the size for its reply is being computed, and may thus be any earlier one.
     is_replying: bool,
     replied_sizes: Bounds,
+    /// Those of them that the kernel did not already have. No other truncates a page.
+    truncation_sizes: Bounds,
     /// The sizes that the kernel may adopt after this probe has read its result.
     concurrent_sizes: Bounds,
 }
@@ -35,6 +38,8 @@ pub(crate) struct KernelSize {
     pub(crate) last_adopted_id: u64,
     /// The sizes that programs' threads have got since the last successful probe, because probes failed.
     unprobed_sizes: Bounds,
+    /// The end offsets of the writes in progress. The kernel raises its size after their replies.
+    write_ends: Vec<u64>,
     /// The sizes that the kernel may have had since the last write, and so may have made the offset of an append.
     append_offsets: Bounds,
     /// Whether an open descriptor has used `O_TRUNC`, whose size the kernel may store after a later write's.
@@ -71,15 +76,32 @@ impl KernelSize {
         (self.has_truncating_open, self.append_offsets) = (false, self.sizes);
     }
 
-    /// Follows a write request that ends at `end_offset`. After a failure the size may be any earlier one.
+    /// Precedes a write or a `fallocate` that ends at `end_offset`.
+    pub(crate) fn begin_write(&mut self, end_offset: u64) {
+        self.write_ends.push(end_offset);
+    }
+
+    /// Precedes the reply to that request.
     pub(crate) fn finish_write(&mut self, end_offset: u64, has_succeeded: bool) {
+        let index = self.write_ends.iter().position(|it| *it == end_offset);
+        index.map(|index| self.write_ends.swap_remove(index));
         if !has_succeeded {
-            self.add_size(0);
-        } else if !self.has_truncating_open {
-            self.append_offsets = self.append_offsets.map(|(_, max_size)| {
-                (self.get_replied_sizes().map_or(end_offset, |it| it.0.min(end_offset)), max_size)
-            });
+            return;
         }
+        if let Some((_, max_size)) = self.sizes.filter(|(min_size, _)| *min_size < end_offset) {
+            let raised_sizes = Some((end_offset, max_size.max(end_offset)));
+            self.sizes = join_bounds(self.get_replied_sizes(), raised_sizes);
+            self.add_size(end_offset);
+        }
+        if !self.has_truncating_open {
+            let min_size = self.get_replied_sizes().map_or(end_offset, |it| it.0.min(end_offset));
+            self.append_offsets = self.append_offsets.map(|(_, max_size)| (min_size, max_size));
+        }
+    }
+
+    /// Returns the largest size to which a write in progress raises the kernel's, or 0.
+    pub(crate) fn get_max_write_end(&self) -> u64 {
+        self.write_ends.iter().copied().max().unwrap_or(0)
     }
 
     /// Returns whether the kernel may have taken `offset` from its size.
@@ -92,14 +114,6 @@ impl KernelSize {
     pub(crate) fn set_size(&mut self, size: u64) {
         self.sizes = self.get_replied_sizes();
         self.add_size(size);
-    }
-
-    /// Precedes a reply after which the kernel raises any smaller size to `size`.
-    pub(crate) fn raise_size(&mut self, size: u64) {
-        if let Some((_, max_size)) = self.sizes.filter(|(min_size, _)| *min_size < size) {
-            self.sizes = join_bounds(self.get_replied_sizes(), Some((size, max_size.max(size))));
-            self.add_size(size);
-        }
     }
 
     /// Precedes a reply with `size` to a program's thread, which no probe could replace.
@@ -124,11 +138,14 @@ impl KernelSize {
         self.sizes.map(|(_, max_size)| max_size)
     }
 
-    /// Returns whether a thread may still truncate the page cache below `offset`.
-    pub(crate) fn may_truncate_below(&self, offset: u64) -> bool {
-        let sizes = join_bounds(self.get_replied_sizes(), self.unprobed_sizes);
-        self.probes.values().any(|probe| probe.is_replying)
-            || sizes.is_some_and(|(min_size, _)| min_size < offset)
+    /// Returns whether a thread may still zero a part of the pages in `bytes`. A truncation removes each page past
+    /// its size, and overwrites only the one in which that size falls.
+    pub(crate) fn may_zero_pages(&self, bytes: &Range<u64>) -> bool {
+        let is_inside = |sizes: Bounds| {
+            sizes.is_some_and(|(min_size, max_size)| min_size < bytes.end && max_size > bytes.start)
+        };
+        is_inside(self.unprobed_sizes)
+            || self.probes.values().any(|it| it.is_replying || is_inside(it.truncation_sizes))
     }
 }
 
@@ -161,6 +178,8 @@ impl ProbeRecord {
     pub(crate) fn finish_reply(&self, size: Option<u64>) {
         let kernel_size = &mut self.node.state.lock().kernel_size;
         let Some(mut probe) = kernel_size.probes.remove(&self.id) else { return };
+        let new_size = size.filter(|_| size != kernel_size.find_exact_size());
+        probe.truncation_sizes = join_bounds(probe.truncation_sizes, new_size.zip(new_size));
         size.inspect(|size| kernel_size.add_size(*size));
         probe.replied_sizes = join_bounds(probe.replied_sizes, size.zip(size));
         kernel_size.probes.insert(self.id, RunningProbe { is_replying: false, ..probe });

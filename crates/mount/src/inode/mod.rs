@@ -119,6 +119,8 @@ pub(crate) struct NodeState {
     entries: [Option<EntryKey>; 2],
     /// The attributes that the kernel was last told.
     pub(crate) attributes: Attributes,
+    /// The attributes of its first reply or its last `SETATTR`. The kernel may have ignored all others.
+    pub(crate) adopted_attributes: Option<Attributes>,
     /// The last sizes that the kernel was told, any of which it may have.
     pub(crate) recent_sizes: VecDeque<u64>,
     /// The largest size to which a write has raised the kernel's.
@@ -144,6 +146,12 @@ pub(crate) struct NodeState {
 }
 
 impl NodeState {
+    /// Returns whether the kernel may check permissions by another mode or owner than those of `attributes`.
+    pub(crate) fn has_other_permissions(&self, attributes: Attributes) -> bool {
+        let get_permissions = |it: Attributes| (it.mode & 0o777, it.user_id, it.group_id);
+        self.adopted_attributes.is_some_and(|it| get_permissions(it) != get_permissions(attributes))
+    }
+
     /// Records that a reply tells the kernel `size`.
     pub(crate) fn record_size(&mut self, size: u64) {
         self.recent_sizes.truncate(RECENT_SIZE_COUNT - 1);

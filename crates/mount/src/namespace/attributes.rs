@@ -87,6 +87,7 @@ impl Volume {
         let size = state.pin.upgrade().map_or(size, |pin| pin.get_status().size);
         let snapshot = InodeAttributes { size, ..snapshot };
         state.attributes = attributes;
+        state.adopted_attributes.get_or_insert(attributes);
         state.shown_versions = state.shown_versions.add_version(snapshot.version);
         state.record_size(size);
         state.kernel_size.initialize_size(size);
@@ -328,6 +329,7 @@ impl Volume {
             node.state.lock().kernel_size.find_exact_size().filter(|_| request.size.is_none());
         let size = kept_size.unwrap_or(size);
         node.set_kernel_size(size);
+        node.state.lock().adopted_attributes = Some(snapshot.attributes);
         Ok(self.build_file_attr(&node, InodeAttributes { size, ..snapshot }))
     }
 

@@ -69,7 +69,15 @@ impl Volume {
         let has_other_version = node.kind == FileKind::File
             && node.state.lock().shown_versions.add_version(snapshot.version)
                 == ShownVersions::Several;
+        // A reply that is discarded for its size leaves the old mode, by which Linux then checks the `open`.
+        let has_other_permissions = node.state.lock().has_other_permissions(snapshot.attributes);
+        let has_other_permissions = has_other_permissions
+            && self.options.allows_other_users
+            && node.kind == FileKind::File
+            && !(self.write_back.find_session(node.get_file_id()))
+                .is_some_and(|it| it.inspect_state(|state| state.has_writable_mapping()));
         (node.is_renamed_to(location, is_owner) && (is_owner || !may_be_mapped))
+            || has_other_permissions
             || (lacks_pin && (!modes.is_empty() || has_other_version))
             || self.has_old_pages(node, snapshot)
             // A new descriptor's size and pages would reach a copy of the older version.
@@ -221,8 +229,11 @@ impl Volume {
         self.protect_pass_size(&node, file_attr.size)?;
         // A later version or a local write may have overtaken the lookup.
         let session = self.write_back.find_session(node.get_file_id());
-        let may_resize = self.find_pass_size(&node) <= Some(file_attr.size)
-            && session.is_none_or(|session| node.has_other_size(session.get_size()));
+        let mut may_resize = self.find_pass_size(&node) <= Some(file_attr.size);
+        if let Some(session) = session.filter(|_| may_resize && node.has_other_size(file_attr.size))
+        {
+            may_resize = Box::pin(session.needs_probe(&node, file_attr.size)).await;
+        }
         Box::pin(node.prepare_reply(&*self.kernel, (file_attr.size, may_resize), MAX_PROBE_WAIT))
             .await?;
         node.record_lease_outcome();

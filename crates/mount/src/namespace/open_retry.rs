@@ -109,7 +109,7 @@ impl Volume {
         if let Ok(open_file) = self.open_files.get_handle(handle)
             && let Some(size) = open_file.node.get_pin().map(|pin| pin.get_status().size)
             && let Err(failure) =
-                Box::pin(open_file.session.verify_kernel_size(&open_file.node, || size)).await
+                Box::pin(open_file.session.verify_pinned_size(&open_file.node, size)).await
         {
             Box::pin(self.release_file(handle)).await;
             return Err(failure);

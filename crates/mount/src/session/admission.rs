@@ -300,9 +300,11 @@ impl State {
         let (has_lease, inode) =
             (self.exclusive_lease.is_some(), self.get_descriptor(handle)?.inode);
         let mut page_ranges = Vec::new();
-        if let Change::Pages { offset, data, .. } = change {
-            // No store extends a file, so any bytes past the end were cached before a truncation.
-            let bytes = size.min(*offset)..size.min(offset + data.len() as u64);
+        if let Change::Pages { offset, data, merge } = change {
+            // No store extends a file, and Linux may not know of these truncations yet.
+            let may_be_truncated = self.has_rewrite() || *merge != PageMerge::Pending;
+            let limit = if may_be_truncated { size } else { u64::MAX };
+            let bytes = limit.min(*offset)..limit.min(offset + data.len() as u64);
             page_ranges = self.overwrites.list_current_ranges(inode, bytes);
             if page_ranges.iter().all(Range::is_empty) {
                 return Ok(());

@@ -144,6 +144,11 @@ impl Session {
         processes.put(pid, (self.write_back.barriers.advance_epoch(), version));
     }
 
+    /// Returns whether the file has been locked since it was last closed on this mount.
+    pub(super) fn was_locked(&self) -> bool {
+        self.barriers.lock().last_lock > Epoch::default()
+    }
+
     pub(crate) fn has_write_after(&self, epoch: Epoch) -> bool {
         self.barriers.lock().last_write > epoch
     }

@@ -23,11 +23,20 @@ const RESIZE_RETRY_DELAY: Duration = Duration::from_millis(1);
 pub(crate) const MAX_PROBE_WAIT: Duration = Duration::from_secs(1);
 
 impl Node {
-    /// Records that the kernel raises its size to `size` without a reply that has attributes.
-    pub(crate) fn record_extension(&self, size: u64) {
-        let mut state = self.state.lock();
-        state.extended_size = state.extended_size.max(size);
-        state.kernel_size.raise_size(size);
+    /// Runs `write`, after whose success the kernel raises any smaller size to `end_offset`.
+    pub(crate) async fn track_extension(
+        &self,
+        end_offset: u64,
+        write: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        {
+            let mut state = self.state.lock();
+            state.extended_size = state.extended_size.max(end_offset);
+            state.kernel_size.begin_write(end_offset);
+        }
+        let result = write.await;
+        self.state.lock().kernel_size.finish_write(end_offset, result.is_ok());
+        result
     }
 
     /// Records that the kernel sets its size to `size`.

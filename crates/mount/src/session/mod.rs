@@ -73,6 +73,8 @@ pub(crate) struct Session {
     unlock_mutex: tokio::sync::Mutex<()>,
     /// Each page read that may reach the end of the file holds a clone.
     short_reads: Arc<()>,
+    /// Each write-back of pages shares it, so that their origins outlast it.
+    write_backs: tokio::sync::RwLock<()>,
     barriers: Mutex<FileBarriers>,
     pub(crate) pass_pins: PassPins,
 }
@@ -94,6 +96,7 @@ impl Session {
             lock_reservations: LockReservations::default(),
             unlock_mutex: Default::default(),
             short_reads: Arc::default(),
+            write_backs: Default::default(),
             barriers: Mutex::default(),
             pass_pins: PassPins::default(),
         });

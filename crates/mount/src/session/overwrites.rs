@@ -68,6 +68,10 @@ impl Session {
         if let Err(error) = invalidation.await {
             tracing::debug!("cannot invalidate inode {inode}: {error}");
         }
+        // Linux need not wait for a write-back that another call has started.
+        if is_complete && self.inspect_state(|state| state.page_origins.contains_key(&inode)) {
+            drop(self.write_backs.write().await);
+        }
         let state = &mut *self.state.lock();
         state.overwrites.remove_ranges(inode, sequence_number);
         if is_complete {

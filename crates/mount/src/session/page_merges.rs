@@ -199,6 +199,7 @@ impl Session {
         data: Bytes,
     ) -> Result<()> {
         let inode = self.inspect_state(|state| state.get_descriptor(handle).map(|it| it.inode))?;
+        let _write_back = self.write_backs.read().await;
         let build_change = |merge| Change::Pages { offset, data: data.clone(), merge };
         let (mut change, mut merge_count) = (build_change(PageMerge::Pending), 0);
         while let ChangeOutcome::Stale = self.submit_pages((handle, caller), change).await? {

@@ -176,9 +176,8 @@ impl Session {
             self.wait_for_short_reads().await;
             return node.discard_size_reply(&**kernel, size);
         }
-        // A local write may have overtaken the reply.
         let may_resize =
-            may_change_size && node.has_other_size(self.get_kernel_size(inode, self.get_size()));
+            may_change_size && node.has_other_size(size) && self.needs_probe(node, size).await;
         match node.prepare_reply(&**kernel, (size, may_resize), MAX_RESIZE_WAIT).await? {
             true => Ok(()),
             // `SEEK_END` and `sendfile` would use the old size.

@@ -4,14 +4,16 @@
 //! returned until the kernel has reported the size of its version, and no `fstat` returns another size.
 //! An asynchronous read at or past that size returns nothing, also without a request.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo};
 use futures::stream::{FuturesUnordered, StreamExt};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Session;
+use super::kernel_cache::MAX_PROBE_WAIT;
 use super::pages::SizeRequest;
 use super::state::State;
 use super::write_back::STALL_TIMEOUT;
@@ -30,6 +32,18 @@ impl State {
     /// Returns whether the kernel's size of `inode` is known to include other clients' last change.
     fn has_current_size(&self, inode: INodeNo) -> bool {
         self.size_versions.get(&inode) == Some(&self.last_foreign_change.version)
+    }
+}
+
+impl Node {
+    /// Returns once no probe can zero a part of the pages in `bytes`. Fails with `ESTALE` after `max_wait`.
+    async fn wait_for_probes(&self, bytes: Range<u64>, max_wait: Duration) -> Result<()> {
+        let wait = async {
+            while self.state.lock().kernel_size.may_zero_pages(&bytes) {
+                sleep(MIN_PROBE_INTERVAL).await;
+            }
+        };
+        timeout(max_wait, wait).await.map_err(|_| Errno::ESTALE.into())
     }
 }
 
@@ -77,24 +91,47 @@ impl Session {
         verification.get_or_try_init(verify_size).await.copied()
     }
 
-    /// Follows [`Self::verify_page_size`] for a reply that ends at `end_offset`. Fails with `ESTALE` while
-    /// a probe may still truncate the page cache of `node` below that offset.
-    pub(crate) async fn wait_for_truncations(&self, node: &Node, end_offset: u64) -> Result<()> {
-        let wait = async {
-            while node.state.lock().kernel_size.may_truncate_below(end_offset) {
-                sleep(MIN_PROBE_INTERVAL).await;
+    /// Precedes the reply with `bytes` to a page read of `node`. Fails with `ESTALE` while a probe may still zero
+    /// some of them.
+    pub(crate) async fn wait_for_truncations(&self, node: &Node, bytes: Range<u64>) -> Result<()> {
+        node.wait_for_probes(bytes, MAX_TRUNCATION_WAIT).await
+    }
+
+    /// Precedes a reply with `size` for `node`. Returns whether a probe must change the kernel's size. It waits
+    /// instead for a write that does so itself, because that probe would fail the page reads of later bytes.
+    pub(crate) async fn needs_probe(&self, node: &Node, size: u64) -> bool {
+        let deadline = Instant::now() + MAX_PROBE_WAIT;
+        loop {
+            let old_size = node.state.lock().kernel_size.find_exact_size();
+            let expected_size = self.get_kernel_size(node.number, self.get_size());
+            let (new_size, write_end) = {
+                let kernel_size = &node.state.lock().kernel_size;
+                (kernel_size.find_exact_size(), kernel_size.get_max_write_end())
+            };
+            let Some((old_size, new_size)) = old_size.zip(new_size) else { return true };
+            if !(old_size..=new_size.max(write_end)).contains(&expected_size)
+                || Instant::now() > deadline
+            {
+                return true;
             }
-        };
-        timeout(MAX_TRUNCATION_WAIT, wait).await.map_err(|_| Errno::ESTALE.into())
+            // A local change may have overtaken the reply.
+            if size.min(expected_size) <= new_size {
+                return false;
+            }
+            sleep(MIN_PROBE_INTERVAL).await;
+        }
+    }
+
+    /// Follows the pinning of `node` at `size`. Returns once the kernel has that size, and no earlier probe can
+    /// fail a page read.
+    pub(crate) async fn verify_pinned_size(&self, node: &Node, size: u64) -> Result<()> {
+        self.verify_kernel_size(node, || size).await?;
+        node.wait_for_probes(0..size, STALL_TIMEOUT).await
     }
 
     /// Returns once the kernel's size of `node` is the result of `get_size`, which probes must report.
     /// Fails with `ESTALE` if the kernel may keep another size.
-    pub(crate) async fn verify_kernel_size(
-        &self,
-        node: &Node,
-        get_size: impl Fn() -> u64,
-    ) -> Result<()> {
+    async fn verify_kernel_size(&self, node: &Node, get_size: impl Fn() -> u64) -> Result<()> {
         let size = get_size();
         let (is_only_size, is_last_size) = {
             let state = node.state.lock();

@@ -61,13 +61,18 @@ fn store_keeps_a_remote_append_to_its_page() {
 #[test]
 fn store_that_undoes_a_merged_one_is_committed() {
     run_with_page_cache(async |mounts| {
-        let file = store_page(mounts, "olX").await;
+        let file = store_page(mounts, "old").await;
+        mounts.pages.write_back().await;
+        sleep(3 * SECOND).await;
         mounts.write_remotely("file", 1, "R").await;
         // The invalidation that the first write-back starts finds the page dirty again.
-        let flags = (OpenFlags(0), WriteFlags::FUSE_WRITE_CACHE);
-        let first =
-            mounts.local.write_file(file.handle, 0, "Nld".into(), flags, ThreadId::UNMAPPED);
-        first.await.unwrap();
+        let guard = mounts.pages.invalidation_lock.lock().await;
+        for page in ["Nld", "olX"] {
+            let flags = (OpenFlags(0), WriteFlags::FUSE_WRITE_CACHE);
+            let caller = ThreadId::UNMAPPED;
+            mounts.local.write_file(file.handle, 0, page.into(), flags, caller).await.unwrap();
+        }
+        drop(guard);
         assert_eq!(unmap_file(mounts, file).await, "oRX");
     });
 }

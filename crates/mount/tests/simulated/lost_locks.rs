@@ -73,7 +73,7 @@ fn delayed_commit_needs_the_lock_even_after_its_unlock() {
             sleep(SECOND / 2).await;
             mounts.fixture.grid.get_network().suspend_machines(60 * SECOND);
             assert_eq!(file.sync_file().await, Err(Errno::EIO));
-            lock_file.set_lock(1, Unlock).await.unwrap();
+            assert_eq!(lock_file.set_lock(1, Unlock).await, Err(Errno::EIO));
             if is_taken {
                 lock_remotely(mounts).await;
             }

@@ -183,6 +183,7 @@ fn truncating_open_discards_the_earlier_stores_into_a_mapping() {
         mounts.pages.store_bytes(&mapped, 0, "olX").await;
         let writer = mounts.open_file("file", O_WRONLY | O_TRUNC).await;
         mounts.pages.write_back().await;
+        tokio::time::sleep(3 * SECOND).await;
         assert_eq!(mounts.read_remotely("file").await, "olX", "the store precedes the rewrite");
         writer.write_bytes(0, "N").await.unwrap();
         // Linux sends a write-back that it has queued before the truncation.

@@ -104,3 +104,27 @@ fn open_of_a_file_that_this_mount_has_replaced_since_the_lookup_gives_no_false_c
         assert_eq!(result.map_err(|failure| failure.0), Ok(()), "the append has a false conflict");
     });
 }
+
+/// Linux may ignore every later reply for an inode, but always takes the mode from the first.
+#[test]
+fn remote_chmod_gives_other_users_a_new_inode() {
+    run_simulation(async {
+        let fixture = Fixture::start().await;
+        let kernel = std::sync::Arc::new(crate::support::EmptyKernel);
+        let shared =
+            fixture.start_configured_volume(kernel, |it| it.allows_other_users = true).await;
+        let (remote, caller) = (fixture.start_volume().await, truckee_mount::ThreadId(1));
+        Process::new(&remote, 2).write_file("f", "secret").await.unwrap();
+        let look_up_file = async |volume: &truckee_mount::Volume| {
+            volume.look_up_entry(INodeNo::ROOT, b"f", caller).await.unwrap().ino
+        };
+        let old_number = look_up_file(&shared).await;
+        for (volume, mode, keeps_inode) in [(&shared, 0o664, true), (&remote, 0o600, false)] {
+            let mut request = fuser::SetAttr::default();
+            request.mode = Some(fuser::Mode::from_bits_truncate(mode));
+            volume.set_attributes(look_up_file(volume).await, request, None, caller).await.unwrap();
+            shared.get_attributes(old_number, None, caller).await.unwrap();
+            assert_eq!(look_up_file(&shared).await == old_number, keeps_inode, "mode={mode:o}");
+        }
+    });
+}

@@ -31,6 +31,8 @@ pub struct PageCache {
     volume: OnceLock<Weak<Volume>>,
     dirty_bytes: Mutex<BTreeMap<u64, (FileHandle, Bytes)>>,
     pub invalidation_count: AtomicUsize,
+    /// A test holds it to delay the end of the invalidations.
+    pub invalidation_lock: Arc<tokio::sync::Mutex<()>>,
     /// Each invalidation holds a clone.
     running_invalidations: Arc<()>,
     pub max_running_invalidation_count: AtomicUsize,
@@ -80,6 +82,7 @@ impl Kernel for PageCache {
         let running_count = Arc::strong_count(&self.running_invalidations);
         self.max_running_invalidation_count.fetch_max(running_count, Ordering::Relaxed);
         let invalidation = self.running_invalidations.clone();
+        let invalidation_lock = self.invalidation_lock.clone();
         Box::pin(async move {
             let _invalidation = invalidation;
             for (offset, (handle, data)) in dirty_bytes {
@@ -88,6 +91,7 @@ impl Kernel for PageCache {
                 _ = volume.write_file(handle, offset, data, flags, ThreadId::UNMAPPED).await;
             }
             sleep(INVALIDATION_DURATION).await;
+            drop(invalidation_lock.lock().await);
             Ok(())
         })
     }
@@ -107,10 +111,8 @@ pub struct TwoMounts {
 
 async fn start_cached_volume(fixture: &Fixture, has_pins: bool) -> (Arc<PageCache>, Arc<Volume>) {
     let pages = Arc::new(PageCache::default());
-    let volume = Arc::new(match has_pins {
-        true => fixture.start_pinning_volume(pages.clone()).await,
-        false => fixture.start_volume_with_kernel(pages.clone()).await,
-    });
+    let volume = fixture.start_configured_volume(pages.clone(), |it| it.pins_open_files = has_pins);
+    let volume = Arc::new(volume.await);
     pages.volume.get_or_init(|| Arc::downgrade(&volume));
     (pages, volume)
 }

@@ -16,13 +16,18 @@ const MIB: u64 = 1 << 20;
 /// Linux may ignore the reply, and then keeps the pages although the size differs.
 #[test]
 fn fstat_that_moves_the_pages_invalidates_them() {
-    for contents in ["longer", "s", "new"] {
+    // A second invalidation precedes the probe that lowers the size.
+    for (contents, expected_count) in [("longer", 1), ("s", 2), ("new", 1)] {
         run_with_page_cache(async |mounts| {
             let file = Process::new(&mounts.local, 1).open_file("file", O_RDONLY).await.unwrap();
             file.read_pages(0, 4096).await.unwrap();
             Process::new(&mounts.remote, 2).write_file("file", contents).await.unwrap();
             assert_eq!(file.get_size().await, Ok(contents.len() as u64));
-            assert_eq!(mounts.pages.invalidation_count.load(Ordering::Relaxed), 1, "{contents}");
+            assert_eq!(
+                mounts.pages.invalidation_count.load(Ordering::Relaxed),
+                expected_count,
+                "{contents}"
+            );
         });
     }
 }

@@ -79,35 +79,39 @@ impl Fixture {
     }
 
     pub async fn start_volume_with_kernel(&self, kernel: Arc<dyn Kernel>) -> Volume {
-        self.start_volume_on_client(connect_client(&self.grid), kernel, false).await
+        self.start_volume_on_client(connect_client(&self.grid), kernel, |_| {}).await
     }
 
-    /// Starts a volume with `--pin`.
-    pub async fn start_pinning_volume(&self, kernel: Arc<dyn Kernel>) -> Volume {
-        self.start_volume_on_client(connect_client(&self.grid), kernel, true).await
+    pub async fn start_configured_volume(
+        &self,
+        kernel: Arc<dyn Kernel>,
+        configure: impl FnOnce(&mut MountOptions),
+    ) -> Volume {
+        self.start_volume_on_client(connect_client(&self.grid), kernel, configure).await
     }
 
     /// Also returns the volume's client.
     pub async fn start_observed_volume(&self) -> (Volume, SimulatedClient) {
         let client = self.grid.create_client();
         let directories = Directories::new((*client).clone(), Default::default());
-        (self.start_volume_on_client(directories, Arc::new(EmptyKernel), false).await, client)
+        (self.start_volume_on_client(directories, Arc::new(EmptyKernel), |_| {}).await, client)
     }
 
     async fn start_volume_on_client(
         &self,
         client: Directories,
         kernel: Arc<dyn Kernel>,
-        pins_open_files: bool,
+        configure: impl FnOnce(&mut MountOptions),
     ) -> Volume {
         let root = client.open_root(&self.root).await.unwrap();
-        let options = MountOptions {
+        let mut options = MountOptions {
             recovery_directory: self.recovery_directory.path().into(),
-            pins_open_files,
+            pins_open_files: false,
             is_read_only: false,
             allows_other_users: false,
             hides_versions: false,
         };
+        configure(&mut options);
         Volume::new(root, "/mount".into(), options, kernel)
     }
 
