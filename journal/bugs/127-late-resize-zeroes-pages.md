@@ -15,9 +15,9 @@ The mount sends no `FUSE_NOTIFY_STORE`. A `SETATTR` without a size repeats the k
 
 **Options.** A new inode after each resize avoided the refusals, but an inotify watch on the file then missed local writes.
 The first version recorded a probe's result in its future, which a timeout drops, and let overlapping probes record theirs in any order.
-Two gaps remain, by reading. A lookup whose probe takes over 1 s returns with the old size in the kernel, so a `sendfile` at that size ends early. A `SETATTR` that overlaps a probe can restore the earlier size.
+Three gaps remain, by reading. A reply with the size of a local write can reach the kernel before that write has returned. A lookup whose probe takes over 1 s returns with the old size in the kernel, so a `sendfile` at that size ends early. A `SETATTR` that overlaps a probe can restore the earlier size.
 `recent_sizes` remains, to skip probes and to decide which reads need one.
 
 **Cost.** A page read that collides with an older probe fails with `ESTALE`: the tester saw that in 6 of 10,046 copies under continuous saves. A lock behind a waiting truncation now also waits if the file has grown.
 
-**Test.** The test above, which accepts `ESTALE` for at most 5% of its copies. The simulation's kernel now truncates in a later step that waits for page reads, and overwrites the rest of the last page in place.
+**Test.** The test above, which accepts `ESTALE` for at most 5% of its copies. The simulation's kernel now truncates in a later step that waits for page reads, and overwrites the rest of the last page in place. Seed 10 of `StalledCopies` then found the same bug with `--pin`, whose page reads and `open` did not wait for an older probe.

@@ -6,7 +6,7 @@
 
 **Cause.** The mount assumed that Linux holds back write-backs during every truncation. Without `writeback_cache` it does not for an atomic `O_TRUNC`, so queued pages joined the rewrite and extended it.
 
-**Fix.** The `open` writes the mappings back before it starts the rewrite, leaves the old bytes out of later write-backs, and drops the pages before it returns. Independently, every write-back is cut at the file's size, since no store can extend a file.
+**Fix.** The `open` writes the mappings back before it starts the rewrite, leaves the old bytes out of later write-backs, and drops the pages before it returns. During the rewrite every write-back is also cut at the file's size, since no store can extend a file.
 
 **Options.** The cut alone would let an old first page overwrite the new bytes. Without the first write-back, a dropped rewrite would also lose the earlier stores.
 
