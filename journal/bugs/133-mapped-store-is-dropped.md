@@ -11,6 +11,7 @@ Pages that meet another client's lease are buffered without it, as in an outage,
 
 **Options.** The tester proposed the exclusive lease from the first page read on. But a page read does not say whether a store follows, and `numpy.memmap` maps read-write by default, so a second machine that only reads would get `SIGBUS`.
 Waiting for the lease within the write-back would hold the mount's 64 background requests, and a killed process, for as long as a reader has its lock.
+Releasing the lease after every write-back of a closed mapping would let two machines' mappings take turns, but `many_releases_do_not_block_the_write_back` then timed out. Only a merged one releases it.
 Three cases still reach only the recovery directory and the log: the other machine has changed the same bytes, has rewritten the file since the mapping's first page read, or writes under a lease that has outlasted `--busy-timeout`. In the first two no order of the two writes is known. The last needs a merge of buffered pages, and is an expected failure.
 
 **Cost.** A merge reads the range from two versions, and moves the mapping to the latest one.

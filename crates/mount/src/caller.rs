@@ -38,6 +38,13 @@ pub(crate) fn has_fatal_signal(ThreadId(thread_id): ThreadId) -> bool {
     read_signal_mask(thread_id, "SigPnd:") & (1 << (libc::SIGKILL - 1)) != 0
 }
 
+/// Returns whether the mount has `CAP_DAC_OVERRIDE` or `CAP_DAC_READ_SEARCH`.
+pub(crate) fn can_override_modes() -> bool {
+    const CAPABILITY_MASK: u64 = 0b110;
+    let status = procfs::process::Process::myself().and_then(|process| process.status());
+    status.is_ok_and(|status| status.capeff & CAPABILITY_MASK != 0)
+}
+
 /// Returns the parent of process `pid`, if the mount can see it.
 pub(crate) fn get_parent_pid(pid: u32) -> Option<u32> {
     read_status_field(pid, "PPid:")?.parse().ok().filter(|parent_pid| *parent_pid != 0)

@@ -72,6 +72,17 @@ pub trait Kernel: Send + Sync {
     /// in the reply to each request that is in flight. It does not block.
     fn invalidate_attributes(&self, number: INodeNo) -> io::Result<()>;
 
+    /// Raises the kernel's size of inode `number` to `size`, if it is smaller, by writing the file's `last_byte`
+    /// into whichever page is cached. Unlike a probe, that works during a truncation.
+    fn extend_size(
+        &self,
+        _number: INodeNo,
+        _size: u64,
+        _last_byte: u8,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        Box::pin(async { Ok(()) })
+    }
+
     /// Makes the kernel request the size of inode `number`, and returns the size that it keeps
     /// afterwards, if any. It ignores the reply if another has overtaken it. The probe holds the
     /// result of `Volume::begin_probe` until its thread has returned, even if the future is dropped.

@@ -153,6 +153,8 @@ impl Mount {
             !root.is_writable() || root.get_directories().get_client().get_snapshot().is_some();
         // This fails unless `root` is a directory and its servers answer.
         root.list_entries(b"", 1).await?;
+        let root_status =
+            root.get_file().get_status().await.map_err(truckee_directory::Error::from)?;
 
         disable_core_dumps();
         let mut config = Config::default();
@@ -175,12 +177,13 @@ impl Mount {
             size_probe: size_probe.clone(),
         });
         let volume = Arc::new(Volume::new(root, mount_point.clone(), options, kernel.clone()));
+        volume.check_root_permission(&root_status).map_err(&to_error)?;
         kernel.volume.get_or_init(|| Arc::downgrade(&volume));
         let (runner, _runtime_guard) = RequestRunner::new();
         let dispatcher = Dispatcher::new(volume.clone(), size_probe.clone(), runner);
         let mut session = Session::new(dispatcher, &mount_point, &config).map_err(&to_error)?;
-        let device = get_device(&mount_point).map_err(&to_error)?;
-        let mut unmounter = session.unmount_callable();
+        let device = get_device(&mount_point).map_err(to_error)?;
+        let unmounter = session.unmount_callable();
         kernel.notifier.get_or_init(|| session.notifier());
         let _inode_pruner = InodePruner::start_task(volume.clone(), session.notifier());
         let _watchdog = (session.as_fd().try_clone_to_owned().and_then(Watchdog::start_process))
@@ -189,10 +192,7 @@ impl Mount {
             })
             .ok();
         let request_loop = spawn_blocking(|| session.run());
-        if let Err(error) = size_probe.cache_directory().await {
-            _ = spawn_blocking(move || unmounter.unmount()).await;
-            return Err(to_error(error));
-        }
+        size_probe.cache_directory().await;
         Ok(Self {
             volume,
             mount_point,

@@ -2,7 +2,8 @@
 
 use std::fs::{self, File};
 use std::io::{IoSlice, Seek, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::process::Command;
 
 use rustix::io::{ReadWriteFlags, pwritev2};
 
@@ -85,4 +86,21 @@ fn lock_has_the_current_size_after_a_rename_above_the_mount_point() {
     let result = file.lock().and_then(|()| file.write_all(b"!"));
     fs::rename(&moved_directory, &directory).unwrap();
     assert_eq!(result.and_then(|()| file.stream_position()).unwrap(), 8);
+}
+
+#[test]
+fn shared_mount_refuses_a_root_that_it_may_not_search() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start(&grid, &root, &[]);
+    fs::set_permissions(mount.get_path(""), PermissionsExt::from_mode(0o077)).unwrap();
+    fs::create_dir(grid.get_path("shared")).unwrap();
+    let command = grid.build_command(&["mount", &root, "shared", "--allow-other"]);
+    // A process in a new user namespace has no capabilities after `exec`.
+    let mut wrapper = Command::new("unshare");
+    wrapper.arg("--user").arg(command.get_program()).args(command.get_args());
+    wrapper.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let output = wrapper.current_dir(grid.get_path("")).output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(message.contains("needs search permission on the root"), "{message}");
+    assert_eq!(output.status.code(), Some(1));
 }

@@ -27,6 +27,17 @@ impl Kernel for LinuxKernel {
         self.notifier.wait().inval_inode(number, -1, 0)
     }
 
+    fn extend_size(
+        &self,
+        number: INodeNo,
+        size: u64,
+        last_byte: u8,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        let notifier = self.notifier.wait().clone();
+        async move { spawn_blocking(move || notifier.store(number, size - 1, &[last_byte])).await? }
+            .boxed()
+    }
+
     fn refresh_size(&self, number: INodeNo) -> BoxFuture<'static, io::Result<Option<u64>>> {
         match self.volume.wait().upgrade().and_then(|volume| volume.begin_probe(number)) {
             Some(record) => self.size_probe.clone().refresh_size(number, Some(record)).boxed(),

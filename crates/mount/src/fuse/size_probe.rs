@@ -18,8 +18,12 @@ use std::sync::Arc;
 use fuser::{Errno, FileAttr, INodeNo, ReplyEmpty};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, lremovexattr, open, statx};
+use rustix::process::getgroups;
 use tokio::sync::oneshot;
+use truckee_client::FileStatus;
+use truckee_directory::FileKind;
 
+use crate::caller::can_override_modes;
 use crate::errno::Result;
 use crate::inode::attributes::InodeAttributes;
 use crate::inode::kernel_size::ProbeRecord;
@@ -172,16 +176,9 @@ impl SizeProbe {
         }
     }
 
-    /// Makes the kernel cache the directory. It fails if the mount may not search its own root, and so
-    /// could start no probe. After any other failure, the first probe caches it.
-    pub(crate) async fn cache_directory(self: Arc<Self>) -> io::Result<()> {
-        match self.refresh_size(DIRECTORY_NUMBER, None).await {
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Err(io::Error::new(
-                error.kind(),
-                "the mounting user needs search permission (x) on the mounted directory",
-            )),
-            _ => Ok(()),
-        }
+    /// Makes the kernel cache the directory. If that fails, the first probe does.
+    pub(crate) async fn cache_directory(self: Arc<Self>) {
+        _ = self.refresh_size(DIRECTORY_NUMBER, None).await;
     }
 
     /// Looks up inode `number`, and returns the size that the kernel has afterwards.
@@ -208,6 +205,30 @@ impl SizeProbe {
 }
 
 impl Volume {
+    /// Fails if Linux would not let a probe pass through the root, while other users can.
+    pub(crate) fn check_root_permission(&self, root: &FileStatus) -> io::Result<()> {
+        let root = self.convert_attributes(INodeNo::ROOT, FileKind::Directory, root.into());
+        let is_member =
+            root.gid == self.group_id || getgroups()?.iter().any(|it| it.as_raw() == root.gid);
+        let search_bit = match (root.uid == self.user_id, is_member) {
+            (true, _) => 0o100,
+            (false, true) => 0o010,
+            (false, false) => 0o001,
+        };
+        if self.options.allows_other_users
+            && !self.is_snapshot()
+            && root.perm & search_bit == 0
+            && !can_override_modes()
+        {
+            let message = format!(
+                "user {} needs search permission on the root, which has mode {:o}",
+                self.user_id, root.perm
+            );
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
+        }
+        Ok(())
+    }
+
     /// Returns whether the attributes of inode `number` are known without a server.
     pub(crate) fn can_describe_node(&self, number: INodeNo) -> bool {
         number == DIRECTORY_NUMBER

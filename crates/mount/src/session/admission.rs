@@ -328,11 +328,10 @@ impl State {
         self.size_versions.retain(|inode, _| *inode == descriptor.inode);
         descriptor.record_writer(&*self.write_back.kernel, waiting.caller);
         if has_lease && change.needs_lease() {
-            let is_write_back = matches!(change, Change::Pages { .. });
-            // Other clients' mappings need the lease for their own write-backs.
-            descriptor.holds_lease |= !(self.locks.needs_lease(LeaseMode::Exclusive)
-                || (is_write_back && descriptor.is_closed_mapping()));
-            if !is_write_back {
+            // The other writer of a merged file needs the lease again.
+            let is_merged = matches!(change, Change::Pages { merge: PageMerge::Complete(_), .. });
+            descriptor.holds_lease |= !(self.locks.needs_lease(LeaseMode::Exclusive) || is_merged);
+            if !matches!(change, Change::Pages { .. }) {
                 descriptor.advance_base((&self.base).into(), None);
                 descriptor.record_range(change.get_target().unwrap_or_default());
             }

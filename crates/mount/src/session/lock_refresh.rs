@@ -76,7 +76,8 @@ impl State {
 impl Session {
     /// Returns once the kernel has the current size of `inode`. Adopting a reply makes it ignore those
     /// to all earlier requests, and later ones are current. It ignores all during a truncation, which may
-    /// wait for another client. A call without `interrupt` then fails with `EAGAIN`.
+    /// wait for another client. A notification can then still raise the size. If it must be lowered, a call
+    /// without `interrupt` fails with `EAGAIN`.
     async fn refresh_size(
         &self,
         inode: INodeNo,
@@ -96,6 +97,13 @@ impl Session {
                 return Ok(Ok(()));
             }
             let is_blocked = |state: &State| state.is_preparing && state.exclusive_lease.is_none();
+            if kernel_size < new_size && self.inspect_state(is_blocked) {
+                // The next probe shows whether this has failed.
+                _ = self.raise_locked_size(inode, new_size).await;
+                if kernel.refresh_size(inode).await? == Some(new_size) {
+                    return Ok(Ok(()));
+                }
+            }
             match interrupt {
                 _ if retry_delay < MAX_RETRY_DELAY => {}
                 Some(interrupt) if interrupt.is_cancelled() => return Ok(Err(Errno::EINTR.into())),
@@ -106,6 +114,25 @@ impl Session {
             retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
         }
         Err(std::io::Error::other("the kernel has ignored every reply"))
+    }
+
+    /// Raises the kernel's size of `inode` to `size`, by storing the last byte. It does so only under a lease and
+    /// without older pages, so that no cached page can have another version.
+    async fn raise_locked_size(&self, inode: INodeNo, size: u64) -> Result<()> {
+        let find_node = |state: &State| {
+            let is_current = state.has_lease()
+                && state.queue.is_empty()
+                && !(state.has_stale_pages(inode) || state.has_revoked_pages(inode));
+            Some(state.list_descriptors(inode).next().filter(|_| is_current)?.node.clone())
+        };
+        let last_byte = self.get_file().read(size - 1, 1).await?.data.first().copied();
+        if let Some((node, last_byte)) = self.inspect_state(find_node).zip(last_byte) {
+            self.invalidate_inodes([inode]).await;
+            let store =
+                async { Ok(self.write_back.kernel.extend_size(inode, size, last_byte).await?) };
+            node.track_extension(size, store).await?;
+        }
+        Ok(())
     }
 
     /// Follows the grant of a first lock to process `pid` through `handle`. The lock may protect any file

@@ -16,11 +16,11 @@ use crate::errno::Result;
 use crate::kernel::{ThreadId, list_ancestor_pids};
 
 impl State {
-    /// Returns the processes whose changes are buffered, or with `includes_mappings` may be in the page cache.
-    fn list_changing_pids(&self, includes_mappings: bool) -> BTreeSet<u32> {
+    /// Returns the processes whose changes are buffered, or may be in the page cache.
+    fn list_changing_pids(&self) -> BTreeSet<u32> {
         let buffered = self.queue.batches.iter().flat_map(|batch| batch.pids.iter().copied());
         let is_changing = |(handle, descriptor): &(&FileHandle, &Descriptor)| {
-            (includes_mappings && descriptor.has_writable_mapping())
+            descriptor.has_writable_mapping()
                 || self.queue.batches.iter().any(|batch| batch.writers.contains_key(handle))
         };
         let descriptors = self.descriptors.iter().filter(is_changing);
@@ -54,12 +54,13 @@ impl Session {
         });
         let is_descendant =
             |pid| list_ancestor_pids(kernel, pid).any(|it| holder_pids.contains(&it));
-        let find_scope = |session: &Session, includes_mappings| {
+        let find_scope = |session: &Session| {
+            // A mapped file with locks of its own is committed at their unlocks.
+            if session.was_locked() && session.inspect_state(State::has_writable_mapping) {
+                return None;
+            }
             let (pids, rewriter_pids) = session.inspect_state(|state| {
-                (
-                    state.list_changing_pids(includes_mappings),
-                    state.list_rewriters_under_lock(self.file_id),
-                )
+                (state.list_changing_pids(), state.list_rewriters_under_lock(self.file_id))
             });
             // All processes outside the mount's PID namespace share one ID.
             let is_ended =
@@ -72,17 +73,7 @@ impl Session {
         };
         let sessions = self.write_back.list_sessions();
         let others = sessions.iter().filter(|other| !Arc::ptr_eq(other, self));
-        let commits = others.filter_map(|other| {
-            // The mappings of a file with locks of its own are written back at their unlocks.
-            let includes_mappings = !other.was_locked();
-            let scope = find_scope(other, includes_mappings)?;
-            Some(async move {
-                match includes_mappings {
-                    true => other.publish_changes(scope).await,
-                    false => other.flush_changes(scope).await,
-                }
-            })
-        });
+        let commits = others.filter_map(|other| Some(other.publish_changes(find_scope(other)?)));
         join_all(Vec::from_iter(commits)).await.into_iter().collect()
     }
 }

@@ -61,9 +61,9 @@ fn store_keeps_a_remote_append_to_its_page() {
 #[test]
 fn store_that_undoes_a_merged_one_is_committed() {
     run_with_page_cache(async |mounts| {
-        let file = store_page(mounts, "old").await;
-        mounts.pages.write_back().await;
-        sleep(3 * SECOND).await;
+        let file = mounts.open_file("file", O_RDWR).await;
+        file.close_file().await;
+        mounts.local.read_pages(file.handle, 0, 4096, ThreadId(1)).await.unwrap();
         mounts.write_remotely("file", 1, "R").await;
         // The invalidation that the first write-back starts finds the page dirty again.
         let guard = mounts.pages.invalidation_lock.lock().await;
