@@ -131,6 +131,7 @@ Every tester and reviewer that the journal mentions is a model.
 | [mount-paths-and-sizes](mount-paths-and-sizes.md) | The kernel caches no name, and a linked directory is a symbolic link |
 | [mount-cached-paths](mount-cached-paths.md) | The mount answers lookups from cache leases |
 | [mount-page-cache](mount-page-cache.md) | The page cache serves reads of pinned and retained versions |
+| [mount-page-invariants](mount-page-invariants.md) | Only a probe resizes an inode for another client's change, and shared pages are revoked |
 | [mount-asynchronous-calls](mount-asynchronous-calls.md) | Decline `FUSE_ASYNC_DIO`, because Linux does not say which requests form a call |
 | [mount-concurrent-edits](mount-concurrent-edits.md) | Threads that call `fsync` share almost no commits, and no trial has changed that |
 | [mount-caveats](mount-caveats.md) | Seven documented caveats of mounts and directories were fixed instead |
