@@ -6,7 +6,7 @@ Found by a model tester (field reports).
 
 **Cause.** The listing took `ENOENT` for a concurrent removal. Each directory deleted its extra entries as soon as its own children were visited.
 
-**Fix.** A name without a status is a failed entry, unless a second listing lacks it. All removals, also of a directory in the way of a file, follow the walk and the links, and need a walk without a failure.
+**Fix.** A name without a status is a failed entry, unless a second listing lacks it. All removals, also where a file and a directory swap a name, follow the walk, and need a walk without a failure.
 
 **Options.** A conflict counts as a failure, because the refused name may be the new name of a moved file. A FIFO does not, or one socket would stop all deletions for good. `--force` does not override the rule: it is in many scripts for another reason.
 

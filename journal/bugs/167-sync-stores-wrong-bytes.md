@@ -12,4 +12,4 @@ Found by a model tester (field reports and backup).
 
 **Cost.** A new source file is written to its disk before it is copied. The first update lists the destination for links, now also with `--delete`, and a link that is then deleted is copied first.
 
-**Tests.** `later_store_to_a_dirty_mapped_page_is_synced`, `different_files_with_equal_inode_numbers_stay_different`, `former_link_never_shows_the_new_bytes_of_its_owner`, `new_mode_does_not_reach_a_former_hard_link`.
+**Tests.** `later_store_to_a_dirty_mapped_page_is_synced`, `different_files_with_equal_inode_numbers_stay_different`, `former_link_never_shows_the_new_bytes_of_its_owner`, `new_mode_does_not_reach_a_former_hard_link`. `later_store_to_a_mapped_page_of_tmpfs_is_synced` is an expected failure.

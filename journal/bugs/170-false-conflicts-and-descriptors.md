@@ -8,6 +8,6 @@ Found by a model tester (field reports).
 
 **Fix.** A file whose contents and attributes match a record of its path is unchanged. A deferred directory closes its log, and opens it again.
 
-**Cost.** After such a remount, each copy is read once. A change of only its modification time is no longer a conflict.
+**Cost.** After such a remount, each copy is read once.
 
 **Tests.** `copies_with_new_inode_numbers_are_no_conflict`, `directories_with_links_hold_no_descriptors`.

@@ -27,6 +27,7 @@ pub struct File {
     capability: Arc<Capability>,
     pub(crate) cache_scope: CacheScope,
     pub(crate) precondition: Option<VersionPrecondition>,
+    pub(crate) is_recode_exempt: bool,
 }
 
 /// One version's attributes.
@@ -108,7 +109,13 @@ impl File {
     pub(crate) fn new(shared: Arc<SharedFile>, capability: Capability) -> Self {
         let cache_scope =
             if shared.uses_read_leases { CacheScope::Bytes } else { CacheScope::Nothing };
-        Self { shared, cache_scope, capability: Arc::new(capability), precondition: None }
+        Self {
+            shared,
+            cache_scope,
+            capability: Arc::new(capability),
+            precondition: None,
+            is_recode_exempt: false,
+        }
     }
 
     /// Returns the capability with which the file was opened.

@@ -49,6 +49,7 @@ mod prefetch;
 mod range_list;
 mod range_reader;
 mod read;
+mod recoded;
 pub mod relay;
 mod resolve;
 mod salvage;

@@ -1,16 +1,18 @@
 //! The guards of bulk commands, which remove, replace and move only files that no other client uses.
 //!
 //! No user has asked to displace that particular file, so the rules of POSIX do not apply. The file
-//! gets the "replaced" mark even in a removal, and the label of that transaction makes it refuse locks.
+//! gets the "replaced" mark even in a removal, and the label of that transaction makes it refuse locks
+//! and changes of attributes.
 
 use std::time::Duration;
 
-use truckee_client::Error as ClientError;
+use truckee_client::{Edit, Error as ClientError, File, FileStatus, Retention, WriteReceipt};
 
+use crate::file_intent::FileState;
 use crate::file_leases::LeaseWait;
 use crate::tree::Tree;
 use crate::tree_purge::{Pass, TreeWalk};
-use crate::{Directory, Entry, Error, FileKind, Result, TrashId};
+use crate::{Directories, Directory, Entry, Error, FileKind, Result, TrashId};
 
 /// The bytes after which a name can extend that of its main file, as `db-wal` extends `db`.
 const SUFFIX_SEPARATORS: &[u8] = b"-.";
@@ -35,6 +37,67 @@ impl BulkOperation {
 
     pub(crate) fn from_label(label: u64) -> Option<Self> {
         [Self::Mirror, Self::Recode].into_iter().find(|it| it.to_label() == label)
+    }
+}
+
+impl Directories {
+    /// Fails with [`ClientError::Replaced`] if a bulk command has displaced `file`, whose version has
+    /// `status`. A lock on it would not exclude the clients that lock the file which now has its name.
+    pub async fn check_lockable(
+        &self,
+        file: &File,
+        status: &FileStatus,
+    ) -> Result<(), ClientError> {
+        if FileState::split_metadata(&status.metadata).1.find_bulk_operation().is_none() {
+            return Ok(());
+        }
+        match self.check_writable(file, status).await {
+            // Only a write capability can learn the outcome.
+            Err(ClientError::PermissionDenied { .. }) => Err(ClientError::Replaced),
+            result => result,
+        }
+    }
+
+    /// Fails with [`ClientError::Replaced`] if a copy with another encoding has replaced `file`, whose
+    /// version has `status`. It passes in a snapshot, and if `file` cannot learn the outcome.
+    pub async fn check_not_recoded(
+        &self,
+        file: &File,
+        status: &FileStatus,
+    ) -> Result<(), ClientError> {
+        let state = FileState::split_metadata(&status.metadata).1;
+        let is_decidable = !state.is_pending() || file.get_capability().get_write_key().is_some();
+        match state.find_bulk_operation() {
+            Some(BulkOperation::Recode)
+                if is_decidable && self.get_client().get_snapshot().is_none() =>
+            {
+                self.check_writable(file, status).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Like [`File::commit`], for an `edit` that changes no byte. As in POSIX, it applies to a file that a
+    /// program has replaced, but it fails with [`ClientError::Replaced`] if a bulk command has.
+    pub async fn commit_attribute_edit(
+        &self,
+        file: &File,
+        edit: Edit,
+    ) -> Result<WriteReceipt, ClientError> {
+        let original = edit.clone();
+        let guarded_edit = edit.clone().update_metadata(move |metadata| {
+            match FileState::split_metadata(metadata).1.find_bulk_operation() {
+                Some(_) => Err(ClientError::Replaced),
+                None => original.compute_metadata(metadata),
+            }
+        });
+        match file.commit(guarded_edit).await {
+            // The transaction may still abort, which this commit learns.
+            Err(ClientError::Replaced) => {
+                Box::pin(self.commit_edit(file, edit.set_default_retention(Retention::Never))).await
+            }
+            result => result,
+        }
     }
 }
 

@@ -111,8 +111,13 @@ impl FileState {
         !self.was_replaced && !self.is_replaced
     }
 
+    /// Returns whether the state depends on the outcome of a transaction.
+    pub(crate) fn is_pending(self) -> bool {
+        self.was_replaced != self.is_replaced
+    }
+
     /// Returns the operation that has displaced the file, or that is deciding to.
-    fn find_bulk_operation(self) -> Option<BulkOperation> {
+    pub(crate) fn find_bulk_operation(self) -> Option<BulkOperation> {
         BulkOperation::from_label((self.id >> RANDOM_BIT_COUNT) as u64).filter(|_| !self.is_live())
     }
 
@@ -218,28 +223,11 @@ impl Directories {
     /// a transaction involves that version.
     pub async fn check_writable(&self, file: &File, status: &FileStatus) -> Result<()> {
         let mut state = FileState::split_metadata(&status.metadata).1;
-        if state.was_replaced != state.is_replaced {
+        if state.is_pending() {
             state = state.apply_outcome(Box::pin(self.force_file_outcome(file, state.id)).await?);
         }
         let file_id = file.get_capability().get_file_id();
         self.is_writable(&file_id, state).then_some(()).ok_or(Error::Replaced)
-    }
-
-    /// Fails with [`Error::Replaced`] if a bulk command has displaced `file`, whose version has `status`.
-    /// A lock on it would not exclude the clients that lock the file which now has its name.
-    pub async fn check_lockable(&self, file: &File, status: &FileStatus) -> Result<()> {
-        match FileState::split_metadata(&status.metadata).1.find_bulk_operation() {
-            Some(_) => self.check_writable(file, status).await,
-            None => Ok(()),
-        }
-    }
-
-    /// Like [`Self::check_lockable`], but only for a file that a copy with another encoding has replaced.
-    pub async fn check_not_recoded(&self, file: &File, status: &FileStatus) -> Result<()> {
-        match FileState::split_metadata(&status.metadata).1.find_bulk_operation() {
-            Some(BulkOperation::Recode) => self.check_writable(file, status).await,
-            _ => Ok(()),
-        }
     }
 
     fn is_writable(&self, file_id: &FileId, state: FileState) -> bool {

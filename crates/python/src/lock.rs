@@ -121,6 +121,13 @@ pub(crate) struct HeldLock {
     holder: Arc<Holder>,
 }
 
+impl HeldLock {
+    /// Returns the attributes of the version that was latest when the lock was acquired.
+    pub(crate) fn get_status(&self) -> &FileStatus {
+        self.lease.get_status()
+    }
+}
+
 impl LockTable {
     pub(crate) fn find_fence(&self, file: &File) -> Option<Arc<Fence>> {
         self.0.lock().get(&file.get_capability().get_file_id())?.fence.lock().clone()

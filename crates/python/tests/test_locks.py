@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import truckee
+from local_grid import LocalGrid
 
 
 def test_lock_refuses_other_clients(path: truckee.Path, rival_path: truckee.Path) -> None:
@@ -109,3 +110,14 @@ def test_own_changes_do_not_lose_a_lock(path: truckee.Path, is_shared: bool) -> 
         path.write_bytes(b"four")
         path.open_file().append(b"!")
     assert path.read_bytes() == b"four!"
+
+
+def test_lock_of_a_recoded_file_is_refused(grid: LocalGrid, directory: truckee.Path) -> None:
+    path = directory / "queue.lock"
+    grid.run_command("create", str(path), "--segment-size", "64KiB")
+    old_file = path.open_file()
+    grid.run_command("recode", str(path), "--profile", "default", "--search", str(directory))
+    with pytest.raises(truckee.ConflictError):
+        old_file.lock()
+    with path.open_file().lock() as lock:
+        assert lock.is_held()

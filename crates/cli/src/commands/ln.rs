@@ -41,7 +41,9 @@ impl Arguments {
                 parent.create_file(&name, Attributes::new(FileKind::Symlink), text).await?;
             } else {
                 let file = open_target(client, &self.source).await?;
-                let kind = Attributes::from_metadata(&file.get_status().await?.metadata).kind;
+                let status = file.get_status().await?;
+                parent.get_directories().check_not_recoded(&file, &status).await?;
+                let kind = Attributes::from_metadata(&status.metadata).kind;
                 let read_capability =
                     file.get_capability().to_read().context("cannot link a verify capability")?;
                 let capability =

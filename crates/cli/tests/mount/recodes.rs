@@ -75,7 +75,7 @@ fn tree_keeps_its_contents_attributes_and_versions_also_without_two_racks() {
 }
 
 #[test]
-fn links_follow_the_copy_and_old_capabilities_write_nothing() {
+fn links_follow_the_copy_and_old_capabilities_are_refused() {
     let fixture = Fixture::start();
     fixture.run_lines(&[
         "mkdir main:show",
@@ -93,7 +93,9 @@ fn links_follow_the_copy_and_old_capabilities_write_nothing() {
     }
     fixture.run_line("put small other:link").expect_failure(1, "write capability");
     fixture.run_line(&format!("put small {old}")).expect_failure(3, "replaced");
-    fixture.grid.assert_contents(&old, &fixture.data);
+    for line in [format!("get {old} -"), format!("ln {old} main:late")] {
+        fixture.run_line(&line).expect_failure(3, "replaced");
+    }
 }
 
 #[test]

@@ -3,6 +3,8 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
+use rustix::process::{Pid, Signal, kill_process};
+
 use crate::harness::*;
 
 #[test]
@@ -167,19 +169,21 @@ fn differing_file_without_a_record_is_refused() {
 
 #[test]
 fn file_that_leaves_the_destination_during_its_update_is_not_changed() {
-    let (grid, size) = (start_grid(), 24 << 20);
+    let (grid, size) = (start_grid(), 48 << 20);
     write_file(&grid, "tree/plate", "approved");
     run_lines(&grid, &["sync tree main:incoming"]);
     write_file(&grid, "tree/plate", crate::common::generate_data(size));
-    let mut child = grid.build_command(&["sync", "tree", "main:incoming"]).spawn().unwrap();
+    let child = grid.build_command(&["sync", "tree", "main:incoming"]).spawn().unwrap();
     let io_path = format!("/proc/{}/io", child.id());
     let count_read_bytes =
         || fs::read_to_string(&io_path).ok()?.split_whitespace().nth(1)?.parse::<usize>().ok();
-    while child.try_wait().unwrap().is_none() && count_read_bytes() < Some(size / 4) {
-        std::thread::sleep(std::time::Duration::from_millis(1));
-    }
+    // A process that has exited keeps its counters until it is reaped.
+    crate::common::wait_until("the upload has begun", || count_read_bytes() >= Some(size / 8));
+    let signal_sync = |signal| _ = kill_process(Pid::from_child(&child), signal);
+    signal_sync(Signal::STOP);
     run_lines(&grid, &["mv main:incoming/plate main:approved"]);
     let moved_contents = run_line(&grid, "get main:approved -").expect_bytes();
+    signal_sync(Signal::CONT);
     child.wait_with_output().unwrap();
     grid.assert_contents("main:approved", &moved_contents);
 }
@@ -207,4 +211,16 @@ fn replaced_extended_attributes_stay_as_a_version() {
     xattr::set(grid.get_path("tree/plate"), "user.review", b"rejected").unwrap();
     run_lines(&grid, &["sync tree main: --force"]);
     assert_eq!(restore_attribute(), b"approved");
+}
+
+#[test]
+fn local_copy_that_is_extended_with_zeros_is_refused() {
+    let grid = start_grid();
+    run_lines(&grid, &["create main:image --size 8192", "sync main: output"]);
+    let file = open_file(&grid, "output/image");
+    let modification_time = file.metadata().unwrap().modified().unwrap();
+    file.set_len(16384).and_then(|()| file.set_modified(modification_time)).unwrap();
+    run_line(&grid, "sync main: output").expect_failure(3, "refused entries: 1");
+    run_lines(&grid, &["sync main: output --force"]);
+    assert_eq!(fs::read(grid.get_path("output/image")).unwrap(), [0; 8192]);
 }

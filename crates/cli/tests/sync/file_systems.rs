@@ -1,7 +1,7 @@
 //! Local file systems that fold case, renumber inodes or list names that they cannot look up.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use crate::common::Grid;
@@ -86,13 +86,14 @@ fn case_insensitive_disk_follows_renames_and_refuses_collisions() {
 fn copies_with_new_inode_numbers_are_no_conflict() {
     let grid = start_grid();
     write_file(&grid, "tree/directory/file", "first");
+    write_file(&grid, "tree/file", "first");
     run_lines(&grid, &["sync tree main:", "sync main: output"]);
-    fs::rename(grid.get_path("output"), grid.get_path("old")).unwrap();
-    let mut command = Command::new("cp");
-    command.args(["-a", "old", "output"]).current_dir(grid.get_directory());
+    let mut command = Command::new("sh");
+    command.args(["-ec", "mkdir old; mv output/* old; cp -a old/* output"]);
+    command.current_dir(grid.get_directory());
     assert!(command.status().unwrap().success());
-    run_lines(&grid, &["put - main:directory/file"]);
-    assert_changes(&grid, "main: output", &["update directory/file"]);
+    run_lines(&grid, &["put - main:directory/file", "put - main:file"]);
+    assert_changes(&grid, "main: output", &["update directory/file", "update file"]);
 }
 
 #[test]
@@ -125,19 +126,31 @@ fn different_files_with_equal_inode_numbers_stay_different() {
     grid.assert_contents("main:second/b", b"second\n");
 }
 
+fn assert_mapped_stores_are_synced(grid: &Grid, directory: &Path) {
+    let path = directory.join("file");
+    fs::write(&path, "first").unwrap();
+    let file = fs::File::options().read(true).write(true).open(&path).unwrap();
+    #[expect(unsafe_code, reason = "a mapping has no safe constructor")]
+    // SAFETY: no other process writes the file.
+    let mut mapping = unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap();
+    for data in [b"draft", b"final"] {
+        mapping.copy_from_slice(data);
+        grid.run(&["sync", path.to_str().unwrap(), "main:"]).expect_text();
+        grid.assert_contents("main:file", data);
+    }
+}
+
 #[test]
 fn later_store_to_a_dirty_mapped_page_is_synced() {
     let grid = start_grid();
     let script = "truncate -s 16M image; mkfs.ext4 -q image; mount -o loop image disk";
-    let Some(_disk) = Disk::mount(&grid, script) else { return };
-    write_file(&grid, "disk/tree/file", "first");
-    let file = fs::File::options().read(true).write(true).open(grid.get_path("disk/tree/file"));
-    #[expect(unsafe_code, reason = "a mapping has no safe constructor")]
-    // SAFETY: no other process writes the file.
-    let mut mapping = unsafe { memmap2::MmapMut::map_mut(&file.unwrap()) }.unwrap();
-    for data in [b"draft", b"final"] {
-        mapping.copy_from_slice(data);
-        run_lines(&grid, &["sync disk/tree main:"]);
-        grid.assert_contents("main:file", data);
-    }
+    let Some(disk) = Disk::mount(&grid, script) else { return };
+    assert_mapped_stores_are_synced(&grid, &disk.0);
+}
+
+#[test]
+#[should_panic(expected = "the contents differ")]
+fn later_store_to_a_mapped_page_of_tmpfs_is_synced() {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    assert_mapped_stores_are_synced(&start_grid(), directory.path());
 }

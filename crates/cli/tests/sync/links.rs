@@ -81,7 +81,7 @@ fn links_in_the_destination_are_replaced_and_not_followed() {
             "put - main:outside/model",
             "ln main:outside main:tree/assets",
             "ln main:outside/model main:tree/file",
-            "sync tree main:tree",
+            "sync tree main:tree --force",
             "sync main:tree output --force",
         ],
     );
@@ -222,4 +222,33 @@ fn directories_with_links_hold_no_descriptors() {
     let command = unsafe { command.pre_exec(limit_descriptors) };
     crate::common::run_command(command, &[]).expect_text();
     assert_equal_trees(&grid, "tree", "output");
+}
+
+#[test]
+fn links_that_no_sync_has_made_need_force() {
+    let grid = start_grid();
+    write_file(&grid, "later", "later");
+    run_lines(&grid, &["mkdir main:show", "mkdir main:library", "put - main:library/wood"]);
+    run_lines(&grid, &["ln main:library/wood main:show", "ln main:library main:show"]);
+    run_line(&grid, "sync main:show local").expect_failure(1, "separate copies");
+    run_line(&grid, "sync local main:show").expect_failure(3, "refused entries: 1");
+    run_lines(&grid, &["put later main:library/wood", "ln main:library/wood main:show/added"]);
+    run_line(&grid, "sync local main:show --delete").expect_failure(3, "refused entries: 3");
+    for name in ["added", "library/wood", "wood"] {
+        grid.assert_contents(&format!("main:show/{name}"), b"later");
+    }
+    run_lines(&grid, &["sync local main:show --delete --force"]);
+    grid.assert_contents("main:show/wood", b"input");
+    grid.assert_contents("main:library/wood", b"later");
+}
+
+#[test]
+fn link_to_a_directory_replaces_a_file() {
+    let grid = start_grid();
+    run_lines(
+        &grid,
+        &["mkdir -p main:show/take", "put - main:show/latest", "sync main:show main:copy"],
+    );
+    run_lines(&grid, &["rm main:show/latest", "ln main:show/take main:show/latest"]);
+    assert_changes(&grid, "main:show main:copy", &["link latest"]);
 }

@@ -12,6 +12,7 @@ mod leases;
 mod links;
 mod overlaps;
 mod properties;
+mod random_trees;
 mod removals;
 mod restores;
 mod usage;

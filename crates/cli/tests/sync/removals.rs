@@ -9,21 +9,25 @@ fn old_names_stay_until_the_new_ones_are_copied() {
     let grid = start_grid();
     write_file(&grid, "tree/old/scene", "scene");
     write_file(&grid, "tree/slot/scene", "scene");
+    write_file(&grid, "tree/take", "take");
     run_lines(&grid, &["sync tree main:", "put - main:new"]);
     fs::rename(grid.get_path("tree/old/scene"), grid.get_path("tree/new")).unwrap();
     for name in ["tree/old", "tree/slot"] {
         fs::remove_dir_all(grid.get_path(name)).unwrap();
     }
     write_file(&grid, "tree/slot", "file");
+    fs::remove_file(grid.get_path("tree/take")).unwrap();
+    write_file(&grid, "tree/take/child", "child");
     run_line(&grid, "sync tree main: --delete").expect_failure(1, "'old/' is not deleted");
     grid.assert_contents("main:old/scene", b"scene");
     grid.assert_contents("main:slot/scene", b"scene");
+    grid.assert_contents("main:take", b"take");
 
     // A FIFO has no data, so its failure prevents no removal.
     nix::unistd::mkfifo(&grid.get_path("tree/fifo"), nix::sys::stat::Mode::S_IRWXU).unwrap();
     run_lines(&grid, &["rm main:new"]);
     run_line(&grid, "sync tree main: --delete").expect_failure(1, "failed entries: 1");
-    assert_eq!(list_names(&grid, "main:"), "new slot");
+    assert_eq!(list_names(&grid, "main:"), "new slot take");
     grid.assert_contents("main:slot", b"file");
 }
 

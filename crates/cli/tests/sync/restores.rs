@@ -161,6 +161,9 @@ fn lost_files_are_named_and_prevent_no_removal() {
     assert_eq!(list_names(&grid, "main:show"), "kept lost");
     run_lines(&grid, &["put - main:rig"]);
     grid.assert_contents("main:show/kept", b"input");
+
+    run_lines(&grid, &["snapshot create second", "delete main:rig"]);
+    run_line(&grid, "snapshot restore second main:show/kept").expect_failure(1, "file is deleted");
 }
 
 #[test]
@@ -173,4 +176,13 @@ fn new_directories_stay_with_keep_new() {
     }
     grid.assert_contents("main:link", b"input");
     assert_eq!(list_names(&grid, "main:").matches(".displaced-").count(), 2);
+}
+
+#[test]
+fn scratch_directory_is_moved_back_out_of_another() {
+    let grid = start_grid();
+    run_lines(&grid, &["mkdir --scratch main:cache", "mkdir --scratch main:tmp"]);
+    run_lines(&grid, &["snapshot create first", "mv main:cache main:tmp"]);
+    run_lines(&grid, &["snapshot restore first main:"]);
+    assert_eq!(list_names(&grid, "main:"), "cache tmp");
 }

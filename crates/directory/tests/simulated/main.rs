@@ -1,5 +1,6 @@
 //! Directories on a simulated grid.
 
+mod bulk;
 mod clocks;
 mod committers;
 mod creations;

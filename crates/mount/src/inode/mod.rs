@@ -345,7 +345,8 @@ impl NodeTable {
             key,
             is_alias,
             kind,
-            file,
+            // Only `open` refuses a recoded file.
+            file: file.to_recode_exempt(),
             directory,
             state,
             location,

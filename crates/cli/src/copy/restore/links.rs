@@ -84,10 +84,17 @@ impl Restorer {
     pub(super) async fn restore_link(&self, pair: &Pair<'_>) -> Result<()> {
         let Pair { path, source, parent, .. } = pair;
         let has_same_access = |entry: &Entry| entry.is_writable() == source.is_writable();
-        if self.find_restored_entry(pair).is_some_and(has_same_access) {
-            return Ok(());
-        }
         let mut capability = self.copies.lock().get(&source.file_id).cloned();
+        if self.find_restored_entry(pair).is_some_and(has_same_access) {
+            // An unchanged link needs no file, so only a proven loss is reported.
+            return match capability {
+                None => self
+                    .check_linked_file(pair)
+                    .await
+                    .or_else(|error| if error.is::<LostFile>() { Err(error) } else { Ok(()) }),
+                Some(_) => Ok(()),
+            };
+        }
         if let (None, Some(entry)) = (&capability, &pair.existing)
             && self.has_linked_file(pair, entry).await?
         {

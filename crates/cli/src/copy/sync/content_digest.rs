@@ -8,7 +8,7 @@ use crate::copy::open_file::{BLOCK_BYTES, OpenFile, skip_holes};
 
 pub type ContentDigest = SourceFingerprint;
 
-/// Hashes the blocks that are not all zeros, and their offsets.
+/// Hashes the blocks that are not all zeros, and their offsets. The digest omits the size.
 #[derive(Default)]
 pub struct ContentHasher {
     data: blake3::Hasher,

@@ -11,14 +11,15 @@ use parking_lot::Mutex;
 use super::destination::{DestinationDirectory, Location};
 use super::links::record_linked_files;
 use super::{Pair, Synchronizer};
-use crate::copy::Node;
 use crate::copy::node::{Children, Description};
+use crate::copy::{Ancestors, Node};
 
 /// The entries of one directory that wait for the end of the walk.
 #[derive(Default)]
 pub struct DeferredEntries {
-    /// The files whose names a directory has in the destination.
-    pub blocked_files: Vec<Pair>,
+    pub ancestors: Ancestors,
+    /// The entries that replace a directory with a file, or the reverse.
+    pub blocked_pairs: Vec<Pair>,
     /// Each has the path of its primary name.
     pub links: Vec<(Pair, PathBuf)>,
     /// The entries that `--delete` removes.
@@ -40,8 +41,8 @@ impl Synchronizer {
         source: (Node, Description),
         entries: DeferredEntries,
     ) -> Result<()> {
-        let DeferredEntries { blocked_files, links, extra_children } = &entries;
-        if blocked_files.is_empty() && links.is_empty() && extra_children.is_empty() {
+        let DeferredEntries { blocked_pairs, links, extra_children, .. } = &entries;
+        if blocked_pairs.is_empty() && links.is_empty() && extra_children.is_empty() {
             return Box::pin(self.finish_directory(&directory, &source.1)).await;
         }
         directory.close_records();
@@ -74,17 +75,19 @@ impl Synchronizer {
 
     /// Syncs the deferred entries, and finishes their directories. It fails only if the command must end.
     pub(super) async fn sync_deferred_entries(self: &Arc<Self>) -> Result<()> {
-        let directories = std::mem::take(&mut *self.deferred_directories.lock());
+        let mut directories = std::mem::take(&mut *self.deferred_directories.lock());
         let (walk, primary_paths) = (&self.engine.walk, Mutex::new(BTreeSet::new()));
 
-        let replace_directories = async |deferred: &DeferredDirectory| {
-            let pairs = std::mem::take(&mut deferred.entries.lock().blocked_files);
-            let visit_file = async |pair| self.visit_file(&deferred.directory, pair).await;
-            walk.visit_files(pairs, visit_file).await
+        let sync_blocked_pairs = async |deferred: &DeferredDirectory| {
+            let pairs = std::mem::take(&mut deferred.entries.lock().blocked_pairs);
+            let ancestors = deferred.entries.lock().ancestors.clone();
+            Box::pin(self.visit_pairs(&deferred.directory, pairs, &ancestors)).await
         };
-        let blocked = directories.iter().filter(|it| !it.entries.lock().blocked_files.is_empty());
+        let blocked = directories.iter().filter(|it| !it.entries.lock().blocked_pairs.is_empty());
         self.report.decide_removals();
-        self.visit_deferred_directories(blocked, replace_directories).await?;
+        self.visit_deferred_directories(blocked, sync_blocked_pairs).await?;
+        // These directories are new, so they can have only links.
+        directories.append(&mut self.deferred_directories.lock());
 
         let sync_links =
             async |DeferredDirectory { directory, entries, .. }: &DeferredDirectory| {

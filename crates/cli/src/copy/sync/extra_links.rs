@@ -13,7 +13,7 @@ use tokio::sync::OnceCell;
 use truckee_client::FileId;
 use truckee_directory::Error;
 
-use super::links::{find_node, get_identity};
+use super::links::{PrimaryPaths, find_node, find_primary_paths, get_identity};
 use super::report::Action;
 use super::{Pair, Synchronizer};
 use crate::copy::open_file::OpenFile;
@@ -28,9 +28,18 @@ pub struct DestinationLinks {
     paths: OnceCell<LinkPaths>,
     /// The files of the links that stay although the source has separate files under their names.
     kept_file_ids: Mutex<BTreeSet<Option<FileId>>>,
+    /// The owners of the links below the destination. The first link to be replaced causes their scan.
+    owner_paths: OnceCell<PrimaryPaths>,
+    /// The files that this run may have displaced before that scan.
+    displaced_ids: Mutex<BTreeSet<Option<FileId>>>,
 }
 
 impl DestinationLinks {
+    /// Records that the destination's `node` is about to be replaced or removed.
+    pub fn record_displacement(&self, node: &Node) {
+        self.displaced_ids.lock().extend((!node.is_link()).then(|| node.get_file_id()));
+    }
+
     pub fn record_kept_link(&self, link: &Node) {
         self.kept_file_ids.lock().insert(link.get_file_id());
     }
@@ -55,6 +64,39 @@ pub(super) fn is_missing_entry(error: &anyhow::Error) -> bool {
 }
 
 impl Synchronizer {
+    /// Runs `scan` on the root of the destination. A walk is not `Send`, unlike the task of a file.
+    async fn scan_destination<T: Send + 'static, F: Future<Output = Result<T>>>(
+        &self,
+        scan: impl FnOnce(Node) -> F + Send + 'static,
+    ) -> Result<T> {
+        let root = self.destination_root.to_node()?.context("the destination is missing")?;
+        let runtime = tokio::runtime::Handle::current();
+        tokio::task::spawn_blocking(move || runtime.block_on(scan(root))).await?
+    }
+
+    /// Returns whether `node` is a live link that no sync of this source can have made. A link has no record,
+    /// but a sync links only to its own copies, and an upload only to files and with write access.
+    pub(super) async fn is_foreign_link(&self, node: &Node) -> Result<bool> {
+        let (Node::Grid(directories, origin), true) = (node, node.is_link()) else {
+            return Ok(false);
+        };
+        let fetch_status = async { Ok(origin.open_file(directories).await?.get_status().await?) };
+        if ignore_deleted(fetch_status.await)?.is_none() {
+            return Ok(false);
+        }
+        let is_upload = matches!(self.source_root, Node::Local(..));
+        if !self.source_root.is_directory()
+            || (is_upload && (node.is_directory() || node.is_read_only_link()))
+        {
+            return Ok(true);
+        }
+        let links = &self.destination_links;
+        let scan_owners = || self.scan_destination(async |root| find_primary_paths(&root).await);
+        let paths = links.owner_paths.get_or_try_init(scan_owners).await?;
+        Ok(paths.get(&get_identity(node)).is_none_or(Vec::is_empty)
+            && !links.displaced_ids.lock().contains(&node.get_file_id()))
+    }
+
     /// Replaces each such link to `owner`, which is open as `contents`, with a copy. `source` takes the name of
     /// `owner`. Without one, `owner` is deleted, and so are the links that the source lacks.
     pub(super) async fn detach_extra_links(
@@ -66,13 +108,8 @@ impl Synchronizer {
         if !self.source_root.is_directory() {
             return Ok(());
         }
-        let scan_destination = async || {
-            let root = self.destination_root.to_node()?.context("the destination is missing")?;
-            // A walk is not `Send`, unlike the task of a file.
-            let runtime = tokio::runtime::Handle::current();
-            tokio::task::spawn_blocking(move || runtime.block_on(find_link_paths(root))).await?
-        };
-        let links = self.destination_links.paths.get_or_try_init(scan_destination).await?;
+        let scan_links = || self.scan_destination(find_link_paths);
+        let links = self.destination_links.paths.get_or_try_init(scan_links).await?;
         for path in links.get(&owner.get_file_id()).map_or(&[][..], Vec::as_slice) {
             let is_extra = match find_node(&self.source_root, path).await {
                 Err(error) if is_missing_entry(&error) => source.is_some(),

@@ -191,6 +191,11 @@ impl Synchronizer {
         name: &OsStr,
         existing: &Node,
     ) -> Result<Precondition> {
+        self.destination_links.record_displacement(existing);
+        ensure!(
+            self.options.force || !Box::pin(self.is_foreign_link(existing)).await?,
+            ChangedDestination::default()
+        );
         let state = self.describe_existing(parent, name, Some(existing)).await?;
         if let Some((_, history)) = &state {
             ensure!(!self.is_protected(*history), ChangedDestination::default());
@@ -260,9 +265,8 @@ impl Attempt<'_> {
         let Some(existing_node) = existing else {
             return Box::pin(self.sync_contents(open_source(source, 0).await?, None)).await;
         };
-        if existing_node.is_read_only_link()
-            && matches!(source, Node::Local(..))
-            && Box::pin(self.keep_read_only_link(existing_node)).await?
+        if Box::pin(synchronizer.is_foreign_link(existing_node)).await?
+            && Box::pin(self.keep_foreign_link(existing_node)).await?
         {
             return Ok(None);
         }
@@ -288,10 +292,14 @@ impl Attempt<'_> {
         Box::pin(self.sync_contents(source, existing)).await
     }
 
-    /// Returns whether the read-only `link` stays, because it has the contents of the local source. A download
-    /// makes a separate file of such a link, and no upload makes one.
-    async fn keep_read_only_link(&self, link: &Node) -> Result<bool> {
-        let Some(existing) = ignore_deleted(link.open_file(0).await)? else { return Ok(false) };
+    /// Returns whether `link`, which no sync has made, stays because it has the contents of the source. A download
+    /// makes a separate file of such a link.
+    async fn keep_foreign_link(&self, link: &Node) -> Result<bool> {
+        let existing = match link.open_file(0).await {
+            // The link may lead to a recoded file.
+            Err(_) if self.synchronizer.options.force => return Ok(false),
+            result => result?,
+        };
         let source = open_source(&self.pair.source, 0).await?;
         let (new, old) = (&source.description, &existing.description);
         let _permit = self.synchronizer.engine.acquire_transfer_permit(new.size).await?;
@@ -437,6 +445,7 @@ impl Attempt<'_> {
         }
         ensure!(!is_protected, ChangedDestination::default());
         if let Some(owner @ Node::Grid(..)) = &pair.existing {
+            synchronizer.destination_links.record_displacement(owner);
             Box::pin(synchronizer.detach_extra_links(owner, existing, Some(&pair.source))).await?;
         }
         match (&parent.location, &old.version) {

@@ -49,13 +49,13 @@ fn may_be_secondary_name(node: &Node) -> bool {
 }
 
 /// The names that may be the primary one of each linked file, the preferred first.
-type PrimaryPaths = BTreeMap<Identity, Vec<PathBuf>>;
+pub type PrimaryPaths = BTreeMap<Identity, Vec<PathBuf>>;
 
 /// The first link causes the scan.
 pub type Links = OnceCell<PrimaryPaths>;
 
 /// Finds the owning entry of each linked file below `root`, or all names of a local one.
-async fn find_primary_paths(root: &Node) -> Result<PrimaryPaths> {
+pub(super) async fn find_primary_paths(root: &Node) -> Result<PrimaryPaths> {
     let root_paths = BTreeSet::from([PathBuf::new()]);
     let paths = Mutex::new(BTreeMap::from([(get_identity(root), root_paths)]));
     // The sync reports a directory that cannot be listed.
@@ -236,6 +236,11 @@ impl Synchronizer {
         }
         self.remove_blocking_directory(parent, &mut pair).await?;
         let precondition = match &pair.existing {
+            // No entry of a directory can replace that of a file in one change.
+            Some(existing) if pair.source.is_directory() => {
+                self.remove_blocking_file(parent, &pair, existing).await?;
+                Precondition::Absent
+            }
             Some(existing) => {
                 let precondition = self.check_replaceable(parent, &pair.name, existing).await?;
                 Box::pin(self.detach_links_before_replacement(existing, Some(&pair.source)))

@@ -41,8 +41,8 @@ struct FileRecord {
     status: Digest,
     /// It is `None` if this sync is about to change it.
     change_time: Option<(i64, i64)>,
-    /// The digest of the mode, the owner and the extended attributes. It is `None` if they were
-    /// unreadable, or if the record is pending.
+    /// The digest of the size, the modification time, the mode, the owner and the extended attributes. It
+    /// is `None` if they were unreadable, or if the record is pending.
     attributes: Option<Digest>,
     /// It is `None` if the file was unreadable.
     contents: Option<ContentDigest>,
@@ -170,6 +170,7 @@ impl LocalRecords {
             Description::from_local(&self.directory_path.join(name), metadata.clone());
         let extended_attributes = description.ok()?.extended_attributes;
         Some(compute_digest(&(
+            (metadata.len(), metadata.mtime(), metadata.mtime_nsec()),
             metadata.mode(),
             metadata.uid(),
             metadata.gid(),

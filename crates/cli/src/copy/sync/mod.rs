@@ -73,6 +73,14 @@ struct Pair {
     existing: Option<Node>,
 }
 
+impl Pair {
+    /// Returns whether the destination's data must be removed first, because only one side is a directory.
+    fn is_blocked(&self) -> bool {
+        let is_directory = self.source.is_directory();
+        self.existing.as_ref().is_some_and(|it| !it.is_link() && it.is_directory() != is_directory)
+    }
+}
+
 /// The state of one `sync` command.
 struct Synchronizer {
     engine: Engine,
@@ -193,18 +201,18 @@ impl Synchronizer {
     async fn sync_subdirectory(
         self: &Arc<Self>,
         parent: &DestinationDirectory,
-        Pair { name, source, mut existing }: Pair,
+        mut pair: Pair,
         ancestors: &Ancestors,
     ) -> Result<()> {
-        let (path, ancestors) = (parent.path.join(&name), ancestors.enter_directory(&source)?);
+        let (path, ancestors) =
+            (parent.path.join(&pair.name), ancestors.enter_directory(&pair.source)?);
         let (description, children) =
-            tokio::try_join!(source.fetch_description(), source.fetch_listing())?;
-        self.record_source_omissions(&path, &source)?;
-        if let Some(node) = existing.take_if(|node| !node.is_directory() || node.is_link()) {
-            let precondition = self.check_replaceable(parent, &name, &node).await?;
-            Box::pin(self.detach_links_before_replacement(&node, Some(&source))).await?;
-            self.remove_entry((parent, &name, &node), precondition).await?;
+            tokio::try_join!(pair.source.fetch_description(), pair.source.fetch_listing())?;
+        self.record_source_omissions(&path, &pair.source)?;
+        if let Some(node) = pair.existing.take_if(|node| !node.is_owned_directory()) {
+            Box::pin(self.remove_blocking_file(parent, &pair, &node)).await?;
         }
+        let Pair { name, source, existing } = pair;
         existing.iter().try_for_each(|node| self.source_nodes.check_not_source(node))?;
         let mode = description.attributes.mode;
         let directory = parent.open_child(&name, existing.as_ref(), Some(mode)).await?;
@@ -218,6 +226,27 @@ impl Synchronizer {
             &ancestors,
         ))
         .await
+    }
+
+    /// Syncs `pairs` of `parent`, and reports the results. It fails only if the command must end.
+    async fn visit_pairs(
+        self: &Arc<Self>,
+        parent: &Arc<DestinationDirectory>,
+        pairs: Vec<Pair>,
+        ancestors: &Ancestors,
+    ) -> Result<()> {
+        let visit_subdirectory = async |pair: Pair| {
+            let path = parent.path.join(&pair.name);
+            let result = self.sync_subdirectory(parent, pair, ancestors).await;
+            self.report_entry(&path, result.map(|()| None)).await
+        };
+        let (subdirectories, files) = pairs.into_iter().partition(|it| it.source.is_directory());
+        let walk = &self.engine.walk;
+        tokio::try_join!(
+            walk.visit_files(files, async |pair| self.visit_file(parent, pair).await),
+            walk.visit_directories(subdirectories, visit_subdirectory)
+        )?;
+        Ok(())
     }
 
     /// Renames each of the `existing` entries of a local `directory` to which a name in `children`
@@ -264,29 +293,17 @@ impl Synchronizer {
             extra_children.remove(&name);
         }
         self.apply_case_changes(&directory, &mut extra_children, &children)?;
-        let (mut files, mut subdirectories) = (Vec::new(), Vec::new());
-        let mut deferred = DeferredEntries::default();
+        let mut pairs = Vec::new();
+        let mut deferred = DeferredEntries { ancestors: ancestors.clone(), ..Default::default() };
         for (name, source) in children {
             let pair = Pair { existing: extra_children.remove::<OsStr>(&name), name, source };
             match self.find_link_target(&directory, &pair).await? {
                 Some(target_path) => deferred.links.push((pair, target_path)),
-                None if pair.source.is_directory() => subdirectories.push(pair),
-                None if pair.existing.as_ref().is_some_and(Node::is_owned_directory) => {
-                    deferred.blocked_files.push(pair)
-                }
-                None => files.push(pair),
+                None if pair.is_blocked() => deferred.blocked_pairs.push(pair),
+                None => pairs.push(pair),
             }
         }
-        let visit_subdirectory = async |pair: Pair| {
-            let path = directory.path.join(&pair.name);
-            let result = self.sync_subdirectory(&directory, pair, ancestors).await;
-            self.report_entry(&path, result.map(|()| None)).await
-        };
-        let walk = &self.engine.walk;
-        tokio::try_join!(
-            walk.visit_files(files, async |pair| self.visit_file(&directory, pair).await),
-            walk.visit_directories(subdirectories, visit_subdirectory)
-        )?;
+        self.visit_pairs(&directory, pairs, ancestors).await?;
         if self.options.delete {
             deferred.extra_children = extra_children;
         }

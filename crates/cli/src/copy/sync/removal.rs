@@ -44,6 +44,7 @@ impl Synchronizer {
                 false => self.check_replaceable(parent, name, node).await,
             };
         }
+        self.destination_links.record_displacement(node);
         let ancestors = ancestors.enter_directory(node)?;
         let list_children = async {
             let directory = parent.open_child(name, Some(node), None).await?;
@@ -71,7 +72,7 @@ impl Synchronizer {
     }
 
     /// Removes the entry `node` of `parent` with everything below it, if it satisfies `precondition`.
-    pub(super) async fn remove_entry(
+    async fn remove_entry(
         &self,
         (parent, name, node): (&DestinationDirectory, &OsStr, &Node),
         precondition: Precondition,
@@ -172,6 +173,22 @@ impl Synchronizer {
         Ok(())
     }
 
+    /// Removes the file or link `node`, which has the name of the directory `pair.source`.
+    pub(super) async fn remove_blocking_file(
+        &self,
+        parent: &DestinationDirectory,
+        pair: &Pair,
+        node: &Node,
+    ) -> Result<()> {
+        let precondition = self.check_replaceable(parent, &pair.name, node).await?;
+        ensure!(
+            node.is_link() || self.report.allows_removals(),
+            "the destination has a file of that name, which is not deleted because an entry has failed"
+        );
+        Box::pin(self.detach_links_before_replacement(node, Some(&pair.source))).await?;
+        self.remove_entry((parent, &pair.name, node), precondition).await
+    }
+
     /// Removes a directory that has the name of the file or link `pair.source`.
     pub(super) async fn remove_blocking_directory(
         &self,
@@ -181,7 +198,8 @@ impl Synchronizer {
         let Some(node) = pair.existing.take_if(|node| node.is_directory()) else { return Ok(()) };
         let entry = (parent, pair.name.as_os_str(), &node);
         if node.is_link() {
-            self.remove_entry(entry, build_precondition(Some(&node), None)).await?;
+            let precondition = self.check_replaceable(parent, &pair.name, &node).await?;
+            self.remove_entry(entry, precondition).await?;
         } else {
             let message = "the destination has a directory of that name";
             ensure!(self.options.delete, "{message}; --delete removes it");
