@@ -95,6 +95,36 @@ def test_existing_name_is_no_pattern(
     }
 
 
+@pytest.mark.parametrize("is_local", [False, True])
+@pytest.mark.parametrize(
+    ("source", "destination", "expected"),
+    [
+        ("take[1]", "", "take[1]/scene"),
+        ("take[1]", "new", "new/scene"),
+        ("take[1]/", "new/", "new/scene"),
+        ("take[1]/scene", "new", "new"),
+        ("take[1]/scene", "new/", "new/scene"),
+    ],
+)
+def test_copy_of_a_name_with_brackets_has_the_usual_destination(
+    filesystem: TruckeeFileSystem,
+    directory: truckee.Path,
+    tmp_path: pathlib.Path,
+    is_local: bool,
+    source: str,
+    destination: str,
+    expected: str,
+) -> None:
+    target = fsspec.filesystem("file") if is_local else filesystem
+    root = str(tmp_path) if is_local else f"studio/{directory.name}/shots"
+    filesystem.pipe_file(f"{directory}/take[1]/scene", b"take")
+    target.pipe_file(f"{root}/scene", b"final")
+    copy = filesystem.get if is_local else filesystem.copy
+    copy(f"{directory}/{source}", f"{root}/{destination}", recursive=True)
+    contents = {name: target.cat_file(name) for name in target.find(root)}
+    assert contents == {f"{root}/scene": b"final", f"{root}/{expected}": b"take"}
+
+
 def test_exclusive_creation_does_not_rely_on_its_check(
     filesystem: TruckeeFileSystem, path: truckee.Path, tmp_path: pathlib.Path
 ) -> None:

@@ -247,6 +247,23 @@ fn copy_that_asks_for_the_size_before_each_range_does_not_mix_versions() {
 }
 
 #[test]
+fn copy_continues_after_the_commit_of_its_own_rewrite() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start(&grid, &root, &[]);
+    fs::write(mount.get_path("scene"), "old").unwrap();
+    let mut options = fs::File::options();
+    let source = options.read(true).write(true).truncate(true).open(mount.get_path("scene"));
+    let (mut source, destination) = (source.unwrap(), mount.open_or_create("copy"));
+    for offset in [0, 3, 6] {
+        source.write_all(b"new").unwrap();
+        let [from, to] = &mut [offset; 2];
+        assert_eq!(copy_file_range(&source, Some(from), &destination, Some(to), 3), Ok(3));
+        source.sync_all().unwrap();
+    }
+    assert_eq!(fs::read(mount.get_path("copy")).unwrap(), b"newnewnew");
+}
+
+#[test]
 fn recursive_deletion_enters_no_linked_directory() {
     let (grid, root) = start_grid();
     let [film, library] = ["film", "library"].map(|name| format!("{root}/{name}"));

@@ -1,4 +1,4 @@
-//! Keeps a series of `copy_file_range` calls from continuing in a rewritten file.
+//! Keeps a series of `copy_file_range` calls from continuing in a file that another client has rewritten.
 //!
 //! Linux copies from the page cache, which an `fstat` between two calls moves to the latest version.
 //! `smbd` makes one before each call.
@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::time::SystemTime;
 
 use fuser::{Errno, FileHandle};
+use truckee_client::Version;
 
 use crate::errno::Result;
 use crate::open_file::OpenFile;
@@ -17,7 +18,8 @@ pub(crate) struct RangeCopy {
     destination: FileHandle,
     /// The end of the last requested range.
     end: u64,
-    /// That of the version from which the first call has copied.
+    /// The version from which the first call has copied, and its rewrite time.
+    version: Version,
     rewrite_time: Option<SystemTime>,
 }
 
@@ -31,19 +33,25 @@ impl OpenFile {
         if destination == self.handle || self.reader.is_pinned() {
             return Ok(());
         }
-        let pages = self.session.inspect_state(|state| state.find_page_view(self.node.number));
+        let (pages, foreign_version) = self.session.inspect_state(|state| {
+            (state.find_page_view(self.node.number), state.get_foreign_version())
+        });
         let view = pages.or_else(|| self.node.file.get_newest_view());
         let (rewrite_time, end) = (view.as_ref().and_then(get_rewrite_time), bytes.end);
+        let version = view.map_or(foreign_version, |view| view.get_status().version);
         match &mut *self.range_copy.lock() {
             Some(copy) if copy.destination == destination && bytes.start > 0 => {
-                if copy.end == bytes.start && copy.rewrite_time != rewrite_time {
+                // The copy sees this mount's own rewrite before the commit that gives it a time.
+                let is_rewritten =
+                    copy.rewrite_time != rewrite_time && foreign_version > copy.version;
+                if copy.end == bytes.start && is_rewritten {
                     let (pid, path) = (self.base.process.pid, &self.node.get_location().path);
                     tracing::warn!("process {pid} must copy {path} again: it has been rewritten");
                     return Err(Errno::ESTALE.into());
                 }
                 copy.end = end;
             }
-            copy => *copy = Some(RangeCopy { destination, end, rewrite_time }),
+            copy => *copy = Some(RangeCopy { destination, end, version, rewrite_time }),
         }
         Ok(())
     }

@@ -89,6 +89,11 @@ pub(crate) struct State {
 }
 
 impl State {
+    /// Returns the newest known version that another client may have made.
+    pub(crate) fn get_foreign_version(&self) -> Version {
+        self.last_foreign_change.version
+    }
+
     pub(super) fn new(write_back: Arc<WriteBack>, file: File, base: FileStatus) -> Self {
         Self {
             write_back,

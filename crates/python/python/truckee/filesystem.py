@@ -19,6 +19,8 @@ from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression, has_magic
+from fsspec.implementations.local import make_path_posix
+from fsspec.utils import other_paths, stringify_path
 
 from truckee._client import Client
 from truckee._compression import CompressedStream
@@ -265,6 +267,52 @@ class TruckeeFileSystem(AbstractFileSystem):  # type: ignore[misc]
             (source, f"{directory}/{PurePosixPath(source).relative_to(parent)}")
             for source, parent in zip(sources, parents, strict=True)
         ]
+
+    def _plan_literal_copy(
+        self, source: Any, destination: Any, is_local: bool, recursive: bool, maxdepth: int | None
+    ) -> tuple[Any, Any]:
+        """Returns lists of both for an existing `source` that looks like a pattern.
+
+        The base class would choose the destinations of a pattern's matches.
+        """
+        if isinstance(source, list) or isinstance(destination, list):
+            return source, destination
+        source, destination = stringify_path(source), stringify_path(destination)
+        if not (has_magic(source) and self.exists(source)):
+            return source, destination
+        sources = self.expand_path(source, recursive, maxdepth)
+        if not recursive or maxdepth is not None:
+            sources = [item for item in sources if not self.isdir(item)]
+        target = make_path_posix(destination) if is_local else destination
+        is_directory = destination.endswith("/") or (os.path.isdir if is_local else self.isdir)(
+            target
+        )
+        keeps_name = is_directory and not source.endswith("/")
+        return sources, other_paths(sources, target, exists=keeps_name) if sources else []
+
+    def copy(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        on_error: str | None = None,
+        **options: Any,
+    ) -> None:
+        paths = self._plan_literal_copy(path1, path2, False, recursive, maxdepth)
+        super().copy(*paths, recursive, maxdepth, on_error, **options)
+
+    def get(
+        self,
+        rpath: Any,
+        lpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        paths = self._plan_literal_copy(rpath, lpath, True, recursive, maxdepth)
+        super().get(*paths, recursive, callback, maxdepth, **options)
 
     def cp_file(
         self,
