@@ -57,6 +57,7 @@ Every tester and reviewer that the journal mentions is a model.
 |---|---|
 | [leases](leases.md) | The file's own servers grant leases, by quorum |
 | [lock-waiters](lock-waiters.md) | Tickets give all servers the same queue of waiters |
+| [lock-fences](lock-fences.md) | Shares count unreleased leases, and a later holder commits an empty version before it reads |
 | [reader-leases](reader-leases.md) | A break refuses leases without the key for 30 s, so a reader cannot block writers |
 | [cache-leases](cache-leases.md) | A freshness round stays valid while its shares hold other writers back |
 | [leases-of-writers](leases-of-writers.md) | A cache lease outlasts its holder's own writes |

@@ -196,7 +196,7 @@ fn get_exit_code(error: &anyhow::Error) -> u8 {
             | Error::Contended { .. }
             | Error::Replaced,
         ) => Some(CONFLICT),
-        Some(Error::Indeterminate { .. }) => Some(INDETERMINATE),
+        Some(Error::Indeterminate { .. } | Error::BreakIncomplete(_)) => Some(INDETERMINATE),
         // The source of a copy between grids has failed.
         Some(Error::Source(cause)) => match cause.get_ref()?.downcast_ref() {
             Some(Error::Unavailable(_)) => Some(UNAVAILABLE),
@@ -239,6 +239,7 @@ mod tests {
             (Error::Conflict { base: Version(1), current: Version(2) }, CONFLICT),
             (Error::Unavailable(build_cause()), UNAVAILABLE),
             (Error::Indeterminate { pending, cause: build_cause() }, INDETERMINATE),
+            (Error::BreakIncomplete(Error::Unavailable(build_cause()).into()), INDETERMINATE),
             (Error::WrongKey, FAILURE),
         ] {
             assert_eq!(get_exit_code(&anyhow::Error::new(error).context("outer")), expected);

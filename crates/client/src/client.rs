@@ -16,7 +16,7 @@ use truckee_quorum::RemoteFile;
 use truckee_transport::Pool;
 
 use crate::cache::ReadCache;
-use crate::lease::{ClientIdentity, LeaseSlot};
+use crate::lease::{ClientIdentity, LeaseSlot, LockFenceState, LockRegistry};
 use crate::observer::ObserverCell;
 use crate::snapshots::SnapshotBinding;
 use crate::tiers::{CacheTiers, EditActivity};
@@ -63,6 +63,7 @@ pub(crate) struct ClientState {
     pub(crate) start_time: Instant,
     pub(crate) observer: ObserverCell,
     files: Mutex<HandleCache<FileId, SharedFile>>,
+    lock_registry: Arc<LockRegistry>,
     cache: Arc<ReadCache>,
     pub(crate) tiers: Arc<CacheTiers>,
     asks_spare_share: Arc<AtomicBool>,
@@ -91,6 +92,7 @@ pub(crate) struct SharedFile {
     pub(crate) history: Arc<HistoryCache>,
     pub(crate) version_settings: Arc<VersionSettings>,
     pub(crate) lease_slot: Arc<LeaseSlot>,
+    pub(crate) lock_fence: LockFenceState,
     pub(crate) snapshot: Option<Arc<Snapshot>>,
     pub(crate) uses_read_leases: bool,
     pub(crate) cache: Arc<ReadCache>,
@@ -155,6 +157,7 @@ impl Client {
             start_time: Instant::now(),
             observer,
             files: Mutex::new(HandleCache::new(MAX_CLOSED_FILES)),
+            lock_registry: Arc::default(),
             cache,
             bypassed_servers: Mutex::default(),
             unfinished_creations: Default::default(),
@@ -278,6 +281,7 @@ impl Client {
                 self.0.host_name.clone(),
             )),
             lease_slot: Arc::default(),
+            lock_fence: LockFenceState::new(self.0.lock_registry.clone()),
             snapshot: self.0.snapshot.as_ref().map(|(binding, _)| binding.get_snapshot().clone()),
             uses_read_leases: self.0.uses_read_leases.load(Ordering::Relaxed),
             cache: self.0.cache.clone(),

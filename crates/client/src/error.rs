@@ -71,6 +71,14 @@ impl FromStr for PendingWrite {
     }
 }
 
+fn describe_break_failure(cause: &Error) -> String {
+    match cause {
+        Error::Unavailable(cause) => cause.to_string(),
+        Error::Leased { holder } => format!("{holder} has locked the file before the wait"),
+        cause => cause.to_string(),
+    }
+}
+
 /// The failure of a client operation.
 ///
 /// A write that fails with anything but [`Error::Indeterminate`] is not applied and never will be.
@@ -123,6 +131,9 @@ pub enum Error {
         /// The write.
         pending: PendingWrite,
     },
+    /// A break has failed after its request left, so it may have ended the leases. Repeat it.
+    #[error("indeterminate: the break may have ended the file's leases, and has not finished; repeat it: {}", describe_break_failure(.0))]
+    BreakIncomplete(Box<Error>),
     /// Too many of the file's servers have no room. Truncating and deleting still work.
     #[error("no space: {full_count} of the file's servers have a full disk; nothing was written")]
     DiskFull {

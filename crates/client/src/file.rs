@@ -158,10 +158,11 @@ impl File {
     /// [`Error::Deleted`] if the grid authority deleted the file, which leaves no such version.
     pub async fn get_final_metadata(&self) -> Result<Option<Vec<u8>>> {
         let remote = &self.shared.remote;
-        let root = match remote.read_latest(None, self.get_deadline()).await {
-            Ok(latest) => latest.root.filter(|root| root.deleted),
-            Err(cause) => Some(Box::pin(remote.find_deletion_root()).await.ok_or(cause)?),
-        };
+        let root =
+            match self.read_after_fence(|| remote.read_latest(None, self.get_deadline())).await {
+                Ok(latest) => latest.root.filter(|root| root.deleted),
+                Err(cause) => Some(Box::pin(remote.find_deletion_root()).await.ok_or(cause)?),
+            };
         root.map(|root| Ok(self.build_status(&root)?.metadata)).transpose()
     }
 
@@ -291,8 +292,8 @@ impl File {
 
     pub(crate) async fn fetch_root_until(&self, deadline: Instant) -> Result<Arc<SignedRoot>> {
         let timer = self.shared.observer.start_timer();
-        let latest = self.shared.remote.read_latest(None, deadline).await;
-        let root = latest.map_err(Error::from).and_then(|latest| require_version(latest.root));
+        let latest = self.read_after_fence(|| self.shared.remote.read_latest(None, deadline)).await;
+        let root = latest.and_then(|latest| require_version(latest.root));
         timer.record_result(Operation::Status, root)
     }
 

@@ -128,14 +128,16 @@ impl File {
         if let Some(query) = query.as_mut().filter(|_| length <= MAX_SPARE_SHARE_BYTES) {
             query.asks_spare_share = self.shared.asks_spare_share.load(Ordering::Relaxed);
         }
+        let query = &query;
         let read = || async move {
+            let query = query.clone();
             match goal == ReadGoal::Bytes && first_chunk == Some(segments) {
                 true => Box::pin(remote.read_latest_bytes(query, self.get_deadline())).await,
                 false => remote.read_latest(query, self.get_deadline()).await,
             }
         };
         let latest = self.read_in_scope(CacheScope::Bytes, read).await;
-        let latest = latest.map_err(|error| (error.into(), None))?;
+        let latest = latest.map_err(|error| (error, None))?;
         let root = require_version(latest.root).map_err(|error| (error, None))?;
         let read_data = async {
             let mut bytes = clip_range(offset, length, root.size);

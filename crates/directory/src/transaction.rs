@@ -119,6 +119,7 @@ impl Transaction {
                         return Err(Error::from(Expiry::ERROR).into());
                     }
                     tree.limit_expiry(time);
+                    tree.lease_expiries.extend(expiry.clone().filter(Expiry::has_leases));
                 }
                 change(tree)
             };

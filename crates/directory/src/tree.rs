@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use truckee_client::{BootTime, Version};
+use truckee_client::{BootTime, Expiry, Version};
 
 use crate::Error;
 use crate::intent::{BlockingIntent, IntentContext};
@@ -51,6 +51,8 @@ pub(crate) struct Tree<'a> {
     pub(crate) has_changed_names: bool,
     /// The time from which servers must refuse the changes.
     pub(crate) expiry_time: Option<BootTime>,
+    /// The expiries of the changes that a lease protects.
+    pub(crate) lease_expiries: Vec<Expiry>,
     /// If set, the keys that the tree and its clones have read or written. A scan or a read of the
     /// version replaces them with `None`.
     access_log: Option<Rc<RefCell<Option<Keys>>>>,
@@ -94,6 +96,7 @@ impl<'a> Tree<'a> {
             page_count,
             has_changed_names,
             expiry_time: None,
+            lease_expiries: Vec::new(),
             access_log,
         }
     }

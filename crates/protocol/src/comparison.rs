@@ -87,7 +87,7 @@ impl ShareReport {
             && self.has_voted_in(&self.placement, self.share_index)
             && acceptor.applied_version == version
             && acceptor.accepted.iter().all(|held| held.body.version <= version)
-            && self.leases == LeaseRecord::default()
+            && !self.leases.has_entries()
             && retention.missing_versions.is_empty()
             && !retention.stored_versions.iter().any(|it| retention.expired_versions.contains(it));
         is_settled.then(|| {
@@ -98,6 +98,7 @@ impl ShareReport {
     /// Returns the report of the member `index`, given that it has the same digest.
     pub fn build_peer_report(&self, index: ShareIndex) -> Self {
         let incarnation = self.placement.get_member(index).incarnation;
-        Self { share_index: index, incarnation, ..self.clone() }
+        // Each share has its own count of unreleased leases.
+        Self { share_index: index, incarnation, leases: LeaseRecord::default(), ..self.clone() }
     }
 }

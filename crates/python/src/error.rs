@@ -83,6 +83,7 @@ fn convert_grid_error(error: &ClientError, message: String) -> PyErr {
         ),
         ClientError::Leased { .. } => LockedError::new_err(message),
         ClientError::Unavailable(_) | ClientError::Overloaded => UnavailableError::new_err(message),
+        ClientError::BreakIncomplete(_) => IndeterminateError::new_err(message),
         ClientError::Indeterminate { pending, .. } | ClientError::OutcomeUnknown { pending } => {
             IndeterminateError::new_err((message, pending.to_string()))
         }

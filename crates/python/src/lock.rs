@@ -182,6 +182,7 @@ impl LockTable {
         };
         let local_guard = LocalGuard { file_lock, _permits: permits };
         let lease = Arc::new(file.wait_for_lease(mode, deadline).await?);
+        lease.protect_reads();
         if mode == LeaseMode::Exclusive {
             let fence = Fence {
                 base: Some(lease.get_status().clone()).into(),

@@ -77,12 +77,12 @@ impl ShareHost for LockedShare<'_> {
     }
 
     fn build_lease_record(&self) -> LeaseRecord {
-        self.server.leases.build_record(self.hosted.get_file_id())
+        let record = self.server.leases.build_record(self.hosted.get_file_id());
+        record.into_report(&self.get_control().lease_control.leases)
     }
 
     fn inherit_leases(&mut self, record: LeaseRecord) -> Result<(), StoreError> {
-        self.server.leases.inherit_record(self.hosted.get_file_id(), record);
-        self.log_leases()
+        self.log_inherited_leases(record)
     }
 
     fn demote_denied_leases(&mut self, records: &[&LeaseRecord]) -> Result<(), StoreError> {

@@ -60,14 +60,8 @@ impl Arguments {
             Action::Break { target } => {
                 let file = open_target(client, &target).await?;
                 let holders = list_holders(&file).await?;
-                #[expect(
-                    clippy::disallowed_methods,
-                    reason = "without a holder, no change is left to wait for"
-                )]
-                match holders.is_empty() {
-                    true => file.break_leases().await?,
-                    false => file.break_locks().await?,
-                }
+                // An incomplete break may have ended a lease without the wait, so this also waits without a holder.
+                file.break_locks().await?;
                 for holder in holders {
                     print_message(format_args!("ended the lease of {holder}"));
                 }

@@ -10,7 +10,7 @@ use truckee_quorum::{LatestRead, Unavailable};
 use super::requests::run_round;
 use crate::file::require_version;
 use crate::read::{MAX_UNPINNED_BYTES, clip_range};
-use crate::{Error, File, Operation, Result, VersionView};
+use crate::{File, Operation, Result, VersionView};
 
 /// Which reads of a handle use cache leases. Each value includes those before it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,12 +73,16 @@ impl File {
     pub(crate) async fn read_in_scope<F: Future<Output = Result<LatestRead, Unavailable>>>(
         &self,
         scope: CacheScope,
-        read: impl FnOnce() -> F,
-    ) -> Result<LatestRead, Unavailable> {
-        if self.cache_scope < scope || self.shared.snapshot.is_some() {
-            return read().await;
-        }
-        self.shared.remote.read_cached(self.shared.identity.get_client_id(), read).await
+        read: impl Fn() -> F,
+    ) -> Result<LatestRead> {
+        let read = &read;
+        self.read_after_fence(|| async move {
+            if self.cache_scope < scope || self.shared.snapshot.is_some() {
+                return read().await;
+            }
+            self.shared.remote.read_cached(self.shared.identity.get_client_id(), read).await
+        })
+        .await
     }
 
     /// Reads up to `length` bytes at `offset` with no freshness round, if only this client's write in flight
@@ -89,7 +93,11 @@ impl File {
         length: u64,
     ) -> Option<Result<(VersionView, Bytes)>> {
         let (remote, bytes) = (&self.shared.remote, clip_range(offset, length, MAX_FILE_BYTES));
-        if !self.uses_read_leases() || length > MAX_UNPINNED_BYTES || self.get_read_key().is_err() {
+        if !self.uses_read_leases()
+            || length > MAX_UNPINNED_BYTES
+            || self.get_read_key().is_err()
+            || self.may_need_fence()
+        {
             return None;
         }
         let segments = self.get_encoding().locate_bytes(bytes.start, bytes.end);
@@ -107,7 +115,7 @@ impl File {
         let latest = self
             .read_in_scope(scope, || self.shared.remote.read_latest(None, self.get_deadline()))
             .await;
-        let root = latest.map_err(Error::from).and_then(|latest| require_version(latest.root));
+        let root = latest.and_then(|latest| require_version(latest.root));
         timer.record_result(Operation::Status, root)
     }
 }

@@ -3,17 +3,21 @@
 //! `holder` names the clients that servers report, `session` renews and releases one client's lease,
 //! `waiting` queues for one, and `requests` runs the rounds. An exclusive lease is acquired by the
 //! writer's promise round, and `fence` acquires a shared one. `cached` is
-//! the interface to cache leases.
+//! the interface to cache leases, and `protecting` and `lock_fence` order the changes and the reads of
+//! other files under a lock.
 
 mod cached;
 mod fence;
 mod holder;
+mod lock_fence;
+mod protecting;
 mod requests;
 mod session;
 mod waiting;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use tokio::task::JoinHandle;
 use tokio::time::sleep;
 use truckee_format::{SignedRoot, SigningKey};
 use truckee_protocol::machine::lease::{LeaseEvent, LeaseTerms};
@@ -24,6 +28,9 @@ use truckee_protocol::{
 pub(crate) use self::cached::CacheScope;
 pub(crate) use self::holder::ClientIdentity;
 pub use self::holder::LeaseHolder;
+use self::lock_fence::HeldLock;
+pub(crate) use self::lock_fence::{LockFenceState, LockRegistry};
+pub(crate) use self::protecting::ProtectingLease;
 use self::requests::{run_round, send_once};
 pub(crate) use self::session::LeaseSlot;
 use self::session::{SessionDriver, SessionGuard};
@@ -33,6 +40,16 @@ use crate::{Client, Error, File, FileStatus, Result};
 
 /// The attempts of one acquisition that meets a split vote, in which no rival may have a quorum.
 const MAX_SPLIT_VOTE_ATTEMPTS: u32 = 4;
+
+/// Returns the output of `task`, and resumes its panic.
+async fn join_task<T>(task: JoinHandle<T>) -> T {
+    match task.await {
+        Ok(output) => output,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The task is cancelled only when the runtime shuts down.
+        Err(_) => std::future::pending().await,
+    }
+}
 
 /// What a quorum has granted.
 struct Acquisition {
@@ -48,9 +65,14 @@ struct Acquisition {
 pub struct Lease {
     guard: SessionGuard,
     status: FileStatus,
+    held_lock: OnceLock<Arc<HeldLock>>,
 }
 
 impl Lease {
+    fn new(guard: SessionGuard, status: FileStatus) -> Self {
+        Self { guard, status, held_lock: OnceLock::new() }
+    }
+
     /// Returns the mode that was acquired.
     pub fn get_mode(&self) -> LeaseMode {
         self.guard.mode
@@ -133,18 +155,7 @@ impl File {
     async fn acquire_with_ticket(&self, mode: LeaseMode, ticket: u64) -> Result<Lease> {
         // The task outlives a cancelled caller, so the release always follows the grant.
         let file = self.clone();
-        match self
-            .shared
-            .remote
-            .get_pool()
-            .spawn_task(async move { file.run_acquisition(mode, ticket).await })
-            .await
-        {
-            Ok(result) => result,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            // The task is cancelled only when the runtime shuts down.
-            Err(_) => std::future::pending().await,
-        }
+        join_task(self.spawn_task(async move { file.run_acquisition(mode, ticket).await })).await
     }
 
     /// Sets the ranges that other clients find in this client's current and later leases. Each
@@ -169,7 +180,7 @@ impl File {
             Some(root) => self.build_status(&root)?,
             None => FileStatus::UNCREATED,
         };
-        Ok(Lease { guard, status })
+        Ok(Lease::new(guard, status))
     }
 
     /// Returns the clients that hold a lease on the file.
@@ -202,7 +213,10 @@ impl File {
         let key = self.get_write_key()?.get_signing_key();
         let claim =
             self.shared.identity.build_claim(LeaseMode::Exclusive, LeaseClaim::FIRST_TICKET)?;
-        run_round(&self.shared, LeaseRequest::Break(Arc::new(claim)), Some(key)).await.1
+        let (_, result) =
+            run_round(&self.shared, LeaseRequest::Break(Arc::new(claim)), Some(key)).await;
+        // Each share that has received the request has revoked its leases.
+        result.map_err(|error| Error::BreakIncomplete(Box::new(error)))
     }
 
     fn find_signing_key(&self) -> Option<&Arc<SigningKey>> {
@@ -215,10 +229,12 @@ impl File {
         loop {
             let guard = SessionGuard::join_session(self, mode);
             if guard.driver.get_granted_mode() >= Some(mode) {
+                // The grant's age proves nothing if a hypervisor has stopped this machine's clock.
+                let ((), status) = tokio::try_join!(biased; Box::pin(guard.driver.share_renewal()), self.get_status())?;
                 if !guard.driver.verify_held().await? {
                     continue;
                 }
-                return Ok(Lease { guard, status: self.get_status().await? });
+                return Ok(Lease::new(guard, status));
             }
             // An upgrade must not revive a shared lease that another client has ended.
             if !guard.driver.verify_continuity().await? {
@@ -244,7 +260,7 @@ impl File {
                     if !guard.driver.verify_continuity().await? {
                         continue;
                     }
-                    return Ok(Lease { guard, status: self.build_status(&root)? });
+                    return Ok(Lease::new(guard, self.build_status(&root)?));
                 }
                 Err(error) => error,
             };

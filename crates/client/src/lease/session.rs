@@ -1,5 +1,6 @@
 //! Drives a file's [`LeaseSession`]: runs its renewals and sends its releases.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -8,13 +9,14 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::task::{AbortHandle, JoinHandle};
 use tokio::time::{Instant, sleep, timeout};
-use truckee_format::SigningKey;
+use truckee_format::{FileId, SigningKey, Version};
 use truckee_protocol::machine::lease::{
     LeaseAction, LeaseEvent, LeaseRound, LeaseSession, LeaseTerms,
 };
 use truckee_protocol::{
-    BootTime, LeaseClaim, LeaseMode, LeaseRequest, LockedRanges, get_root_version,
+    BootTime, LEASE_LIFETIME, LeaseClaim, LeaseMode, LeaseRequest, LockedRanges, get_root_version,
 };
+use truckee_quorum::RemoteFile;
 
 use super::fence::build_fence_error;
 use super::requests::{run_judged_round, run_round, send_once};
@@ -23,6 +25,20 @@ use crate::{ContentId, File, Result};
 
 /// How long a release waits for a write quorum.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often a delayed release checks whether the protected versions are decided.
+const DECISION_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// For each file, the highest version that the client has proposed under a lease.
+#[derive(Default)]
+struct ProtectedVersions(BTreeMap<FileId, (RemoteFile, Version)>);
+
+impl ProtectedVersions {
+    /// Forgets the decided versions, and returns whether any other remains.
+    fn retain_undecided(&mut self) -> bool {
+        self.0.retain(|_, (remote, version)| remote.get_highest_version() < *version);
+        !self.0.is_empty()
+    }
+}
 
 /// Holds a file's current session.
 #[derive(Default)]
@@ -65,11 +81,22 @@ struct State {
     renewal_task: Option<AbortHandle>,
     /// The calls of [`SessionDriver::share_renewal`] so far.
     verification_count: u64,
+    protected_versions: ProtectedVersions,
 }
 
 impl SessionDriver {
     fn get_time(&self) -> BootTime {
         self.shared.remote.get_pool().get_boot_time()
+    }
+
+    pub(super) fn get_shared_file(&self) -> &SharedFile {
+        &self.shared
+    }
+
+    pub(super) fn record_protected_version(&self, remote: &RemoteFile, version: Version) {
+        let versions = &mut self.state.lock().protected_versions;
+        versions.retain_undecided();
+        versions.0.insert(remote.get_file_id(), (remote.clone(), version));
     }
 
     pub(super) fn get_key(&self) -> Option<Arc<SigningKey>> {
@@ -143,7 +170,33 @@ impl SessionDriver {
         let request = request?;
         // The next holder would otherwise have to finish the last write.
         self.shared.remote.publish_root();
-        Some(self.deliver_request(request, state.key.clone()))
+        let key = state.key.clone();
+        if matches!(request, LeaseRequest::Release { .. })
+            && state.protected_versions.retain_undecided()
+        {
+            let versions = std::mem::take(&mut state.protected_versions);
+            let release = self.clone().release_after_decisions(versions, request, key);
+            return Some(self.shared.remote.get_pool().spawn_task(release));
+        }
+        Some(self.deliver_request(request, key))
+    }
+
+    /// Sends the release `request` once `versions` are decided. Otherwise the lease expires, so that later
+    /// holders fence the files that they read.
+    async fn release_after_decisions(
+        self: Arc<Self>,
+        mut versions: ProtectedVersions,
+        request: LeaseRequest,
+        key: Option<Arc<SigningKey>>,
+    ) {
+        let deadline = Instant::now() + LEASE_LIFETIME;
+        while versions.retain_undecided() {
+            if Instant::now() > deadline {
+                return;
+            }
+            sleep(DECISION_POLL_INTERVAL).await;
+        }
+        _ = self.deliver_request(request, key).await;
     }
 
     /// Sends a release or a downgrade. Shares keep a lease through restarts and moves, so a release that
@@ -169,8 +222,9 @@ impl SessionDriver {
 
     fn spawn_renewal(self: Arc<Self>, renewal_time: BootTime) -> AbortHandle {
         let pool = self.shared.remote.get_pool().clone();
+        let delay = renewal_time.get_duration_since(self.get_time());
         let task = pool.spawn_task(async move {
-            sleep(renewal_time.get_duration_since(self.get_time())).await;
+            sleep(delay).await;
             if self.renew_lease().await.is_err() {
                 self.apply_event(LeaseEvent::RenewalFailed(self.get_time()));
             }

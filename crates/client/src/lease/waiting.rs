@@ -97,6 +97,10 @@ impl Drop for QueuePosition<'_> {
 impl File {
     /// Like [`File::break_leases`], but then holds the exclusive lease for 13 s, ahead of all waiters. So a
     /// change to another file that a lock's holder has already sent arrives before the next holder's reads.
+    ///
+    /// # Errors
+    ///
+    /// [`Error::BreakIncomplete`] if the leases may have ended without that wait.
     pub async fn break_locks(&self) -> Result<()> {
         let key = self.get_write_key()?.get_signing_key();
         let mut position = QueuePosition::new(self, LeaseMode::Exclusive, false);
@@ -106,9 +110,14 @@ impl File {
         self.request_break().await?;
         let lease = self.acquire_with_ticket(LeaseMode::Exclusive, position.ticket).await;
         drop(position);
-        if let Ok(lease) = lease {
-            sleep(PROTECTED_CHANGE_DURATION).await;
-            lease.release().await;
+        match lease {
+            Ok(lease) => {
+                sleep(PROTECTED_CHANGE_DURATION).await;
+                lease.release().await;
+            }
+            // No client can lock such a file.
+            Err(Error::Deleted | Error::NoVersion) => {}
+            Err(error) => return Err(Error::BreakIncomplete(Box::new(error))),
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use futures::future::join_all;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use truckee_format::{MAX_CHANGE_COUNT, SignedRoot, Stamp, Version};
@@ -20,6 +21,7 @@ use super::plan::Plan;
 use super::upload::Records;
 use super::{VersionPrecondition, find_root};
 use crate::edit::Step;
+use crate::lease::ProtectingLease;
 use crate::{ContentId, Edit, Error, Expiry, PendingWrite, Result, Retention, WriteReceipt};
 
 pub(super) struct QueuedEdit {
@@ -257,6 +259,17 @@ impl<'a> Batch<'a> {
         if let Err(error) = self.check_admission(&write) {
             return if self.suspect_head() { Ok(()) } else { Err(error) };
         }
+        // The next holder's fence decides this version only if the renewal begins once `head` is known.
+        let expiries = self.edits.iter().filter_map(|queued| queued.edit.expiry.as_ref());
+        let leases: Vec<_> = expiries.flat_map(Expiry::get_leases).cloned().collect();
+        if !leases.is_empty() {
+            let renewals =
+                join_all(leases.iter().cloned().map(ProtectingLease::verify_with_renewal));
+            if Box::pin(self.driver.run_alongside(renewals)).await.contains(&false) {
+                self.reject_expiring_edits();
+                return Ok(());
+            }
+        }
         let (pool, inline_bytes) = (self.context.remote.get_pool(), records.count_inline_bytes());
         let permit =
             self.driver.run_alongside(pool.acquire_permit(Direction::Upload, inline_bytes)).await;
@@ -272,6 +285,7 @@ impl<'a> Batch<'a> {
             self.reject_expiring_edits();
             return Ok(());
         }
+        leases.iter().for_each(|lease| lease.record_proposal(&self.context.remote, body.version));
         self.driver.host.expiry.start_write(expiry_time);
         let pending = PendingWrite::new(body.file_id, body.version, body.write_id);
         let to_indeterminate = |cause| Error::Indeterminate { pending, cause };

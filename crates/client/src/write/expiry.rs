@@ -9,6 +9,7 @@ use std::time::Duration;
 use truckee_format::ShareIndex;
 use truckee_protocol::{BootTime, Placement, ServerId, ShareSet};
 
+use crate::lease::ProtectingLease;
 use crate::{Error, Lease};
 
 /// The age up to which readings of the servers' clocks convert an expiry.
@@ -16,7 +17,11 @@ const MAX_OFFSET_AGE: Duration = Duration::from_secs(60);
 
 /// The time of the client's boot clock from which no server accepts a new proposal of an edit.
 #[derive(Clone)]
-pub struct Expiry(Arc<dyn Fn() -> BootTime + Send + Sync>);
+pub struct Expiry {
+    compute_time: Arc<dyn Fn() -> BootTime + Send + Sync>,
+    /// The leases that protect the edit.
+    leases: Vec<ProtectingLease>,
+}
 
 impl std::fmt::Debug for Expiry {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
@@ -32,26 +37,41 @@ impl Expiry {
 
     /// `compute_time` runs again after the edit's upload, so it can follow the renewals of a lease.
     pub fn new(compute_time: impl Fn() -> BootTime + Send + Sync + 'static) -> Self {
-        Self(Arc::new(compute_time))
+        Self { compute_time: Arc::new(compute_time), leases: Vec::new() }
     }
 
-    /// Returns the expiry that keeps a change from arriving under the next holder of one of `leases`.
+    /// Returns the expiry that keeps a change from applying under the next holder of one of `leases`.
+    ///
+    /// Each attempt at a version first renews them, and the edit fails with [`Self::ERROR`] if one is lost or
+    /// cannot be renewed. Later holders then [fence](Lease::protect_reads) the file, unless the lease is released.
     pub fn from_leases<'a>(leases: impl Iterator<Item = &'a Arc<Lease>>) -> Option<Self> {
-        // The change must not keep a lease past its unlock. A released lease keeps its last time.
-        let leases: Vec<_> = leases.map(|it| (Arc::downgrade(it), it.get_expiry_time())).collect();
-        (!leases.is_empty()).then(|| {
-            Self::new(move || {
-                let times = leases.iter().map(|(lease, first_time)| {
-                    lease.upgrade().map_or(*first_time, |lease| lease.get_expiry_time())
-                });
-                times.min().expect("`leases` is not empty")
-            })
-        })
+        let leases = Vec::from_iter(leases.map(|lease| ProtectingLease::new(lease)));
+        let timed_leases = leases.clone();
+        let compute_time = Arc::new(move || {
+            let times = timed_leases.iter().map(ProtectingLease::get_expiry_time);
+            times.min().expect("`leases` is not empty")
+        });
+        (!leases.is_empty()).then_some(Self { compute_time, leases })
+    }
+
+    /// Adds the leases of `others`, for an edit that combines their changes.
+    pub fn with_leases_of(mut self, others: &[Self]) -> Self {
+        self.leases.extend(others.iter().flat_map(|other| other.leases.iter().cloned()));
+        self
+    }
+
+    /// Returns whether it is from [`Self::from_leases`].
+    pub fn has_leases(&self) -> bool {
+        !self.leases.is_empty()
+    }
+
+    pub(super) fn get_leases(&self) -> &[ProtectingLease] {
+        &self.leases
     }
 
     /// Returns the current value.
     pub fn compute_time(&self) -> BootTime {
-        self.0()
+        (self.compute_time)()
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
-use truckee_client::BootTime;
+use truckee_client::{BootTime, Expiry};
 
 use super::BLOCKED;
 use super::change_set::ChangeSet;
@@ -51,6 +51,7 @@ pub(super) struct BatchPlan {
     pub(super) page_count: PageIndex,
     pub(super) has_changed_names: bool,
     pub(super) expiry_time: Option<BootTime>,
+    pub(super) lease_expiries: Vec<Expiry>,
     /// The same effect for any later version, if the tree has recorded its accesses and they allow that.
     pub(super) change_set: Option<ChangeSet>,
 }
@@ -103,9 +104,11 @@ pub(super) fn plan_batch(mut tree: Tree, changes: &[QueuedChange]) -> TreeResult
     if !missing_pages.is_empty() {
         return Err(Interruption::MissingPages(missing_pages));
     }
-    let change_set = tree.take_change_set()?;
+    // A committer would apply it to a version that follows the renewal, and so the next holder's fence.
+    let change_set = tree.take_change_set()?.filter(|_| tree.lease_expiries.is_empty());
     tree.upgrade_format()?;
-    let Tree { changed_pages, page_count, has_changed_names, expiry_time, .. } = tree;
+    let Tree { changed_pages, page_count, has_changed_names, expiry_time, lease_expiries, .. } =
+        tree;
     Ok(BatchPlan {
         outputs,
         has_effects,
@@ -113,6 +116,7 @@ pub(super) fn plan_batch(mut tree: Tree, changes: &[QueuedChange]) -> TreeResult
         page_count,
         has_changed_names,
         expiry_time,
+        lease_expiries,
         change_set,
     })
 }

@@ -246,7 +246,8 @@ impl PageStore {
             edit = edit.write(get_page_offset(*index), page.encode());
         }
         edit = edit.set_size(get_page_offset(plan.page_count));
-        edit = edit.set_expiry(plan.expiry_time.map(|time| Expiry::new(move || time)));
+        let expiry = plan.expiry_time.map(|time| Expiry::new(move || time));
+        edit = edit.set_expiry(expiry.map(|it| it.with_leases_of(&plan.lease_expiries)));
         if plan.has_changed_names {
             edit = Attributes::update_in_edit(edit, Attributes::touch_times);
         }

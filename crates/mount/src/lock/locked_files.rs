@@ -121,6 +121,7 @@ pub(crate) struct LockedFiles(Mutex<BTreeMap<FileId, Arc<LockedFile>>>);
 
 impl LockedFiles {
     pub(crate) fn insert_file(&self, file: LockedFile) {
+        file.lease.as_ref().inspect(|lease| lease.protect_reads());
         self.0.lock().insert(file.file_id, Arc::new(file));
     }
 

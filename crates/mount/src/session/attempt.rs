@@ -209,7 +209,8 @@ impl Attempt {
         let result = loop {
             let mut edit = self.retention.extend_edit(edit.clone());
             if let Some(protection) = &self.protection {
-                let result = protection.verify_locks(Renewal::Always).await;
+                // The client renews the locks once it knows the version that it proposes.
+                let result = protection.verify_locks(Renewal::IfInvalid).await;
                 self.has_verified_locks = result.is_ok();
                 result.map_err(AttemptError::Lock)?;
                 edit = protection.require_valid_locks(edit);

@@ -208,6 +208,24 @@ impl Session {
         self.invalidate_inodes(inodes).await;
     }
 
+    /// Like [`Self::verify_leases`], but first renews a lease from an earlier call that would grant `request`.
+    /// Its age proves nothing if a hypervisor has stopped this machine's clock.
+    async fn verify_leases_for_lock(
+        self: &Arc<Self>,
+        request: &LockRequest,
+        has_new_lease: bool,
+    ) -> Result<(), Error> {
+        let lease = self.inspect_state(|state| match state.choose_lease_mode(request) {
+            _ if has_new_lease || state.locks.find_conflict(request).is_some() => None,
+            LeaseMode::Exclusive => state.exclusive_lease.clone(),
+            LeaseMode::Shared => state.shared_lease.clone(),
+        });
+        if let Some(lease) = lease {
+            Box::pin(lease.verify_with_renewal()).await?;
+        }
+        self.verify_leases().await
+    }
+
     /// Without `interrupt`, it waits for no holder.
     async fn add_lock(
         self: &Arc<Self>,
@@ -218,7 +236,7 @@ impl Session {
         let (mut lease, mut has_waited) = (None, false);
         loop {
             let locks_changed = pin!(self.locks_changed.notified());
-            let mut result = self.verify_leases().await;
+            let mut result = self.verify_leases_for_lock(&new.1, lease.is_some()).await;
             if result.is_ok() {
                 let unlock_guard = self.unlock_mutex.lock().await;
                 let blocker =

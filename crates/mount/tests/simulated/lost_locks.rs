@@ -176,9 +176,11 @@ fn append_that_a_suspend_interrupts_is_not_repeated_under_the_next_holder() {
 
 /// Returns whether a commit that the network delays by `delay` arrives after the next holder's read.
 /// The delayed request is the fetch of its partial segment if `needs_fetch`, and otherwise its proposal.
+/// Without `has_fence`, a client that holds no lock makes that read.
 fn has_late_commit(
     (delay, needs_fetch): (Duration, bool),
     (has_waiter, is_paused): (bool, bool),
+    has_fence: bool,
     break_lock: impl AsyncFn(&File) -> truckee_client::Result<()>,
 ) -> bool {
     let mut is_late = false;
@@ -189,6 +191,7 @@ fn has_late_commit(
         let _lock_file = lock_locally(mounts).await;
         let (file, locked_file) =
             (mounts.open_file("file", O_RDWR).await, mounts.open_with_library("lock").await);
+        let library_file = mounts.open_with_library("file").await;
         let commit_write = async {
             sleep(SECOND).await;
             if needs_fetch {
@@ -221,7 +224,10 @@ fn has_late_commit(
         let read_under_lock = async {
             sleep(if has_waiter { Duration::ZERO } else { 3 * SECOND / 2 }).await;
             lock_remotely(mounts).await;
-            mounts.read_remotely("file").await
+            match has_fence {
+                true => mounts.read_remotely("file").await,
+                false => library_file.read(0, 4096).await.unwrap().data,
+            }
         };
         let ((), contents) = join!(Box::pin(commit_write), Box::pin(read_under_lock));
         sleep(30 * SECOND).await;
@@ -236,14 +242,26 @@ fn check_commit_in_flight(needs_fetch: bool, delays_seconds: &[u64]) {
         // After a delayed fetch, the holder may learn of the break before it proposes.
         assert!(
             needs_fetch
-                || has_late_commit((2 * SECOND, needs_fetch), conditions, File::break_leases),
+                || has_late_commit(
+                    (2 * SECOND, needs_fetch),
+                    conditions,
+                    false,
+                    File::break_leases
+                ),
             "no commit is in flight"
         );
         for delay in delays_seconds.iter().copied().map(Duration::from_secs) {
-            assert!(
-                !has_late_commit((delay, needs_fetch), conditions, File::break_locks),
-                "the commit is late: {delay:?}, {conditions:?}"
-            );
+            for has_fence in [false, true] {
+                assert!(
+                    !has_late_commit(
+                        (delay, needs_fetch),
+                        conditions,
+                        has_fence,
+                        File::break_locks
+                    ),
+                    "the commit is late: {delay:?}, {conditions:?}, has_fence = {has_fence}"
+                );
+            }
         }
     }
 }
@@ -251,6 +269,13 @@ fn check_commit_in_flight(needs_fetch: bool, delays_seconds: &[u64]) {
 #[test]
 fn commit_in_flight_does_not_arrive_after_a_lock_break() {
     check_commit_in_flight(true, &[2, 5, 10, 14, 40]);
+}
+
+#[test]
+fn fence_stops_a_proposal_that_arrives_before_its_expiry() {
+    for conditions in [(false, false), (true, false), (true, true)] {
+        assert!(!has_late_commit((2 * SECOND, false), conditions, true, File::break_leases));
+    }
 }
 
 #[test]

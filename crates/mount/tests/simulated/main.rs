@@ -14,6 +14,7 @@ mod large_writes;
 mod link_counts;
 mod links;
 mod lock_ends;
+mod lock_fences;
 mod lock_reservations;
 mod locks;
 mod lost_locks;

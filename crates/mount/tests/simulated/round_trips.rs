@@ -66,20 +66,20 @@ fn lease_adds_no_round_trip_to_an_edit() {
 }
 
 #[test]
-fn only_the_first_lock_and_the_last_unlock_take_a_round_trip() {
+fn each_lock_and_the_last_unlock_take_a_round_trip() {
     run_simulation(async {
         let fixture = Fixture::start().await;
         let volume = fixture.start_volume().await;
         Descriptor::create_file(&volume, "file", O_RDWR).await.release_file().await;
         let file = Descriptor::open_file(&volume, "file", O_RDWR).await;
         assert_eq!(count_round_trips(file.set_lock(1, LockType::Read)).await, (1, Ok(())));
-        assert_eq!(count_round_trips(file.set_lock(2, LockType::Read)).await, (0, Ok(())));
+        assert_eq!(count_round_trips(file.set_lock(2, LockType::Read)).await, (1, Ok(())));
         assert_eq!(count_round_trips(file.set_lock(1, LockType::Unlock)).await, (0, Ok(())));
         assert_eq!(count_round_trips(file.set_lock(2, LockType::Unlock)).await, (1, Ok(())));
 
         assert_eq!(count_round_trips(file.set_lock(1, LockType::Write)).await, (1, Ok(())));
-        assert_eq!(count_round_trips(file.set_lock(1, LockType::Read)).await, (0, Ok(())));
-        assert_eq!(count_round_trips(file.set_lock(2, LockType::Read)).await, (0, Ok(())));
+        assert_eq!(count_round_trips(file.set_lock(1, LockType::Read)).await, (1, Ok(())));
+        assert_eq!(count_round_trips(file.set_lock(2, LockType::Read)).await, (1, Ok(())));
         assert_eq!(count_round_trips(edit_durably(&file)).await.0, 1);
         assert_eq!(count_round_trips(file.read_bytes(0, 4096)).await.0, 1);
         assert_eq!(count_round_trips(file.set_lock(1, LockType::Unlock)).await, (0, Ok(())));

@@ -11,6 +11,7 @@ mod record;
 mod refusals;
 mod rivals;
 mod table;
+mod unreleased;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -104,7 +105,7 @@ pub enum LeaseMode {
 pub struct LeaseRevision {
     /// Rises with each acquisition and downgrade.
     pub mode_serial: u64,
-    /// Rises with each change of the locked ranges.
+    /// Rises with each change of the locked ranges, and with [`Self::PROTECTION_BIT`].
     pub range_serial: u64,
 }
 

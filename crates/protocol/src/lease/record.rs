@@ -30,7 +30,10 @@ pub struct RecordedLease {
 impl RecordedLease {
     pub(crate) fn normalize_claim(claim: &LeaseClaim) -> Arc<LeaseClaim> {
         Arc::new(LeaseClaim {
-            revision: LeaseRevision { range_serial: 0, ..claim.revision },
+            revision: LeaseRevision {
+                range_serial: claim.revision.range_serial & LeaseRevision::PROTECTION_BIT,
+                ..claim.revision
+            },
             ranges: LockedRanges::default(),
             ticket: LeaseClaim::FIRST_TICKET,
             fence_version: Version(0),
@@ -39,7 +42,7 @@ impl RecordedLease {
     }
 
     /// Returns whether this is the entry for the leases that a record does not name.
-    fn is_summary(&self) -> bool {
+    pub(super) fn is_summary(&self) -> bool {
         self.claim.client_id == ClientId::LEASE_EXEMPT
     }
 
@@ -50,11 +53,19 @@ impl RecordedLease {
         records.iter().filter(|record| !record.leases.iter().any(may_record)).count()
     }
 
+    /// Makes this entry protect changes if `other` does.
+    pub(super) fn merge_protection(&mut self, other: &LeaseClaim) {
+        if other.protects_changes() && !self.claim.protects_changes() {
+            Arc::make_mut(&mut self.claim).revision.range_serial |= LeaseRevision::PROTECTION_BIT;
+        }
+    }
+
     /// Makes this entry exclude whatever `other` excludes.
     fn merge_lease(&mut self, other: &Self) {
         if other.claim.mode > self.claim.mode {
             Arc::make_mut(&mut self.claim).mode = other.claim.mode;
         }
+        self.merge_protection(&other.claim);
         self.fence_version = self.fence_version.min(other.fence_version);
         self.lifetime_ms = self.lifetime_ms.max(other.lifetime_ms);
     }
@@ -76,7 +87,7 @@ pub struct RecordedBreak {
 /// The leases of one file that have not expired.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct LeaseRecord {
-    /// At most [`MAX_RECORDED_LEASES`] + 1 leases.
+    /// At most [`MAX_RECORDED_LEASES`] + 1 leases, and then any marker of unreleased ones.
     pub leases: Vec<RecordedLease>,
     /// The last break.
     pub last_break: Option<RecordedBreak>,
@@ -133,7 +144,9 @@ impl LeaseRecord {
     pub fn is_well_formed(&self) -> bool {
         let claims = self.leases.iter().map(|lease| &lease.claim);
         let mut claims = claims.chain(self.last_break.iter().map(|last| &last.claim));
-        self.leases.len() <= MAX_RECORDED_LEASES + 1 && claims.all(|it| it.check_size().is_ok())
+        let marker_count = usize::from(self.leases.last().is_some_and(RecordedLease::is_marker));
+        self.leases.len() <= MAX_RECORDED_LEASES + 1 + marker_count
+            && claims.all(|it| it.check_size().is_ok())
     }
 
     /// Removes the unproven leases that `write_quorum` of the voters' `records` lack. An honest one of so
@@ -166,7 +179,7 @@ impl LeaseRecord {
         for (position, record) in records.iter().enumerate() {
             // A peer that has missed a break still reports the leases that it revoked.
             let is_current = is_revoking(&record.last_break) || !is_revoking(&last_break);
-            for lease in &record.leases {
+            for lease in record.list_leases() {
                 let key = (encode_to_vec(&lease.claim), lease.is_writer);
                 let (merged, witnesses) =
                     reports.entry(key).or_insert((lease.clone(), BTreeMap::new()));
@@ -185,6 +198,8 @@ impl LeaseRecord {
             }
             lease
         });
-        Self::new(leases.collect(), last_break)
+        let mut record = Self::new(leases.collect(), last_break);
+        record.leases.extend(Self::merge_markers(records, liar_count));
+        record
     }
 }

@@ -135,6 +135,7 @@ impl LeaseTable {
                 if grant.claim.mode > summary.claim.mode {
                     Arc::make_mut(&mut summary.claim).mode = grant.claim.mode;
                 }
+                summary.merge_protection(&grant.claim);
                 summary.fence_version = summary.fence_version.min(grant.fence_version);
                 expiry = expiry.max(grant.expiry);
             }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 pub(crate) use table::{DigestTable, Entry, ShareStatus};
 use truckee_format::FileId;
 use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{Bucket, LeaseRecord, MembershipState, SyncState};
+use truckee_protocol::{Bucket, MembershipState, SyncState};
 use truckee_store::StoreError;
 
 use crate::Server;
@@ -53,7 +53,7 @@ impl LockedShare<'_> {
     pub(crate) fn has_outdated_digest(&self) -> bool {
         self.state.digest_position != self.store.get_log_position() || self.check_fork().is_err()
 // A lease that the control record still names can be granted again without a log entry.
-|| self.build_lease_record() != LeaseRecord::default()
+|| self.build_lease_record().has_entries()
     }
 
     /// Returns the time from which a settled share has work of its own.

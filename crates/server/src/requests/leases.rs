@@ -10,7 +10,7 @@ use truckee_format::{Ballot, FileId, SignedBallot, SignedProposal};
 use truckee_protocol::machine::share::{Control, ShareHost};
 use truckee_protocol::{
     BootTime, ClientId, Epoch, LeaseCaller, LeaseClaim, LeaseRecord, LeaseRequest, LeaseTable,
-    Notice, Refusal, Reply,
+    Notice, RecordedLease, Refusal, Reply,
 };
 use truckee_store::StoreError;
 use truckee_transport::{Caller, NoticeSender, Pool};
@@ -64,10 +64,6 @@ impl Leases {
 
     pub(crate) fn build_record(&self, file_id: FileId) -> LeaseRecord {
         self.table.lock().build_record(file_id, self.get_uptime())
-    }
-
-    pub(crate) fn inherit_record(&self, file_id: FileId, record: LeaseRecord) {
-        self.table.lock().inherit_record(file_id, record, self.get_uptime());
     }
 
     pub(crate) fn demote_denied_leases(
@@ -129,20 +125,36 @@ impl LockedShare<'_> {
     pub(crate) fn restore_leases(&self) {
         let (leases, file_id) = (&self.server.leases, self.hosted.get_file_id());
         let record = &self.get_control().lease_control.leases;
-        if *record != LeaseRecord::default() && !leases.change_times.lock().contains_key(&file_id) {
-            leases.table.lock().inherit_record(file_id, record.clone(), Duration::ZERO);
+        if record.has_entries() && !leases.change_times.lock().contains_key(&file_id) {
+            let mut record = record.clone();
+            record.take_marker();
+            leases.table.lock().inherit_record(file_id, record, Duration::ZERO);
             leases.change_times.lock().insert(file_id, Duration::ZERO);
         }
     }
 
     /// Logs the file's leases if they differ from those in the control record.
     pub(crate) fn log_leases(&mut self) -> Result<(), StoreError> {
-        self.update_lease_record(|_| Ok(()), |_, error| error)
+        self.update_lease_record((None, None), |_| Ok(()), |_, error| error)
+    }
+
+    /// Honours and logs the leases in the peers' `record`, and keeps its marker of unreleased ones.
+    pub(crate) fn log_inherited_leases(
+        &mut self,
+        mut record: LeaseRecord,
+    ) -> Result<(), StoreError> {
+        let (leases, marker) = (&self.server.leases, record.take_marker());
+        leases.table.lock().inherit_record(self.hosted.get_file_id(), record, leases.get_uptime());
+        self.update_lease_record((None, marker.as_ref()), |_| Ok(()), |_, error| error)
     }
 
     /// Like [`Self::log_leases`], for a request that must not wait for the log, since reads follow it.
-    fn log_requested_leases(&mut self) -> Result<(), Refusal> {
-        self.update_lease_record(Self::check_log_space, Self::handle_store_error)
+    fn log_requested_leases(&mut self, request: &LeaseRequest) -> Result<(), Refusal> {
+        let released = match request {
+            LeaseRequest::Release { client_id, generation } => Some((*client_id, *generation)),
+            _ => None,
+        };
+        self.update_lease_record((released, None), Self::check_log_space, Self::handle_store_error)
     }
 
     fn check_log_space(&self) -> Result<(), Refusal> {
@@ -154,14 +166,16 @@ impl LockedShare<'_> {
 
     fn update_lease_record<E>(
         &mut self,
+        (released, inherited_marker): (Option<(ClientId, u64)>, Option<&RecordedLease>),
         check_space: fn(&Self) -> Result<(), E>,
         convert_error: fn(&mut Self, StoreError) -> E,
     ) -> Result<(), E> {
         let (leases, file_id) = (&self.server.leases, self.hosted.get_file_id());
-        let record = self.build_lease_record();
+        let record = leases.build_record(file_id);
         let change_time = record.get_next_change().map(|delay| leases.get_uptime() + delay);
-        let record = record.into_durable();
-        if record != self.get_control().lease_control.leases {
+        let logged = &self.get_control().lease_control.leases;
+        let record = record.into_durable().into_successor(logged, released, inherited_marker);
+        if record != *logged {
             leases.change_times.lock().insert(file_id, Duration::ZERO);
             check_space(self)?;
             let mut control = self.get_control().clone();
@@ -257,7 +271,7 @@ impl LockedShare<'_> {
             }
         };
         drop(table);
-        let logged = self.log_requested_leases();
+        let logged = self.log_requested_leases(&request);
         let reply = match vote.and(grant)? {
             Some((client_id, version)) => {
                 let Control { promised, lease_control, .. } = self.get_control();

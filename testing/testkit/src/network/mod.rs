@@ -121,6 +121,11 @@ impl SimulatedNetwork {
     /// Like [`Self::suspend_machines`], but the boot clock of `node` stops, as a hypervisor's pause can make it.
     pub fn stop_boot_clock(&self, node: Node, duration: Duration) {
         self.suspend_machines(duration);
+        self.rewind_boot_clock(node, duration);
+    }
+
+    /// Makes the boot clock of `node` omit the last `duration`, as if a hypervisor had stopped it for that long.
+    pub fn rewind_boot_clock(&self, node: Node, duration: Duration) {
         self.0.lock().nodes[node.0].stopped_duration += duration;
     }
 

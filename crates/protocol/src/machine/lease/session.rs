@@ -62,6 +62,8 @@ pub enum LeaseEvent {
     Left(LeaseMode),
     /// The locked ranges have changed.
     RangesChanged(LockedRanges),
+    /// The holder is about to propose a change to another file under the lease.
+    ProtectsChange,
     /// A quorum has granted an acquisition or a renewal, and has reported these rivals.
     Granted(LeaseTerms, KnownRivals),
     /// A renewal has ended at this time without a quorum.
@@ -199,6 +201,9 @@ impl LeaseSession {
             LeaseEvent::RangesChanged(ranges) => {
                 self.revision.range_serial += u64::from(ranges != self.ranges);
                 self.ranges = ranges;
+            }
+            LeaseEvent::ProtectsChange => {
+                self.revision.range_serial |= LeaseRevision::PROTECTION_BIT
             }
             LeaseEvent::Granted(terms, rivals) => {
                 self.grant_count += 1;

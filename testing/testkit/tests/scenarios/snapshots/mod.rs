@@ -3,6 +3,7 @@
 mod catalog;
 mod contents;
 mod outcomes;
+mod paused_writers;
 mod space;
 mod stale_writes;
 mod support;

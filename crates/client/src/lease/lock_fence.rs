@@ -1,0 +1,217 @@
+//! Keeps a change by an earlier holder of a lock from applying after this client has read under that lock.
+//!
+//! A holder proposes version v + 1 of a protected file only after a renewal that began once it knew v. So an
+//! empty version that a later holder commits is at least v + 1, and decides that proposal. The later holder
+//! needs this *fence* only if the lock file's shares count a protecting lease that was never released.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use tokio::time::Instant;
+use truckee_format::ShareIndex;
+use truckee_protocol::machine::Timer;
+use truckee_protocol::{Epoch, FileRequest, LeaseMode, MembershipState, Reply};
+use truckee_quorum::{Event, LatestRead, Round, Unavailable};
+use truckee_transport::Lane;
+
+use super::join_task;
+use super::session::SessionDriver;
+use crate::client::SharedFile;
+use crate::{Edit, Error, File, Lease, Result};
+
+/// The feature level from which shares count the protecting leases that were never released.
+const FENCE_FEATURE_LEVEL: u32 = 1;
+
+/// A lease that stands for a lock.
+pub(super) struct HeldLock {
+    driver: Arc<SessionDriver>,
+    mode: LeaseMode,
+    /// The generation for which each other file needs a fence, or 0.
+    required_generation: OnceCell<u64>,
+}
+
+/// The locks of one client.
+#[derive(Default)]
+pub(crate) struct LockRegistry {
+    locks: Mutex<Vec<Weak<HeldLock>>>,
+    /// Rises each time that a lock may follow an unreleased lease which the client has not seen before.
+    generation: AtomicU64,
+}
+
+/// What a lock file's shares last reported.
+#[derive(Default)]
+struct UnreleasedCounts {
+    counts: BTreeMap<(Epoch, ShareIndex), u64>,
+    /// The generation that followed their last change, or 0.
+    generation: u64,
+}
+
+/// The state of one file, as a lock file and as a protected one.
+pub(crate) struct LockFenceState {
+    registry: Arc<LockRegistry>,
+    unreleased: tokio::sync::Mutex<UnreleasedCounts>,
+    /// The registry's generation at the start of the file's last successful fence.
+    fenced_generation: AtomicU64,
+    fence_mutex: tokio::sync::Mutex<()>,
+}
+
+impl LockFenceState {
+    pub(crate) fn new(registry: Arc<LockRegistry>) -> Self {
+        let (unreleased, fenced_generation, fence_mutex) = Default::default();
+        Self { registry, unreleased, fenced_generation, fence_mutex }
+    }
+
+    fn get_fenced_generation(&self) -> u64 {
+        self.fenced_generation.load(Ordering::SeqCst)
+    }
+}
+
+pub(super) fn supports_lock_fences(shared: &SharedFile) -> bool {
+    shared.remote.get_pool().get_roster().feature_level >= FENCE_FEATURE_LEVEL
+}
+
+impl HeldLock {
+    /// Returns whether R shares report the counts in `known`, which it updates. An honest one of so many has
+    /// recorded each earlier protecting lease.
+    async fn confirm_counts(&self, known: &mut BTreeMap<(Epoch, ShareIndex), u64>) -> bool {
+        let SharedFile { remote, identity, timeout, .. } = self.driver.get_shared_file();
+        let deadline = Instant::now() + *timeout;
+        'placement: loop {
+            let mut round = Round::new(remote, Lane::Interactive, deadline);
+            let placement = round.get_placement();
+            let read_quorum = usize::from(placement.quorums.read);
+            known.retain(|(epoch, _), _| *epoch == placement.epoch);
+            round.send_to_shares(placement.get_all_shares(), &FileRequest::Inspect);
+            let (mut is_unchanged, mut timer) = (BTreeMap::new(), None);
+            while is_unchanged.values().filter(|it| **it).count() < read_quorum {
+                if is_unchanged.len() == placement.members.len() {
+                    return false;
+                } else if is_unchanged.len() >= read_quorum && timer.is_none() {
+                    let hedge_delay = remote.estimate_hedge_delay(&placement);
+                    timer = Some(Instant::now() + Timer::Straggler.get_duration(hedge_delay, 0));
+                }
+                match round.receive_event(timer).await {
+                    Event::Reply(index, Reply::Share(report))
+                        if report.membership_state == MembershipState::Voting
+                            && report.placement.epoch == placement.epoch
+                            && report.has_voted_in(&placement, index) =>
+                    {
+                        let count = report
+                            .leases
+                            .find_unreleased_count(identity.get_client_id(), self.mode);
+                        let known_count = known.entry((placement.epoch, index)).or_default();
+                        is_unchanged.entry(index).or_insert(count == Some(*known_count));
+                        *known_count = count.unwrap_or(*known_count);
+                    }
+                    Event::Reply(_, Reply::Share(report)) => {
+                        remote.adopt_placement(&report.placement);
+                    }
+                    Event::Reply(..) | Event::Failed(..) => {}
+                    Event::Moved => continue 'placement,
+                    Event::Timer | Event::Ended => return false,
+                }
+            }
+            return true;
+        }
+    }
+
+    async fn fetch_required_generation(&self) -> u64 {
+        let fetch_generation = || async {
+            let state = &self.driver.get_shared_file().lock_fence;
+            let mut unreleased = state.unreleased.lock().await;
+            // A cancelled call must not keep new counts without a new generation.
+            let mut counts = unreleased.counts.clone();
+            if !self.confirm_counts(&mut counts).await {
+                let generation = state.registry.generation.fetch_add(1, Ordering::SeqCst) + 1;
+                *unreleased = UnreleasedCounts { counts, generation };
+            }
+            unreleased.generation
+        };
+        *self.required_generation.get_or_init(fetch_generation).await
+    }
+}
+
+impl Lease {
+    /// States that the lease stands for a lock, which may protect any other file. While it lasts, the client's
+    /// reads with a write capability first decide every change that an earlier holder has left unfinished.
+    ///
+    /// That takes one round trip beside the first such read. If an earlier holder has changed another file
+    /// and has not released its lease, each file also gets an empty version, once.
+    pub fn protect_reads(&self) {
+        let driver = &self.guard.driver;
+        if supports_lock_fences(driver.get_shared_file()) {
+            self.held_lock.get_or_init(|| {
+                let (mode, required_generation) = (self.get_mode(), OnceCell::new());
+                let lock = Arc::new(HeldLock { driver: driver.clone(), mode, required_generation });
+                let mut locks = driver.get_shared_file().lock_fence.registry.locks.lock();
+                locks.retain(|other| other.strong_count() > 0);
+                locks.push(Arc::downgrade(&lock));
+                lock
+            });
+        }
+    }
+}
+
+impl File {
+    /// Returns the locks on other files for which this one may need a fence after `fenced_generation`.
+    fn list_unfenced_locks(&self, fenced_generation: u64) -> Vec<Arc<HeldLock>> {
+        let is_unfenced = |lock: &Arc<HeldLock>| {
+            lock.required_generation.get().is_none_or(|it| *it > fenced_generation)
+                && !std::ptr::eq(lock.driver.get_shared_file(), &*self.shared)
+                && !lock.driver.is_lost()
+                && self.get_write_key().is_ok()
+        };
+        let locks = self.shared.lock_fence.registry.locks.lock();
+        locks.iter().filter_map(Weak::upgrade).filter(is_unfenced).collect()
+    }
+
+    pub(super) fn may_need_fence(&self) -> bool {
+        !self.list_unfenced_locks(self.shared.lock_fence.get_fenced_generation()).is_empty()
+    }
+
+    /// Runs the freshness round `read`. If one of the client's locks requires a fence, it commits that and
+    /// reads again.
+    pub(crate) async fn read_after_fence<F: Future<Output = Result<LatestRead, Unavailable>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<LatestRead> {
+        let fenced_generation = self.shared.lock_fence.get_fenced_generation();
+        let locks = self.list_unfenced_locks(fenced_generation);
+        if locks.is_empty() {
+            return Ok(read().await?);
+        }
+        let generations =
+            join_all(locks.iter().map(|lock| Box::pin(lock.fetch_required_generation())));
+        let (latest, generations) = futures::future::join(Box::pin(read()), generations).await;
+        let (latest, generation) = (latest?, generations.into_iter().max().unwrap_or(0));
+        // A fence must not become the first version of a file, and no version follows a deletion.
+        if generation <= fenced_generation || latest.root.as_ref().is_none_or(|root| root.deleted) {
+            return Ok(latest);
+        }
+        // The task outlives a cancelled read, whose successor would otherwise commit a second version.
+        join_task(self.spawn_task(self.clone().commit_fence(generation))).await?;
+        Ok(Box::pin(read()).await?)
+    }
+
+    async fn commit_fence(self, required_generation: u64) -> Result<()> {
+        let state = &self.shared.lock_fence;
+        let _fence_guard = state.fence_mutex.lock().await;
+        if state.get_fenced_generation() >= required_generation {
+            return Ok(());
+        }
+        let generation = state.registry.generation.load(Ordering::SeqCst);
+        let edit = Edit::new().ignore_leases().use_reserve().retry_on_conflict();
+        match self.get_writer()?.commit_edit(edit, None).await {
+            Ok(_) | Err(Error::Deleted) => {}
+            // The caller only reads, and the version changes nothing.
+            Err(Error::Indeterminate { cause, .. }) => return Err(cause.into()),
+            Err(error) => return Err(error),
+        }
+        state.fenced_generation.store(generation, Ordering::SeqCst);
+        Ok(())
+    }
+}

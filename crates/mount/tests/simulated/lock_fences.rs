@@ -1,0 +1,276 @@
+//! What an earlier holder of a lock has left unfinished never applies after the next holder's read.
+
+use std::time::Duration;
+
+use fuser::LockType::{Read, Unlock, Write};
+use fuser::{Errno, INodeNo};
+use libc::{O_APPEND, O_RDONLY, O_RDWR};
+use tokio::join;
+use tokio::time::{sleep, timeout};
+use truckee_client::{Edit, Error, File, LeaseMode, Version};
+use truckee_directory::Directories;
+use truckee_mount::{ThreadId, Volume};
+use truckee_testkit::{GridOptions, Node, run_simulation};
+
+use crate::page_cache::SECOND;
+use crate::process::Process;
+use crate::support::{Descriptor, Fixture, ROUND_TRIP};
+
+/// A grid of ten servers with the files `lock` and `file`, and two mounts.
+struct Scenario {
+    fixture: Fixture,
+    first: Volume,
+    first_node: Node,
+    second: Volume,
+}
+
+impl Scenario {
+    async fn start(rack_count: usize) -> Self {
+        let fixture = Fixture::start_with_options(GridOptions::from_rack_count(rack_count)).await;
+        let (first, client) = fixture.start_observed_volume().await;
+        let second = fixture.start_volume().await;
+        for name in ["lock", "file"] {
+            let file = Process::new(&first, 1).create_file(name, O_RDWR).await.unwrap();
+            file.write_bytes(0, "old").await.unwrap();
+            file.close_file().await.unwrap();
+        }
+        sleep(3 * SECOND).await;
+        Self { fixture, first, first_node: client.process.get_node(), second }
+    }
+
+    async fn open_with_library(&self, name: &str) -> File {
+        let client = (*self.fixture.grid.create_client()).clone();
+        let root = Directories::new(client, Default::default()).open_root(&self.fixture.root).await;
+        let root = root.unwrap();
+        root.open_file(&root.get_entry(name.as_bytes()).await.unwrap()).await.unwrap()
+    }
+
+    async fn fetch_file_version(&self) -> Version {
+        self.open_with_library("file").await.get_status().await.unwrap().version
+    }
+
+    /// Runs `change` on the first mount. From `delay` on, its requests reach only the first six servers,
+    /// and one round trip later none. Returns once its lease has expired.
+    async fn interrupt_change(&self, delay: Duration, change: impl Future) {
+        let (grid, nodes) = (&self.fixture.grid, [self.first_node]);
+        let unreachable_nodes = Vec::from_iter((6..10).map(|server| grid.get_node(server)));
+        let cut_links = async {
+            sleep(delay).await;
+            grid.get_network().block_direction(&nodes, &unreachable_nodes);
+            sleep(ROUND_TRIP).await;
+            grid.get_network().isolate_nodes(&nodes);
+        };
+        _ = join!(timeout(15 * SECOND, Box::pin(change)), cut_links);
+        sleep(15 * SECOND).await;
+    }
+
+    /// Leaves a write to `file` on six servers, under a lock that then expires.
+    async fn interrupt_write(&self) {
+        let _lock_file = lock_file(&self.first).await;
+        let file = Descriptor::open_file(&self.first, "file", O_RDWR).await;
+        file.write_bytes(0, "old").await.and(file.sync_file().await).unwrap();
+        file.write_bytes(0, "new").await.unwrap();
+        // The first round trip renews the lock.
+        self.interrupt_change(ROUND_TRIP * 3 / 4, file.sync_file()).await;
+    }
+}
+
+async fn lock_file(volume: &Volume) -> Descriptor<'_> {
+    let descriptor = Descriptor::open_file(volume, "lock", O_RDWR).await;
+    descriptor.set_lock(1, Write).await.unwrap();
+    descriptor
+}
+
+async fn has_entry(volume: &Volume, name: &str) -> bool {
+    match volume.look_up_entry(INodeNo::ROOT, name.as_bytes(), ThreadId(1)).await {
+        Ok(_) => true,
+        Err(failure) if failure.0 == Errno::ENOENT => false,
+        Err(failure) => panic!("the lookup of {name} has failed with {:?}", failure.0),
+    }
+}
+
+/// Returns whether the bytes that `volume` reads change when another client appends to the file.
+async fn has_late_write(scenario: &Scenario, volume: &Volume) -> bool {
+    let first_contents = Process::new(volume, 1).read_file("file").await;
+    // The reports of all ten servers would exclude the unfinished write.
+    (8..10).for_each(|server| scenario.fixture.grid.kill_server(server));
+    scenario.open_with_library("file").await.append("!").await.unwrap();
+    Process::new(volume, 1).read_file("file").await[..3] != first_contents
+}
+
+#[test]
+fn unfinished_write_does_not_apply_under_a_later_holder() {
+    for case in ["no lock", "next holder", "later holder", "restart", "read lock"] {
+        run_simulation(async {
+            let scenario = Scenario::start(5).await;
+            let Scenario { fixture, second, .. } = &scenario;
+            scenario.interrupt_write().await;
+            if case == "later holder" {
+                let lock = scenario.open_with_library("lock").await;
+                lock.acquire_lease(LeaseMode::Exclusive).await.unwrap().release().await;
+            } else if case == "restart" {
+                fixture.grid.list_servers().into_iter().for_each(|it| fixture.grid.kill_server(it));
+                fixture.grid.start_stopped_servers();
+                sleep(30 * SECOND).await;
+            }
+            let lock = Descriptor::open_file(second, "lock", O_RDWR).await;
+            if case != "no lock" {
+                lock.set_lock(1, if case == "read lock" { Read } else { Write }).await.unwrap();
+            }
+            assert_eq!(has_late_write(&scenario, second).await, case == "no lock", "{case}");
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the file has changed under a reader's lock")]
+fn unfinished_write_does_not_apply_under_a_holder_without_the_write_capability() {
+    run_simulation(async {
+        let mut scenario = Scenario::start(5).await;
+        scenario.interrupt_write().await;
+        let read_capability = scenario.fixture.root.to_read().unwrap();
+        let write_capability = std::mem::replace(&mut scenario.fixture.root, read_capability);
+        let reader = scenario.fixture.start_volume().await;
+        scenario.fixture.root = write_capability;
+        let lock = Descriptor::open_file(&reader, "lock", O_RDONLY).await;
+        lock.set_lock(1, Read).await.unwrap();
+        assert!(
+            !has_late_write(&scenario, &reader).await,
+            "the file has changed under a reader's lock"
+        );
+    });
+}
+
+#[test]
+fn unfinished_rename_or_removal_does_not_apply_under_the_next_holder() {
+    for call in ["rename", "unlink"] {
+        let mut late_counts = [0; 2];
+        for (round_trip_count, has_lock) in (0..8).flat_map(|it| [(it, false), (it, true)]) {
+            run_simulation(async {
+                let scenario = Scenario::start(5).await;
+                let (_lock_file, process) =
+                    (lock_file(&scenario.first).await, Process::new(&scenario.first, 1));
+                let change = async {
+                    match call {
+                        "rename" => process.rename_file("file", "other").await,
+                        _ => process.remove_file("file").await,
+                    }
+                };
+                let delay = ROUND_TRIP * round_trip_count + ROUND_TRIP * 3 / 4;
+                scenario.interrupt_change(delay, change).await;
+                let lock = Descriptor::open_file(&scenario.second, "lock", O_RDWR).await;
+                if has_lock {
+                    lock.set_lock(1, Write).await.unwrap();
+                }
+                let had_entry = has_entry(&scenario.second, "file").await;
+                let third = scenario.fixture.start_volume().await;
+                Descriptor::create_file(&third, "unrelated", O_RDWR).await.release_file().await;
+                let is_late = has_entry(&scenario.second, "file").await != had_entry;
+                late_counts[usize::from(has_lock)] += usize::from(is_late);
+            });
+        }
+        assert!(late_counts[0] > 0, "no {call} is unfinished");
+        assert_eq!(late_counts[1], 0, "a {call} has applied under the next holder");
+    }
+}
+
+#[test]
+fn holder_fences_a_file_once_for_each_unreleased_lease() {
+    run_simulation(async {
+        let scenario = Scenario::start(10).await;
+        let count_fences = async || {
+            let version = scenario.fetch_file_version().await;
+            let lock = lock_file(&scenario.second).await;
+            Process::new(&scenario.second, 1).read_file("file").await;
+            lock.set_lock(1, Unlock).await.unwrap();
+            scenario.fetch_file_version().await.0 - version.0
+        };
+        for (has_change, is_released) in
+            [(true, true), (false, false), (true, false), (true, false)]
+        {
+            let lock = lock_file(&scenario.first).await;
+            if has_change {
+                let process = Process::new(&scenario.first, 1);
+                process.write_at("file", O_RDWR | O_APPEND, 0, "!").await.unwrap();
+            }
+            if !is_released {
+                scenario.open_with_library("lock").await.break_leases().await.unwrap();
+                sleep(3 * SECOND).await;
+            }
+            // The unlock of a broken lock may report its loss.
+            assert!(lock.set_lock(1, Unlock).await.is_ok() || !is_released);
+            assert_eq!(count_fences().await, u64::from(has_change && !is_released));
+            assert_eq!(count_fences().await, 0);
+        }
+    });
+}
+
+#[test]
+fn lock_is_not_granted_from_a_lease_that_a_stopped_clock_shows_as_valid() {
+    for has_lock in [true, false] {
+        run_simulation(async {
+            let Scenario { fixture, first, first_node, second } = &Scenario::start(10).await;
+            let holder = Descriptor::open_file(first, "lock", O_RDWR).await;
+            match has_lock {
+                true => holder.set_lock(1, Read).await.unwrap(),
+                false => holder.write_bytes(0, "X").await.and(holder.sync_file().await).unwrap(),
+            }
+            let descriptor = Descriptor::open_file(first, "lock", O_RDWR).await;
+            fixture.grid.get_network().stop_boot_clock(*first_node, 15 * SECOND);
+            let _lock_file = lock_file(second).await;
+            let lock = descriptor.set_lock(2, if has_lock { Read } else { Write });
+            assert_ne!(timeout(5 * SECOND, lock).await, Ok(Ok(())), "has_lock = {has_lock}");
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the lookup has missed an acknowledged creation")]
+fn lookup_after_a_pause_of_the_clock_finds_a_new_name() {
+    run_simulation(async {
+        let Scenario { fixture, first, first_node, second } = &Scenario::start(10).await;
+        let network = fixture.grid.get_network();
+        for _ in 0..3 {
+            assert!(!has_entry(first, "new").await);
+        }
+        network.isolate_nodes(&[*first_node]);
+        network.stop_boot_clock(*first_node, 15 * SECOND);
+        Descriptor::create_file(second, "new", O_RDWR).await.release_file().await;
+        let heal_network = async {
+            sleep(ROUND_TRIP).await;
+            network.heal_partitions();
+        };
+        let (has_entry, ()) = join!(has_entry(first, "new"), heal_network);
+        assert!(has_entry, "the lookup has missed an acknowledged creation");
+    });
+}
+
+#[test]
+#[should_panic(expected = "an attribute change has ended the lock")]
+fn attribute_change_does_not_end_a_lock_during_an_outage() {
+    run_simulation(async {
+        let scenario = Scenario::start(10).await;
+        let (network, lock) =
+            (scenario.fixture.grid.get_network(), lock_file(&scenario.first).await);
+        network.isolate_nodes(&[scenario.first_node]);
+        sleep(14 * SECOND).await;
+        let file = scenario.open_with_library("lock").await;
+        file.commit(Edit::new().ignore_leases()).await.unwrap();
+        network.heal_partitions();
+        sleep(12 * SECOND).await;
+        let result = lock.write_bytes(0, "X").await.and(lock.sync_file().await);
+        assert_eq!(result, Ok(()), "an attribute change has ended the lock");
+    });
+}
+
+#[test]
+fn break_without_a_write_quorum_is_indeterminate() {
+    run_simulation(async {
+        let scenario = Scenario::start(10).await;
+        let (_lock_file, file) =
+            (lock_file(&scenario.first).await, scenario.open_with_library("lock").await);
+        (0..4).for_each(|server| scenario.fixture.grid.kill_server(server));
+        let result = file.break_locks().await;
+        assert!(matches!(result, Err(Error::BreakIncomplete(_))), "{result:?}");
+    });
+}

@@ -1,0 +1,19 @@
+# 119: A dead mount's change applied under a lock file's next holder
+
+**Found by** a model tester of the protocol's open diagnoses.
+
+**Symptom.** On five racks, a mount died when six servers had its write. The next holder of the lock file read the old bytes, and its own append then finished that write.
+
+**Cause.** A read may exclude a proposal without deciding it, and only an expiry tied the proposal to the lock. A takeover repeats a proposal after its expiry.
+
+**Fix.** The [fence](../lock-fences.md), for files, directories and transactions, on mounts and in Python. The renewal has moved into the writer, after the choice of the version.
+
+**Options.** A token that servers compare stops only late arrivals. Recovering classic proposals on the servers does not help in an outage.
+
+**Open.** A holder without the write capability cannot fence: `unfinished_write_does_not_apply_under_a_holder_without_the_write_capability` is an expected failure.
+
+**Cost.** One renewal for each retry, and one more for a rename, a removal or a change in Python. A lease's first protected change is one durable write on the lock file's servers.
+One inspection for each lease under which another file is read. Renames and removals under a lock are not forwarded. After a holder's death, each client commits one empty version to each
+file that it reads under that lock, and needs a write quorum for it. An unlock with an undecided change leaves the lease to expire.
+
+**Tests.** `lock_fences` in the mount's simulation, whose controls show the late change without a lock, and `fence_stops_a_proposal_that_arrives_before_its_expiry`.
