@@ -4,6 +4,7 @@ mod dead_holders;
 mod fences;
 mod liars;
 mod records;
+mod unreleased;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,0 +1,103 @@
+//! The shares' count of the leases that have protected a change and were never released.
+
+use std::sync::Arc;
+
+use tokio::time::sleep;
+use truckee_client::LeaseMode::Exclusive;
+use truckee_client::{Edit, Error, Expiry, File, Lease, Result, WriteReceipt};
+use truckee_protocol::FileRequest;
+use truckee_testkit::run_simulation;
+
+use super::{Fixture, SECOND, TABLE_LOSSES};
+use crate::support::{RawManager, drop_requests, wait_until_current};
+
+impl Fixture {
+    /// Returns the holder's lease, and another file that it may protect.
+    async fn lock_for_other_file(&self) -> (Arc<Lease>, File) {
+        let file = self.client.create_file(Default::default(), 0).await.unwrap();
+        wait_until_current(&file).await;
+        (Arc::new(self.holder.acquire_lease(Exclusive).await.unwrap()), file)
+    }
+
+    /// Returns the number of versions that a new holder of the lock adds to `file` by reading it.
+    async fn count_fences(&self, file: &File) -> u64 {
+        let client = self.grid.create_client();
+        let lock = client.open_file(self.rival.get_capability()).await.unwrap();
+        let file = client.open_file(file.get_capability()).await.unwrap();
+        let lease = lock.wait_for_lease(Exclusive, None).await.unwrap();
+        let version = file.get_status().await.unwrap().version;
+        lease.protect_reads();
+        file.get_status().await.unwrap().version.0 - version.0
+    }
+}
+
+async fn commit_under_lease(file: &File, lease: &Arc<Lease>) -> Result<WriteReceipt> {
+    file.commit(Edit::new().append("x").set_expiry(Expiry::from_leases([lease].into_iter()))).await
+}
+
+#[test]
+fn count_outlasts_restarts_moves_and_time() {
+    for (loss, is_released) in TABLE_LOSSES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        run_simulation(async {
+            let fixture = Fixture::start(1).await;
+            let (lease, file) = fixture.lock_for_other_file().await;
+            commit_under_lease(&file, &lease).await.unwrap();
+            match is_released {
+                true => Arc::into_inner(lease).unwrap().release().await,
+                false => fixture.client.process.kill_process(),
+            }
+            sleep(15 * SECOND).await;
+            fixture.lose_tables(loss).await;
+            assert_eq!(fixture.count_fences(&file).await, u64::from(!is_released), "{loss:?}");
+        });
+    }
+}
+
+#[test]
+fn lease_with_an_undecided_change_is_not_released() {
+    run_simulation(async {
+        let fixture = Fixture::start(2).await;
+        let (lease, file) = fixture.lock_for_other_file().await;
+        let servers = &fixture.grid.list_holders(&file)[1..];
+        drop_requests(&fixture.grid, servers, |it| matches!(it, FileRequest::Propose { .. }));
+        let result = commit_under_lease(&file, &lease).await;
+        assert!(matches!(result, Err(Error::Indeterminate { .. })), "{result:?}");
+        drop_requests(&fixture.grid, servers, |_| false);
+        Arc::into_inner(lease).unwrap().release().await;
+        assert_eq!(fixture.count_fences(&file).await, 1);
+    });
+}
+
+#[test]
+fn shares_store_no_count_at_feature_level_0() {
+    run_simulation(async {
+        let mut fixture = Fixture::start(4).await;
+        fixture.grid.update_roster(|roster| roster.feature_level = 0);
+        fixture.client = fixture.grid.create_client();
+        fixture.holder = fixture.client.open_file(fixture.rival.get_capability()).await.unwrap();
+        let (lease, file) = fixture.lock_for_other_file().await;
+        commit_under_lease(&file, &lease).await.unwrap();
+        fixture.client.process.kill_process();
+        sleep(15 * SECOND).await;
+        let manager = RawManager::create(&fixture.grid, &fixture.rival);
+        for server in &fixture.servers {
+            assert_eq!(manager.inspect_share(&fixture.grid, *server).await.leases.leases, []);
+        }
+        assert_eq!(fixture.count_fences(&file).await, 0);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the lease has continued after another client held it")]
+fn lease_that_another_client_has_held_during_a_stop_of_the_clock_is_lost() {
+    run_simulation(async {
+        let fixture = Fixture::start(3).await;
+        let lease = fixture.holder.acquire_lease(Exclusive).await.unwrap();
+        let (network, node) = (fixture.grid.get_network(), fixture.client.process.get_node());
+        // The shares forget an expired lease after a day, or at a restart.
+        network.stop_boot_clock(node, 48 * 3600 * SECOND);
+        fixture.rival.acquire_lease(Exclusive).await.unwrap().release().await;
+        let is_held = lease.verify_with_renewal().await.unwrap();
+        assert!(!is_held, "the lease has continued after another client held it");
+    });
+}
