@@ -1,120 +1,218 @@
-//! Reads the wall-clock time from a file's servers, and extrapolates a recent reading.
+//! Reads the clocks of a file's servers, and extrapolates a recent reading.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use truckee_protocol::{BootTime, FileRequest, Placement, Reply, ShareSet};
+use truckee_format::ShareIndex;
+use truckee_protocol::{
+    BootTime, FileRequest, GridTime, Placement, Reply, TimeBounds, count_clock_majority,
+};
 use truckee_quorum::{Event, Failure, RemoteFile, Round};
 use truckee_transport::{Lane, Pool};
 
+use crate::versions::convert_to_ms;
 use crate::{File, Result};
 
 /// The age up to which a reading of the servers' clocks is extrapolated.
 const MAX_READING_AGE: Duration = Duration::from_secs(90);
+/// Clocks that differ by no more than this agree.
+const CLOCK_TOLERANCE_MS: u64 = 1000;
+/// The wait for the servers beyond a read quorum, if the clocks disagree.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// A source of the client's wall-clock time.
 pub type Clock = Arc<dyn Fn() -> SystemTime + Send + Sync>;
 
-/// The servers' time since 1970, and the client's clocks at its arrival.
-#[derive(Clone, Copy)]
-struct Reading {
-    server_time: Duration,
-    boot_time: BootTime,
-    wall_time: SystemTime,
+/// The result of one round that has read the servers' clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct ClockReading {
+    bounds: TimeBounds,
+    /// Whether further answers would not improve `bounds`.
+    is_conclusive: bool,
+    start_instant: Instant,
+    /// Each server has read its clock between these times, however long the client was paused.
+    start_time: BootTime,
+    end_time: BootTime,
 }
 
-/// The last reading of the servers' median clock. The client's clocks only measure its age.
+/// The clocks that one round has collected.
+pub(crate) struct ClockRound {
+    times_ms: BTreeMap<ShareIndex, u64>,
+    start_instant: Instant,
+    start_time: BootTime,
+}
+
+impl ClockRound {
+    /// Call it before sending the round's requests.
+    pub(crate) fn new(pool: &Pool) -> Self {
+        let (start_instant, start_time) = (Instant::now(), pool.get_boot_time());
+        Self { times_ms: BTreeMap::new(), start_instant, start_time }
+    }
+
+    /// Adds the clock of the share `index`. Returns a reading once a read quorum has answered.
+    pub(crate) fn add_clock(
+        &mut self,
+        placement: &Placement,
+        index: ShareIndex,
+        unix_ms: u64,
+        now: BootTime,
+    ) -> Option<ClockReading> {
+        self.times_ms.insert(index, unix_ms);
+        if self.times_ms.len() < placement.quorums.read.into() {
+            return None;
+        }
+        let mut times_ms: Vec<_> = self.times_ms.values().copied().collect();
+        times_ms.sort_unstable();
+        let (member_count, liar_count) =
+            (placement.members.len(), placement.encoding.tolerated_liars());
+        let majority_count = count_clock_majority(member_count);
+        let has_agreement = (times_ms.windows(majority_count))
+            .any(|times_ms| times_ms[majority_count - 1] - times_ms[0] <= CLOCK_TOLERANCE_MS);
+        Some(ClockReading {
+            is_conclusive: has_agreement || times_ms.len() == member_count,
+            bounds: TimeBounds::from_clocks(times_ms, member_count, liar_count)?,
+            start_instant: self.start_instant,
+            start_time: self.start_time,
+            end_time: now,
+        })
+    }
+}
+
+/// The last reading of the servers' clocks, which the client's boot clock extrapolates.
 pub struct GridClock {
     pool: Pool,
     wall_clock: Clock,
-    reading: Mutex<Option<Reading>>,
+    /// With the client's wall-clock time at its arrival.
+    reading: Mutex<Option<(ClockReading, SystemTime)>>,
 }
 
 impl GridClock {
-    /// Returns a clock without a reading.
+    /// Returns a clock without a reading. `wall_clock` only measures a reading's age.
     pub fn new(pool: Pool, wall_clock: Clock) -> Self {
         Self { pool, wall_clock, reading: Mutex::default() }
     }
 
-    /// Stores `server_time`, which has just been read.
-    pub fn record_time(&self, server_time: Duration) {
-        let (boot_time, wall_time) = (self.pool.get_boot_time(), (self.wall_clock)());
-        *self.reading.lock() = Some(Reading { server_time, boot_time, wall_time });
+    /// Stores `reading`, which has just been taken, and returns the current time by it.
+    pub fn record_reading(&self, reading: ClockReading) -> GridTime {
+        *self.reading.lock() = Some((reading, (self.wall_clock)()));
+        self.extrapolate_reading(&reading)
     }
 
-    /// Returns the servers' time since 1970, if the reading is recent.
-    pub fn extrapolate_time(&self) -> Option<Duration> {
-        self.extrapolate_within(MAX_READING_AGE)
+    pub(crate) fn extrapolate_reading(&self, reading: &ClockReading) -> GridTime {
+        let now = self.pool.get_boot_time();
+        let advance = |time_ms: u64, since| {
+            time_ms.saturating_add(convert_to_ms(now.get_duration_since(since)))
+        };
+        let servers = TimeBounds {
+            earliest_ms: advance(reading.bounds.earliest_ms, reading.end_time),
+            latest_ms: advance(reading.bounds.latest_ms, reading.start_time),
+        };
+        let client_time = self.pool.get_wall_time().duration_since(SystemTime::UNIX_EPOCH);
+        GridTime { servers, client_ms: convert_to_ms(client_time.unwrap_or_default()) }
     }
 
-    /// Returns [`Self::extrapolate_time`], and a reading of the boot clock that is no later.
+    /// Returns the time by the last reading, of any age.
+    pub fn estimate_time(&self) -> Option<GridTime> {
+        let (reading, _) = (*self.reading.lock())?;
+        Some(self.extrapolate_reading(&reading))
+    }
+
+    /// Both clocks must show that the reading is recent, because a hypervisor can stop the boot clock.
+    fn find_recent_reading(&self) -> Option<ClockReading> {
+        let (reading, wall_time) = (*self.reading.lock())?;
+        let age = self.pool.get_boot_time().get_duration_since(reading.end_time);
+        let wall_age = (self.wall_clock)().duration_since(wall_time).ok()?;
+        (age.max(wall_age) < MAX_READING_AGE).then_some(reading)
+    }
+
+    /// Returns the time, if the reading is recent. After a pause that has stopped both of the client's
+    /// clocks, its stamp is too early, so a stamp that protects data needs a later check.
+    pub fn extrapolate_time(&self) -> Option<GridTime> {
+        self.find_recent_reading().map(|reading| self.extrapolate_reading(&reading))
+    }
+
+    /// Returns the time since 1970 on which clients agree, since only the servers' clocks decide it, and
+    /// a reading of the boot clock that is no later. It needs a recent reading.
     pub fn read_both_clocks(&self) -> Option<(Duration, BootTime)> {
-        let boot_time = self.pool.get_boot_time();
-        Some((self.extrapolate_time()?, boot_time))
+        let (boot_time, reading) = (self.pool.get_boot_time(), self.find_recent_reading()?);
+        let age = self.pool.get_boot_time().get_duration_since(reading.end_time);
+        Some((Duration::from_millis(reading.bounds.latest_ms) + age, boot_time))
     }
 
-    /// Returns whether there is no reading, or half of its lifetime has passed.
-    pub(crate) fn needs_refresh(&self) -> bool {
-        self.extrapolate_within(MAX_READING_AGE / 2).is_none()
+    /// Returns the instant before which a reading has used half of its lifetime.
+    pub(crate) fn get_refresh_instant(&self) -> Instant {
+        let now = Instant::now();
+        now.checked_sub(MAX_READING_AGE / 2).unwrap_or(now)
     }
 
-    /// Both clocks must show an age below `max_age`, because a hypervisor can stop the boot clock.
-    fn extrapolate_within(&self, max_age: Duration) -> Option<Duration> {
-        let reading = (*self.reading.lock())?;
-        let age = self.pool.get_boot_time().get_duration_since(reading.boot_time);
-        let wall_age = (self.wall_clock)().duration_since(reading.wall_time).ok()?;
-        (age.max(wall_age) < max_age).then_some(reading.server_time + age)
+    /// Returns the reading, if its round began at `instant` or later.
+    pub(crate) fn find_reading_since(&self, instant: Instant) -> Option<ClockReading> {
+        self.find_recent_reading().filter(|it| it.start_instant >= instant)
     }
 }
 
-/// It is over 2f, so that their median lies between two honest clocks.
-fn count_needed_clocks(placement: &Placement) -> usize {
-    usize::from(placement.quorums.read).max(2 * placement.encoding.tolerated_liars() + 1)
-}
-
-/// Returns the median of `times_ms`, which are from distinct shares, if they are enough.
-pub(crate) fn compute_median_time(
-    placement: &Placement,
-    mut times_ms: Vec<u64>,
-) -> Option<Duration> {
-    times_ms.sort_unstable();
-    (times_ms.len() >= count_needed_clocks(placement))
-        .then(|| Duration::from_millis(times_ms[times_ms.len() / 2]))
-}
-
-pub(crate) async fn fetch_median_time(remote: &RemoteFile, deadline: Instant) -> Result<Duration> {
+pub(crate) async fn fetch_reading(remote: &RemoteFile, deadline: Instant) -> Result<ClockReading> {
     'placement: loop {
+        let mut clocks = ClockRound::new(remote.get_pool());
         let mut round = Round::new(remote, Lane::Interactive, deadline);
-        let placement = round.get_placement();
+        let (placement, mut reading, mut timer) = (round.get_placement(), None, None);
         round.send_to_shares(placement.get_all_shares(), &FileRequest::GetTime);
-        let (mut answered, mut times_ms) = (ShareSet::default(), Vec::new());
         loop {
-            match round.receive_event(None).await {
+            let event = round.receive_event(timer).await;
+            let has_ended = matches!(event, Event::Timer | Event::Ended);
+            match event {
                 Event::Reply(index, Reply::Time { unix_ms }) => {
-                    answered.insert(index);
-                    times_ms.push(unix_ms);
-                    if let Some(time) = compute_median_time(&placement, times_ms.clone()) {
-                        return Ok(time);
-                    }
+                    let now = remote.get_pool().get_boot_time();
+                    reading = clocks.add_clock(&placement, index, unix_ms, now);
                 }
                 Event::Reply(index, _) => round.record_failure(index, Failure::InvalidReply),
-                Event::Failed(..) => {}
                 Event::Moved => continue 'placement,
-                Event::Timer | Event::Ended => {
+                Event::Failed(..) | Event::Timer | Event::Ended => {}
+            }
+            match reading {
+                Some(it)
+                    if it.is_conclusive || has_ended || round.get_awaited_shares().is_empty() =>
+                {
+                    return Ok(it);
+                }
+                Some(_) => timer = timer.or(Some(Instant::now() + STRAGGLER_TIMEOUT)),
+                None if has_ended => {
                     let (operation, needed_count) =
-                        ("reading the servers' clocks", count_needed_clocks(&placement));
+                        ("reading the servers' clocks", placement.quorums.read.into());
+                    let answered = clocks.times_ms.into_keys().collect();
                     return Err(round.build_error(operation, needed_count, answered).into());
                 }
+                None => {}
             }
         }
     }
 }
 
 impl File {
-    /// Returns the time since 1970 by the median clock of a read quorum of the file's servers.
+    /// Reads the clocks of the file's servers, in a round that begins after the call. Concurrent calls
+    /// share one.
+    pub async fn read_server_clocks(&self) -> Result<ClockReading> {
+        self.shared.history.read_clocks_since(Instant::now()).await
+    }
+
+    /// Returns the time since 1970 by the clocks of the file's servers.
     pub async fn fetch_server_time(&self) -> Result<Duration> {
-        fetch_median_time(&self.shared.remote, self.get_deadline()).await
+        Ok(Duration::from_millis(self.read_server_clocks().await?.bounds.latest_ms))
+    }
+
+    /// Returns a function that gives the servers' time if this machine's clock is behind it. It sends
+    /// nothing, and has the clocks from the start of an edit's commit on.
+    pub fn build_clock_correction(
+        &self,
+    ) -> impl Fn() -> Option<SystemTime> + Clone + Send + Sync + use<> {
+        let history = self.shared.history.clone();
+        move || {
+            let GridTime { servers, client_ms } = history.clock.estimate_time()?;
+            (servers.latest_ms.saturating_sub(client_ms) > 2 * CLOCK_TOLERANCE_MS)
+                .then(|| SystemTime::UNIX_EPOCH + Duration::from_millis(servers.latest_ms))
+        }
     }
 }

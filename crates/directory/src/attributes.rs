@@ -232,6 +232,17 @@ pub fn touch_metadata(metadata: &[u8]) -> Vec<u8> {
     attributes.replace_in_metadata(metadata)
 }
 
+/// Returns `metadata` with a change time of at least `server_time`, if there is one. A removed file's
+/// retention period starts again at its change time, so a slow client must not set that.
+pub(crate) fn raise_change_time(metadata: Vec<u8>, server_time: Option<SystemTime>) -> Vec<u8> {
+    match server_time.and_then(|time| Some((time, Attributes::parse_metadata(&metadata)?.0))) {
+        Some((change_time, attributes)) if attributes.change_time < change_time => {
+            Attributes { change_time, ..attributes }.store_in_metadata(&metadata)
+        }
+        _ => metadata,
+    }
+}
+
 /// Makes `edit` apply [`check_modifiable`] and [`touch_metadata`]. It costs no round trip.
 pub fn mark_modified(edit: Edit) -> Edit {
     edit.update_metadata(|metadata| check_modifiable(metadata).map(|()| touch_metadata(metadata)))

@@ -184,10 +184,7 @@ impl Displacement {
         let mut transaction = Transaction::new(&self.directory);
         // Only a removal leads to freeing space.
         transaction.uses_reserve = !matches!(self.purpose, Purpose::Replace(_));
-        let retention = self.directory.directories.get_options().trash_retention;
-        self.removal_time_ms = self.directory.fetch_time_ms().await?;
-        self.trash_id =
-            TrashId::generate(self.removal_time_ms, retention, self.directory.get_entropy());
+        (self.removal_time_ms, self.trash_id) = self.directory.stamp_removal().await?;
         self.participant = None;
         if let Some(target) = &target {
             self.check_entry(Some(&target.stored))?;
@@ -256,8 +253,11 @@ impl Displacement {
         tree.remove_entry(&self.name)?;
         let entry = Entry::new(&self.name, stored, Some(self.sealer.clone()))?;
         let remover = self.directory.directories.describe_client();
-        let trashed =
+        let mut trashed =
             TrashedEntry::new(self.trash_id, entry.clone(), remover, self.removal_time_ms);
+        let roster = self.directory.directories.get_client().get_pool().get_roster();
+        trashed.directory_version =
+            (roster.feature_level >= 1).then(|| tree.get_planning_version());
         tree.put_trashed_entry(&trashed, &self.sealer)?;
         *self.trashed.lock() = Some(entry);
         Ok(())
@@ -276,6 +276,9 @@ impl Displacement {
     pub(crate) async fn commit_transaction(&mut self, transaction: Transaction) -> Result<bool> {
         let Attempt::Aborted { file_version } = transaction.commit().await? else {
             if self.trashed.lock().is_some() {
+                let restart =
+                    self.directory.restart_late_retention(self.trash_id, self.removal_time_ms);
+                self.trash_id = Box::pin(restart).await.map_err(Error::into_incomplete)?;
                 // With a short retention, the purge that was scheduled first may already have run.
                 let _ = self.directory.schedule_purge(self.trash_id).await;
             }

@@ -12,6 +12,7 @@ use truckee_client::{
 };
 use truckee_format::{WriteKey, encode_to_vec};
 
+use crate::attributes::raise_change_time;
 use crate::decision::{DECISION_TIMEOUT, Decision, Outcome, TransactionId};
 use crate::file_leases::commit_despite_shared_leases;
 use crate::intent::Outcomes;
@@ -277,13 +278,14 @@ impl Directories {
             let attempt = edit.clone().update_metadata({
                 let (edit, outcomes) = (edit.clone(), outcomes.clone());
                 let (update_state, undecided_id) = (update_state.clone(), undecided_id.clone());
+                let correct_clock = file.build_clock_correction();
                 move |metadata| {
                     let (body, state) = FileState::split_metadata(metadata);
                     let final_state = state.resolve_state(&outcomes);
                     *undecided_id.lock() = final_state.is_none().then_some(state.id);
                     let state = final_state.and_then(&update_state).ok_or(Error::Replaced)?;
                     // The caller may pass on metadata that it has read, suffix included.
-                    let metadata = edit.compute_metadata(body)?;
+                    let metadata = raise_change_time(edit.compute_metadata(body)?, correct_clock());
                     Ok(state.append_to(FileState::split_metadata(&metadata).0.to_vec()))
                 }
             });

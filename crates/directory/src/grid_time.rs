@@ -1,37 +1,100 @@
 //! The time by which trash and unfinished creations expire.
 //!
-//! It is the median of the servers' clocks, so no single wrong clock shortens a retention period.
-//! The client's clocks only measure the age of the last reading.
+//! [`GridTime`] has the rule.
 
 use std::time::{Duration, SystemTime};
 
-use crate::{Directory, Result};
+use tokio::time::timeout;
+use truckee_protocol::GridTime;
+
+use crate::tree::Tree;
+use crate::{Directory, Result, TrashId};
 
 /// The last millisecond of the year 9999, to which times are cut.
 pub(crate) const MAX_TIME_MS: u64 = 253_402_300_799_999;
+
+/// After this wait for the servers' clocks, the client's boot clock measures a removal.
+const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) fn convert_time(time_ms: u64) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms.min(MAX_TIME_MS))
 }
 
 impl Directory {
-    /// Returns the time by which trash expires: the median of the servers' clocks.
+    /// Returns the time by which trash expires. This machine and a majority of the servers have reached it.
     pub async fn fetch_grid_time(&self) -> Result<SystemTime> {
-        self.fetch_time_ms().await.map(convert_time)
+        self.fetch_cutoff_ms().await.map(convert_time)
     }
 
-    /// Returns that time in milliseconds since 1970. With a recent reading it takes no round trip.
+    /// Returns that time in milliseconds since 1970.
+    pub(crate) async fn fetch_cutoff_ms(&self) -> Result<u64> {
+        Ok(self.fetch_recent_time().await?.get_cutoff_ms().min(MAX_TIME_MS))
+    }
+
+    /// Returns the start of a period whose early end destroys no acknowledged data.
     pub(crate) async fn fetch_time_ms(&self) -> Result<u64> {
-        let time = match self.directories.get_clock().extrapolate_time() {
-            Some(time) => time,
-            None => Box::pin(self.read_server_clocks()).await?,
-        };
-        Ok(time.as_millis().min(MAX_TIME_MS.into()) as u64)
+        Ok(self.fetch_recent_time().await?.get_stamp_ms().min(MAX_TIME_MS))
     }
 
-    pub(crate) async fn read_server_clocks(&self) -> Result<Duration> {
-        let server_time = self.get_file().fetch_server_time().await?;
-        self.directories.get_clock().record_time(server_time);
-        Ok(server_time)
+    /// With a recent reading it takes no round trip.
+    async fn fetch_recent_time(&self) -> Result<GridTime> {
+        match self.directories.get_clock().extrapolate_time() {
+            Some(time) => Ok(time),
+            None => Box::pin(self.read_server_clocks()).await,
+        }
+    }
+
+    pub(crate) async fn read_server_clocks(&self) -> Result<GridTime> {
+        let reading = self.get_file().read_server_clocks().await?;
+        Ok(self.directories.get_clock().record_reading(reading))
+    }
+
+    fn get_trash_retention(&self) -> Duration {
+        self.directories.get_options().trash_retention
+    }
+
+    fn build_removal_stamp(&self, time: GridTime) -> (u64, TrashId) {
+        let retention = self.get_trash_retention();
+        let start_ms = if retention.is_zero() { time.get_cutoff_ms() } else { time.get_stamp_ms() };
+        let id = TrashId::generate(start_ms, retention, self.get_entropy());
+        (time.get_stamp_ms().min(MAX_TIME_MS), id)
+    }
+
+    /// Returns the removal time and the identifier of a new trash entry. After a pause they are too early,
+    /// so [`Self::restart_late_retention`] must follow the commit.
+    pub(crate) async fn stamp_removal(&self) -> Result<(u64, TrashId)> {
+        Ok(self.build_removal_stamp(self.fetch_recent_time().await?))
+    }
+
+    /// Stamps the committed entry `id` again if its commit came long after `removal_time_ms`. Returns its
+    /// identifier.
+    pub(crate) async fn restart_late_retention(
+        &self,
+        id: TrashId,
+        removal_time_ms: u64,
+    ) -> Result<TrashId> {
+        let retention = self.get_trash_retention();
+        if retention.is_zero() {
+            return Ok(id);
+        }
+        // A successful round replaces the reading.
+        let _ = timeout(CLOCK_TIMEOUT, self.read_server_clocks()).await;
+        let max_delay = GridTime::compute_max_stamp_age(retention);
+        let is_late = |time: &GridTime| {
+            Duration::from_millis(time.get_stamp_ms().saturating_sub(removal_time_ms)) > max_delay
+        };
+        let Some(time) = self.directories.get_clock().estimate_time().filter(is_late) else {
+            return Ok(id);
+        };
+        let ((time_ms, new_id), sealer) =
+            (self.build_removal_stamp(time), self.get_sealer()?.clone());
+        let restamp_entry = move |tree: &mut Tree| {
+            let trashed = tree.get_trashed_entry(id, &sealer)?.filter(|it| !it.is_purging);
+            let Some(mut trashed) = trashed else { return Ok(()) };
+            (trashed.id, trashed.removal_time_ms) = (new_id, time_ms);
+            tree.remove_value(&id.to_key())?;
+            tree.put_trashed_entry(&trashed, &sealer)
+        };
+        self.apply_change(restamp_entry).await.map(|()| new_id)
     }
 }

@@ -66,7 +66,7 @@ impl Directory {
     pub async fn purge_expired_trash(&self) -> PurgeReport {
         let mut report = PurgeReport::default();
         let purge = async {
-            let now_ms = self.fetch_time_ms().await?;
+            let now_ms = self.fetch_cutoff_ms().await?;
             self.free_expired_files(now_ms, &mut report).await?;
             self.run_purge_schedule(now_ms, &mut report).await
         };
@@ -143,7 +143,7 @@ impl Directory {
         Ok(lease)
     }
 
-    /// Fails with [`Error::InUse`] if the change time in `status` is within `retention` of the grid's time.
+    /// Fails with [`Error::InUse`] until `retention` has passed since the change time in `status`.
     /// A descriptor can write a removed file, and that write gets a whole retention period too.
     pub(crate) async fn check_change_time(
         &self,
@@ -151,11 +151,8 @@ impl Directory {
         retention: Duration,
     ) -> Result<()> {
         let change_time = Attributes::from_metadata(&status.metadata).change_time;
-        // The change time is from the writer's clock, which may be ahead.
         let age = self.fetch_grid_time().await?.duration_since(change_time);
-        (age.unwrap_or_else(|error| error.duration()) >= retention)
-            .then_some(())
-            .ok_or(Error::InUse)
+        (age.unwrap_or_default() >= retention).then_some(()).ok_or(Error::InUse)
     }
 
     async fn lease_owned_file(&self, entry: &Entry) -> Result<Option<Lease>> {

@@ -29,7 +29,7 @@ impl Directory {
     /// Frees the unfinished creations in this directory whose creators are dead, and returns their
     /// number. If there is any, it waits 15 s for their renewals.
     pub async fn reclaim_creations(&self) -> Result<usize> {
-        let expired_count = self.reclaim_expired_creations(self.fetch_time_ms().await?).await?.0;
+        let expired_count = self.reclaim_expired_creations(self.fetch_cutoff_ms().await?).await?.0;
         let records = self.list_creations().await?;
         if !records.is_empty() {
             sleep(OBSERVATION_PERIOD).await;

@@ -97,7 +97,7 @@ impl Directory {
     pub async fn list_restorable_entries(&self) -> Result<Vec<TrashedEntry>> {
         let mut trash = self.list_trash().await?;
         trash.retain(|trashed| !trashed.is_purging);
-        trash.sort_by_key(|trashed| Reverse(trashed.get_removal_time()));
+        trash.sort_by_key(|trashed| Reverse(trashed.get_removal_order()));
         Ok(trash)
     }
 

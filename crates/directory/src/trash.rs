@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use truckee_format::Entropy;
+use truckee_format::{Entropy, Version};
 
 use crate::entry::{KeySpace, Sealer, StoredEntry};
 use crate::grid_time::{MAX_TIME_MS, convert_time};
@@ -14,7 +14,7 @@ use crate::tree::{Tree, TreeResult};
 use crate::{Directory, Entry, Error, MAX_LIST_ENTRIES, Result};
 
 /// The longest description of a remover. A trash record then fits a page's limit inside an intent.
-const MAX_REMOVER_BYTES: usize = 200;
+const MAX_REMOVER_BYTES: usize = 190;
 
 /// Names one entry in a directory's trash: its expiry time and 64 random bits. Its text form is
 /// 32 hexadecimal digits.
@@ -63,19 +63,26 @@ pub struct TrashedEntry {
     pub is_copy: bool,
     /// The credential and host that removed it, as that client states them. Format 1 has none.
     pub remover: Option<String>,
-    removal_time_ms: u64,
+    pub(crate) removal_time_ms: u64,
+    /// The version of the directory on which the removal was planned. Feature level 0 has none.
+    pub(crate) directory_version: Option<Version>,
 }
 
-/// The last fields of a trash record. Format 1 lacks the remover, and only a copy has the flag.
+/// The last fields of a trash record. Format 1 lacks the remover. Only a copy, or a record with a version, has the flag.
 struct RecordSuffix {
     remover: Option<String>,
     is_copy: bool,
+    directory_version: Option<Version>,
 }
 
 impl BorshSerialize for RecordSuffix {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
         self.remover.serialize(writer)?;
-        if self.is_copy { true.serialize(writer) } else { Ok(()) }
+        match self.directory_version {
+            Some(version) => (self.is_copy, version).serialize(writer),
+            None if self.is_copy => true.serialize(writer),
+            None => Ok(()),
+        }
     }
 }
 
@@ -85,7 +92,9 @@ impl BorshDeserialize for RecordSuffix {
         reader.read_to_end(&mut bytes)?;
         let rest = &mut &bytes[..];
         let remover = if rest.is_empty() { None } else { BorshDeserialize::deserialize(rest)? };
-        Ok(Self { remover, is_copy: !rest.is_empty() && borsh::from_slice(rest)? })
+        let is_copy = !rest.is_empty() && BorshDeserialize::deserialize(rest)?;
+        let directory_version = (!rest.is_empty()).then(|| borsh::from_slice(rest)).transpose()?;
+        Ok(Self { remover, is_copy, directory_version })
     }
 }
 
@@ -99,12 +108,25 @@ impl TrashedEntry {
         if let Some(text) = &mut remover {
             text.truncate(text.floor_char_boundary(MAX_REMOVER_BYTES));
         }
-        Self { id, entry, is_purging: false, is_copy: false, remover, removal_time_ms }
+        Self {
+            id,
+            entry,
+            is_purging: false,
+            is_copy: false,
+            remover,
+            removal_time_ms,
+            directory_version: None,
+        }
     }
 
     /// Returns when the entry was removed.
     pub fn get_removal_time(&self) -> SystemTime {
         convert_time(self.removal_time_ms)
+    }
+
+    /// Returns a key that orders the removals of one name in one directory, whatever the clocks said.
+    pub fn get_removal_order(&self) -> impl Ord + use<> {
+        (self.directory_version, self.removal_time_ms)
     }
 
     /// Returns when its retention period ends.
@@ -124,15 +146,16 @@ impl TrashedEntry {
     }
 
     fn decode(id: TrashId, value: &[u8], sealer: &Sealer) -> Result<Self> {
-        let (name, removal_time_ms, is_purging, stored, RecordSuffix { remover, is_copy }): (
+        let (name, removal_time_ms, is_purging, stored, suffix): (
             Vec<u8>,
             _,
             _,
             StoredEntry,
-            _,
+            RecordSuffix,
         ) = sealer.unseal_value(value)?;
         let entry = Entry::new(&name, stored, Some(sealer.clone()))?;
-        Ok(Self { id, entry, is_purging, is_copy, remover, removal_time_ms })
+        let RecordSuffix { remover, is_copy, directory_version } = suffix;
+        Ok(Self { id, entry, is_purging, is_copy, remover, removal_time_ms, directory_version })
     }
 }
 
@@ -151,8 +174,20 @@ impl Tree<'_> {
         trashed: &TrashedEntry,
         sealer: &Sealer,
     ) -> TreeResult<()> {
-        let TrashedEntry { id, entry, is_purging, is_copy, remover, removal_time_ms } = trashed;
-        let suffix = RecordSuffix { remover: remover.clone(), is_copy: *is_copy };
+        let TrashedEntry {
+            id,
+            entry,
+            is_purging,
+            is_copy,
+            remover,
+            removal_time_ms,
+            directory_version,
+        } = trashed;
+        let suffix = RecordSuffix {
+            remover: remover.clone(),
+            is_copy: *is_copy,
+            directory_version: *directory_version,
+        };
         let value =
             sealer.seal_value(&(&entry.name, removal_time_ms, is_purging, &entry.stored, suffix));
         self.put_value(&id.to_key(), value)

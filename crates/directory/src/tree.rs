@@ -130,6 +130,11 @@ impl<'a> Tree<'a> {
         self.version
     }
 
+    /// Like [`Self::get_version`], for a change that stays valid if another client applies it to a later version.
+    pub(crate) fn get_planning_version(&self) -> Version {
+        self.version
+    }
+
     /// Returns whether the tree is that of `version`, with no change on top.
     pub(crate) fn is_at_version(&self, version: Version) -> bool {
         self.get_version() == version && self.changed_pages.is_empty()

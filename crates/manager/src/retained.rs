@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use truckee_format::{ShareIndex, Version};
-use truckee_protocol::{Quorums, RetentionReport, ShareSet};
+use truckee_protocol::{Quorums, RetentionReport, ShareSet, count_clock_majority};
 
 use crate::file::{FileState, ShareCondition};
 
@@ -46,7 +46,9 @@ impl FileState {
         }
         let liar_count = self.placement.encoding.tolerated_liars();
         let is_credible = |shares: ShareSet| shares.count_shares() > liar_count;
-        claims.retain(|_, it| is_credible(it.stored.union(it.missing)) && !is_credible(it.expired));
+        let majority_count = count_clock_majority(self.placement.members.len());
+        let is_expired = |shares: ShareSet| shares.count_shares() >= majority_count;
+        claims.retain(|_, it| is_credible(it.stored.union(it.missing)) && !is_expired(it.expired));
         let build_version = |(version, claims): (Version, Claims)| RetainedVersion {
             version,
             missing_shares: match is_credible(claims.unrecoverable) {

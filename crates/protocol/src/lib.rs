@@ -6,6 +6,7 @@
 mod acceptor;
 mod announcement;
 mod boot_time;
+mod clocks;
 mod comparison;
 mod corroboration;
 mod credential;
@@ -51,6 +52,7 @@ pub use announcement::{
     MAX_QUARANTINE_COUNT, Quarantine, RelayedAnnouncement, SignedAnnouncement,
 };
 pub use boot_time::BootTime;
+pub use clocks::{GridTime, TimeBounds, count_clock_majority};
 pub use comparison::{Bucket, BucketAnswer, MAX_COMPARED_SHARES, ShareDigest, ShareFilter};
 pub use corroboration::{Corroboration, get_reported_root};
 pub use credential::{Credential, CredentialError, Role, SignedCredential, convert_expiry};

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{Encoding, MAX_RETAINED_VERSIONS, RetainedList, Version};
 
-use crate::Catalog;
+use crate::{Catalog, count_clock_majority};
 
 /// The state of one share's copy of a listed version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -23,7 +23,7 @@ pub enum CopyState {
 pub struct RetentionReport {
     /// The listed versions that it stores with no known damage.
     pub stored_versions: Vec<Version>,
-    /// The listed versions that it has yet to fetch or heal. One that it has freed as expired is not here.
+    /// The listed versions that it has yet to fetch or heal. One that it has freed is not here while it is expired.
     pub missing_versions: Vec<Version>,
     /// The listed versions that have no reason left, by its own clock and its snapshot catalog.
     pub expired_versions: Vec<Version>,
@@ -43,6 +43,8 @@ impl RetentionReport {
         let mut report = Self::default();
         for entry in list.get_entries() {
             let (version, state) = (entry.version, get_state(entry.version));
+            let expiry = catalog.prune_entry(entry).map_or(Some(0), |it| it.get_expiry_unix_ms());
+            let is_expired = expiry.is_some_and(|expiry| expiry <= unix_ms);
             match state {
                 CopyState::Stored => report.stored_versions.push(version),
                 CopyState::Missing => report.missing_versions.push(version),
@@ -50,18 +52,19 @@ impl RetentionReport {
                     report.missing_versions.push(version);
                     report.unrecoverable_versions.push(version);
                 }
-                CopyState::Expired => {}
+                CopyState::Expired if is_expired => {}
+                // The clocks that freed it were ahead.
+                CopyState::Expired => report.missing_versions.push(version),
             }
-            let expiry = catalog.prune_entry(entry).map_or(Some(0), |it| it.get_expiry_unix_ms());
-            if expiry.is_some_and(|expiry| expiry <= unix_ms) {
+            if is_expired {
                 report.expired_versions.push(version);
             }
         }
         report
     }
 
-    /// Returns whether the retained `version` may be freed: it has expired by this report and by over f
-    /// `peer_reports`, so the clocks of two honest servers agree.
+    /// Returns whether the retained `version` may be freed: it has expired by this report, and by enough
+    /// `peer_reports` for a majority of the members. Over f of those are peers, so two are honest.
     pub fn is_expiry_agreed<'a>(
         &self,
         version: Version,
@@ -70,7 +73,9 @@ impl RetentionReport {
     ) -> bool {
         let witnesses =
             peer_reports.into_iter().filter(|it| it.expired_versions.contains(&version));
-        self.expired_versions.contains(&version) && witnesses.count() > encoding.tolerated_liars()
+        let needed_count =
+            count_clock_majority(encoding.total_shares()).max(encoding.tolerated_liars() + 2);
+        self.expired_versions.contains(&version) && witnesses.count() + 1 >= needed_count
     }
 
     /// Returns whether no field is longer than a retained list.

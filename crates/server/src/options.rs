@@ -8,7 +8,7 @@ use truckee_config::{DEFAULT_LOG_BYTES, ServerConfig};
 use truckee_store::StoreOptions;
 
 /// The source of the time that a server reports to clients. It also ends retained versions, but only if
-/// over f peers agree.
+/// a majority of the file's servers agree.
 pub trait WallClock: Debug + Send + Sync {
     /// Returns the current time.
     fn get_time(&self) -> SystemTime;

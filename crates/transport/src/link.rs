@@ -40,4 +40,9 @@ pub trait Network: Send + Sync {
         let time = clock_gettime(ClockId::Boottime);
         BootTime(Duration::try_from(time).expect("CLOCK_BOOTTIME is not negative"))
     }
+
+    /// Reads the wall clock.
+    fn get_wall_time(&self) -> std::time::SystemTime {
+        std::time::SystemTime::now()
+    }
 }

@@ -80,6 +80,8 @@ impl Model {
     pub(crate) fn are_retained_versions_durable(&self, state: &State) -> bool {
         let mut honest_clocks = self.scenario.expired_clock_servers.clone();
         honest_clocks.retain(|server| !self.scenario.liars.contains(server));
+        let has_expired = honest_clocks.len() > 1
+            && 2 * (honest_clocks.len() + self.scenario.liars.len()) > self.encoding.total_shares();
         let history = &state.history;
         let Some(visible_root) = history.find_root(state.visibility.version) else { return true };
         let later_roots = history.roots.iter().filter(|root| root.version > visible_root.version);
@@ -93,9 +95,7 @@ impl Model {
         };
         let catalog = get_catalog(state.snapshots.latest_serial);
         let has_ended = |entry: &RetainedEntry| {
-            catalog
-                .prune_entry(entry)
-                .is_none_or(|it| it.stamps.is_none() && honest_clocks.len() > 1)
+            catalog.prune_entry(entry).is_none_or(|it| it.stamps.is_none() && has_expired)
         };
         self.get_retained_list(visible_root)
             .get_entries()

@@ -121,11 +121,10 @@ pub struct SimulatedGrid {
 
 impl SimulatedGrid {
     /// Starts all servers on empty disks.
-    pub fn start(mut options: GridOptions) -> Self {
-        let wall_clock = Arc::new(SimulatedWallClock::new());
-        options.server.wall_clock = wall_clock.clone();
+    pub fn start(options: GridOptions) -> Self {
         let mut random = Random::from_seed(options.seed);
         let network = SimulatedNetwork::new(random.fork_generator(), options.latency);
+        let wall_clock = network.get_wall_clock();
         let authority = SigningKey::generate(&random.fork_entropy());
         let roster = Roster {
             serial: 0,
@@ -183,7 +182,7 @@ impl SimulatedGrid {
         &self.network
     }
 
-    /// Returns the wall clock of all servers.
+    /// Returns the true wall clock, which each machine has unless it has an offset.
     pub fn get_wall_clock(&self) -> &Arc<SimulatedWallClock> {
         &self.wall_clock
     }
@@ -359,7 +358,9 @@ impl SimulatedGrid {
         self.state.lock().machines[server].start_time = Instant::now();
         let (inner, path) = (Arc::new(disk), String::new());
         let disk = Fenced::<dyn Disk> { process: process.clone(), inner, path, rot };
-        let (roster, options) = (pool.get_roster_cell(), self.options.server.clone());
+        let wall_clock = Arc::new(crate::wall_clock::MachineClock(process.clone()));
+        let options = ServerOptions { wall_clock, ..self.options.server.clone() };
+        let roster = pool.get_roster_cell();
         let (state, exiting_process) = (self.state.clone(), process.clone());
         let record_exit = move |error: String| {
             state.lock().exit_errors.push((server, error));

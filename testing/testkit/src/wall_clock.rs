@@ -6,8 +6,8 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use truckee_server::WallClock;
 
-/// It is years before the real clock, so no real time in a file's attributes is recent in a simulation.
-const START_UNIX_TIME: Duration = Duration::from_secs(1_485_504_000);
+/// It is 2087-01-27, decades after the real clock, so each real time in a file's attributes is old in a simulation.
+const START_UNIX_TIME: Duration = Duration::from_secs(3_694_492_800);
 
 /// Starts at a fixed date, follows tokio's clock, and can skip hours or days.
 #[derive(Debug)]
@@ -30,5 +30,20 @@ impl SimulatedWallClock {
 impl WallClock for SimulatedWallClock {
     fn get_time(&self) -> SystemTime {
         UNIX_EPOCH + *self.offset.lock() + self.start_time.elapsed()
+    }
+}
+
+/// The wall clock of one process's machine, with its offset.
+pub(crate) struct MachineClock(pub(crate) crate::Process);
+
+impl std::fmt::Debug for MachineClock {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("MachineClock").field(&self.0.get_node()).finish()
+    }
+}
+
+impl WallClock for MachineClock {
+    fn get_time(&self) -> SystemTime {
+        truckee_transport::Network::get_wall_time(&self.0)
     }
 }

@@ -1,14 +1,15 @@
-//! Keeps a file's last retained list and its servers' time, so that retaining takes no round trip.
+//! Keeps a file's last retained list and the last reading of its servers' clocks.
 
 use std::sync::{Arc, Weak};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use truckee_format::{Hash, RetainedList, SignedRoot, Version};
+use truckee_protocol::GridTime;
 use truckee_quorum::RemoteFile;
 
-use crate::server_time::fetch_median_time;
+use crate::server_time::{ClockReading, fetch_reading};
 use crate::{GridClock, Result};
 
 pub(crate) struct HistoryCache {
@@ -29,7 +30,8 @@ pub(crate) fn convert_to_ms(duration: Duration) -> u64 {
 
 impl HistoryCache {
     pub(crate) fn new(remote: RemoteFile, timeout: Duration) -> Arc<Self> {
-        let clock = GridClock::new(remote.get_pool().clone(), Arc::new(SystemTime::now));
+        let pool = remote.get_pool().clone();
+        let clock = GridClock::new(pool.clone(), Arc::new(move || pool.get_wall_time()));
         let list = Mutex::new((Version(0), Hash::HOLE, Arc::default()));
         let (open_root, clock_refresh) = Default::default();
         Arc::new(Self { remote, timeout, list, open_root, clock, clock_refresh })
@@ -70,41 +72,41 @@ impl HistoryCache {
         Ok(list)
     }
 
-    /// Returns the servers' time in milliseconds since 1970.
-    pub(crate) async fn fetch_time_ms(&self) -> Result<u64> {
-        let time = match self.clock.extrapolate_time() {
-            Some(time) => time,
-            None => Box::pin(self.refresh_clock()).await?,
-        };
-        Ok(convert_to_ms(time))
+    /// Returns a reading whose round began at `instant` or later. An earlier one may precede a pause that
+    /// no clock of the client shows.
+    pub(crate) async fn read_clocks_since(&self, instant: Instant) -> Result<ClockReading> {
+        let deadline = Instant::now() + self.timeout;
+        let _guard = self.clock_refresh.lock().await;
+        if let Some(reading) = self.clock.find_reading_since(instant) {
+            return Ok(reading);
+        }
+        let reading = Box::pin(fetch_reading(&self.remote, deadline)).await?;
+        self.clock.record_reading(reading);
+        Ok(reading)
     }
 
-    /// Like [`Self::fetch_time_ms`], but always asks the servers.
-    pub(crate) async fn fetch_fresh_time_ms(&self) -> Result<u64> {
-        self.read_clocks(Instant::now() + self.timeout).await.map(convert_to_ms)
-    }
-
-    async fn read_clocks(&self, deadline: Instant) -> Result<Duration> {
-        fetch_median_time(&self.remote, deadline)
-            .await
-            .inspect(|time| self.clock.record_time(*time))
+    /// Returns the time by a recent reading.
+    pub(crate) async fn fetch_time(&self) -> Result<GridTime> {
+        match self.clock.extrapolate_time() {
+            Some(time) => Ok(time),
+            None => self.fetch_time_since(self.clock.get_refresh_instant()).await,
+        }
     }
 
     /// Starts to read the servers' clocks if a later edit could otherwise have to wait for that.
     pub(crate) fn prefetch_time(self: &Arc<Self>) {
-        if self.clock.needs_refresh() && self.clock_refresh.try_lock().is_ok() {
+        let instant = self.clock.get_refresh_instant();
+        if self.clock.find_reading_since(instant).is_none() && self.clock_refresh.try_lock().is_ok()
+        {
             let cache = self.clone();
             // After a failure, the edit that needs the time reads it itself.
-            drop(self.remote.get_pool().spawn_task(async move { cache.refresh_clock().await }));
+            let prefetch = async move { cache.read_clocks_since(instant).await };
+            drop(self.remote.get_pool().spawn_task(prefetch));
         }
     }
 
-    async fn refresh_clock(&self) -> Result<Duration> {
-        let deadline = Instant::now() + self.timeout;
-        let _guard = self.clock_refresh.lock().await;
-        match self.clock.extrapolate_time() {
-            Some(time) if !self.clock.needs_refresh() => Ok(time),
-            _ => self.read_clocks(deadline).await,
-        }
+    /// Returns the current time by [`Self::read_clocks_since`].
+    pub(crate) async fn fetch_time_since(&self, instant: Instant) -> Result<GridTime> {
+        Ok(self.clock.extrapolate_reading(&self.read_clocks_since(instant).await?))
     }
 }

@@ -186,11 +186,12 @@ impl File {
             if latest_root.retained_digest.is_hole() {
                 return Ok(Listing { latest_root, entries: Vec::new() });
             }
-            match tokio::try_join!(history.fetch_list(&latest_root), history.fetch_fresh_time_ms())
-            {
-                Ok((list, now_ms)) => {
+            let time = history.fetch_time_since(tokio::time::Instant::now());
+            match tokio::try_join!(history.fetch_list(&latest_root), time) {
+                Ok((list, time)) => {
                     let catalog = self.shared.remote.get_pool().get_catalog_cell().get_catalog();
-                    let entries = policy::list_unexpired_entries(&list, now_ms);
+                    // Servers free a version by their own clocks, even if this one is behind.
+                    let entries = policy::list_unexpired_entries(&list, time.servers.earliest_ms);
                     let entries = entries.iter().filter_map(|it| catalog.prune_entry(it)).collect();
                     return Ok(Listing { latest_root, entries });
                 }

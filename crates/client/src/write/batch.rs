@@ -286,7 +286,7 @@ impl<'a> Batch<'a> {
             return Ok(());
         }
         leases.iter().for_each(|lease| lease.record_proposal(&self.context.remote, body.version));
-        self.driver.host.expiry.start_write(expiry_time);
+        self.driver.host.expiry.start_write(expiry_time, body.retains_parent());
         let pending = PendingWrite::new(body.file_id, body.version, body.write_id);
         let to_indeterminate = |cause| Error::Indeterminate { pending, cause };
         if let Some(head) = highest_root.filter(|_| !write.ignores_leases) {

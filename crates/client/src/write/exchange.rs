@@ -1,6 +1,6 @@
 //! Sends the requests of one round of the writer machine, and authenticates the replies.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use truckee_transport::Lane;
 
 use super::host::{Host, WriteContext};
 use super::upload::Records;
-use crate::server_time::compute_median_time;
+use crate::server_time::ClockRound;
 
 /// The shares that are asked to send the changed nodes' proof with their acceptance.
 const PROVER_COUNT: usize = 2;
@@ -50,7 +50,7 @@ pub(super) struct Exchange {
     /// The shares that have been sent [`FileRequest::CatchUpInReserve`].
     reserve_shares: ShareSet,
     /// The clock of each share that has promised.
-    times_ms: BTreeMap<ShareIndex, u64>,
+    clocks: ClockRound,
     nearly_full_shares: BTreeSet<ShareIndex>,
 }
 
@@ -79,7 +79,7 @@ impl Exchange {
             cached_proof: PartialTreeProof::default(),
             cached_tree_root: None,
             reserve_shares: ShareSet::default(),
-            times_ms: BTreeMap::new(),
+            clocks: ClockRound::new(context.remote.get_pool()),
             nearly_full_shares: BTreeSet::new(),
         }
     }
@@ -213,10 +213,9 @@ impl Exchange {
                     > self.round.get_placement().encoding.tolerated_liars();
                 let server = self.round.get_placement().get_member(index).server;
                 host.expiry.record_reading(server, unix_ms, host.context.get_boot_time());
-                self.times_ms.insert(index, unix_ms);
-                let times_ms = self.times_ms.values().copied().collect();
-                if let Some(time) = compute_median_time(&self.round.get_placement(), times_ms) {
-                    history.clock.record_time(time);
+                let (placement, now) = (self.round.get_placement(), host.context.get_boot_time());
+                if let Some(reading) = self.clocks.add_clock(&placement, index, unix_ms, now) {
+                    history.clock.record_reading(reading);
                 }
                 if report.is_catch_up_blocked && host.uses_reserve {
                     report.is_catch_up_blocked =

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use truckee_format::ShareIndex;
-use truckee_protocol::{BootTime, Placement, ServerId, ShareSet};
+use truckee_protocol::{BootTime, GridTime, Placement, ServerId, ShareSet};
 
 use crate::lease::ProtectingLease;
 use crate::{Error, Lease};
@@ -79,6 +79,10 @@ impl Expiry {
 #[derive(Default)]
 pub(super) struct ExpiryState {
     time: Option<BootTime>,
+    /// When the last retention stamp becomes too early for a proposal.
+    stamp_expiry_time: Option<BootTime>,
+    /// The servers' lead by that stamp. A file's creator has no promises, and so no other offset.
+    stamp_offset_ms: Option<i128>,
     /// The shares that have refused the running write as expired.
     refusing_shares: ShareSet,
     /// A lower bound of each server's lead over the boot clock. The first reading stays, because a
@@ -120,7 +124,18 @@ impl ExpiryState {
         self.offsets_ms.remove(server);
     }
 
-    pub(super) fn start_write(&mut self, time: Option<BootTime>) {
+    /// Records that a version was stamped at `now` for `retention`, by a `time` that a pause may have made old.
+    pub(super) fn record_stamp(&mut self, time: GridTime, now: BootTime, retention: Duration) {
+        self.stamp_offset_ms = Some(i128::from(time.servers.latest_ms) - now.0.as_millis() as i128);
+        self.stamp_expiry_time = Some(now + GridTime::compute_max_stamp_age(retention));
+    }
+
+    /// A write that `retains_parent` also expires with its stamp, and is then stamped again. That second
+    /// stamp does not expire, so that a write which is always slower than its stamp still ends.
+    pub(super) fn start_write(&mut self, time: Option<BootTime>, retains_parent: bool) {
+        let stamp_expiry_time =
+            self.stamp_expiry_time.take().filter(|_| retains_parent && !self.was_last_write_late);
+        let time = time.into_iter().chain(stamp_expiry_time).min();
         (self.time, self.refusing_shares) = (time, ShareSet::default());
     }
 
@@ -146,7 +161,7 @@ impl ExpiryState {
         let offset_ms = self.offsets_ms.get(server).copied().or_else(|| {
             let mut offsets_ms: Vec<_> = self.offsets_ms.values().copied().collect();
             offsets_ms.sort_unstable();
-            offsets_ms.get(offsets_ms.len() / 2).copied()
+            offsets_ms.get(offsets_ms.len() / 2).copied().or(self.stamp_offset_ms)
         })?;
         Some((time_ms + offset_ms).clamp(0, u64::MAX.into()) as u64)
     }

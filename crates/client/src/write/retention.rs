@@ -103,12 +103,18 @@ impl Driver {
         let history = &context.history;
         // An old head needs a round before the proposal anyway, which hides any fetch of the other two.
         let fetch_inputs = async {
-            let inputs = (history.fetch_list(head), history.fetch_time_ms());
+            let inputs = (history.fetch_list(head), history.fetch_time());
             tokio::try_join!(inputs.0, inputs.1, async { Ok(context.refresh_old_head().await?) })
         };
-        let (list, now_ms, ()) = self.run_alongside(fetch_inputs).await?;
+        let (list, time, ()) = self.run_alongside(fetch_inputs).await?;
+        let now_ms = time.get_stamp_ms();
+        self.host.expiry.record_stamp(
+            time,
+            context.get_boot_time(),
+            context.settings.get_retention(),
+        );
         let (mut builder, parent) =
-            (ListBuilder::new(&list, now_ms), RetainedEntry::from_root(head, now_ms));
+            (ListBuilder::new(&list, time.get_cutoff_ms()), RetainedEntry::from_root(head, now_ms));
         if let Some(change) = change {
             builder.apply_change(change, parent)?;
             return Ok(to_update(builder.build_list()));

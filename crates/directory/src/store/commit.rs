@@ -205,7 +205,7 @@ impl PageStore {
     }
 
     async fn refresh_clock(&self) -> Result<()> {
-        self.clock.record_time(self.file.fetch_server_time().await?);
+        self.clock.record_reading(self.file.read_server_clocks().await?);
         Ok(())
     }
 

@@ -1,10 +1,11 @@
-//! Retention follows the median of the servers' clocks.
+//! No client's clock, and no minority of the servers' clocks, shortens a retention period.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use truckee_client::Edit;
 use truckee_directory::Precondition::Any;
-use truckee_directory::{Directories, Directory};
+use truckee_directory::{Attributes, Directories, Directory};
 use truckee_testkit::{SimulatedClient, WallClock, run_simulation};
 
 use crate::support::*;
@@ -55,5 +56,137 @@ fn client_reads_the_servers_clocks_again_after_a_suspend() {
         fixture.grid.get_wall_clock().advance_time(DAY);
         root.remove_file(b"scene", Any).await.unwrap();
         assert_eq!(purge_trash(&fixture.root).await, 0);
+    });
+}
+
+const MONTH_SECONDS: i64 = 30 * 86_400;
+
+/// Shifts the clocks of the first `server_count` servers, and makes four of them answer first.
+fn shift_server_clocks(fixture: &Fixture, server_count: usize, offset_seconds: i64) {
+    let (grid, network) = (&fixture.grid, fixture.grid.get_network());
+    (0..server_count).for_each(|it| network.set_clock_offset(grid.get_node(it), offset_seconds));
+    (4..10).for_each(|it| network.set_extra_delay(grid.get_node(it), Duration::from_millis(5)));
+}
+
+async fn connect_shifted_client(
+    fixture: &Fixture,
+    offset_seconds: i64,
+) -> (SimulatedClient, Directory) {
+    let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+    fixture.grid.get_network().set_clock_offset(client.process.get_node(), offset_seconds);
+    (client, root)
+}
+
+/// Asserts that the root's one trash entry lasts for most of a retention period from now.
+async fn assert_retained(fixture: &Fixture) {
+    fixture.grid.get_wall_clock().advance_time(LONG_RETENTION * 9 / 10);
+    let (_collector, root) = fixture.connect_client(LONG_RETENTION).await;
+    assert_eq!(root.purge_expired_trash().await.purged_count, 0);
+    assert_eq!(root.list_restorable_entries().await.unwrap().len(), 1);
+}
+
+async fn assert_expires(fixture: &Fixture, duration: Duration) {
+    fixture.grid.get_wall_clock().advance_time(duration);
+    assert_eq!(purge_trash(&fixture.connect_client(LONG_RETENTION).await.1).await, 1);
+}
+
+#[test]
+fn fast_clocks_purge_nothing() {
+    for (server_count, client_offset_seconds) in [(4, MONTH_SECONDS), (10, 0)] {
+        run_simulation(async {
+            let fixture = Fixture::start(0).await;
+            let (_remover, root) = fixture.connect_client(LONG_RETENTION).await;
+            create_file(&root, "scene").await;
+            root.remove_file(b"scene", Any).await.unwrap();
+            shift_server_clocks(&fixture, server_count, MONTH_SECONDS);
+            let (_collector, root) = connect_shifted_client(&fixture, client_offset_seconds).await;
+            assert_eq!(purge_trash(&root).await, 0, "server_count={server_count}");
+        });
+    }
+}
+
+#[test]
+fn slow_clocks_at_a_removal_shorten_no_retention() {
+    for (server_count, client_offset_seconds) in [(4, -MONTH_SECONDS), (10, 0)] {
+        run_simulation(async {
+            let fixture = Fixture::start(0).await;
+            create_file(&fixture.root, "scene").await;
+            shift_server_clocks(&fixture, server_count, -MONTH_SECONDS);
+            let (_remover, root) = connect_shifted_client(&fixture, client_offset_seconds).await;
+            root.remove_file(b"scene", Any).await.unwrap();
+            shift_server_clocks(&fixture, server_count, 0);
+            assert_retained(&fixture).await;
+            assert_expires(&fixture, LONG_RETENTION / 5).await;
+        });
+    }
+}
+
+#[test]
+fn pause_at_any_step_of_a_removal_shortens_no_retention() {
+    let mut paused_count = 0;
+    for delay_ms in 0..30 {
+        run_simulation(async {
+            let fixture = Fixture::start(0).await;
+            let (remover, root) = fixture.connect_client(LONG_RETENTION).await;
+            create_file(&fixture.root, "scene").await;
+            let (network, node) = (fixture.grid.get_network(), remover.process.get_node());
+            let removal =
+                remover.process.spawn_task(async move { root.remove_file(b"scene", Any).await });
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            if removal.is_finished() {
+                return;
+            }
+            network.set_paused(node, true);
+            let is_named = list_names(&fixture.root).await == ["scene"];
+            // A hypervisor stops all clocks of the remover.
+            fixture.grid.get_wall_clock().advance_time(30 * DAY);
+            network.set_clock_offset(node, -MONTH_SECONDS);
+            network.set_paused(node, false);
+            removal.await.unwrap().unwrap();
+            if is_named {
+                paused_count += 1;
+                assert_retained(&fixture).await;
+                assert_expires(&fixture, LONG_RETENTION / 5).await;
+            }
+        });
+    }
+    assert!(paused_count >= 2, "paused_count={paused_count}");
+}
+
+#[test]
+fn wrong_clock_of_a_removed_files_writer_shortens_no_retention() {
+    for offset_seconds in [-MONTH_SECONDS, MONTH_SECONDS] {
+        run_simulation(async {
+            let fixture = Fixture::start(0).await;
+            let (_remover, root) = fixture.connect_client(LONG_RETENTION).await;
+            let file = create_file(&root, "scene").await;
+            root.remove_file(b"scene", Any).await.unwrap();
+            fixture.grid.get_wall_clock().advance_time(LONG_RETENTION * 9 / 10);
+            let (writer, root) = connect_shifted_client(&fixture, offset_seconds).await;
+            let (file, write_time) = (
+                writer.open_file(file.get_capability()).await.unwrap(),
+                writer.get_pool().get_wall_time(),
+            );
+            let edit = Edit::new().write(0, "saved");
+            let edit = Attributes::update_in_edit(edit, move |it| it.change_time = write_time);
+            root.get_directories().commit_edit(&file, edit).await.unwrap();
+            assert_retained(&fixture).await;
+            assert_expires(&fixture, 31 * DAY).await;
+        });
+    }
+}
+
+#[test]
+fn restore_takes_the_last_removal_although_an_earlier_one_has_a_later_time() {
+    run_simulation(async {
+        let (fixture, mut last_file_id) = (Fixture::start(0).await, None);
+        for offset_seconds in [90, 0] {
+            shift_server_clocks(&fixture, 10, offset_seconds);
+            let (_remover, root) = connect_shifted_client(&fixture, offset_seconds).await;
+            last_file_id = Some(create_file(&root, "scene").await.get_capability().get_file_id());
+            root.remove_file(b"scene", Any).await.unwrap();
+        }
+        let trashed = fixture.root.find_restorable_entry(b"scene", None).await.unwrap();
+        assert_eq!(trashed.map(|trashed| trashed.entry.file_id), last_file_id);
     });
 }

@@ -36,9 +36,12 @@ impl Fixture {
         self.open_capability(self.root.get_capability(), retention).await
     }
 
-    /// Opens the root on a new client, to which alone the servers report a time `offset` ahead.
+    /// Opens the root on a new client, whose clock is `offset` ahead, as are the servers' for it alone.
     pub async fn connect_later_client(&self, offset: Duration) -> (SimulatedClient, Directory) {
         let (client, root) = self.connect_client(DirectoryOptions::default().trash_retention).await;
+        self.grid
+            .get_network()
+            .set_clock_offset(client.process.get_node(), offset.as_secs() as i64);
         for server in self.grid.list_servers() {
             self.shift_server_clock(server, &client, move |time| time + offset);
         }

@@ -8,6 +8,7 @@ use truckee_format::Ballot;
 use truckee_protocol::{
     Catalog, CatalogBallot, CatalogCertificate, CatalogError, CatalogProposal, CatalogQuorums,
     CatalogRegister, CatalogReply, CatalogRequest, Refusal, Reply, Request, SignedCatalogBallot,
+    TimeBounds,
 };
 use truckee_quorum::{Failure, GridRound, Unavailable};
 
@@ -27,14 +28,17 @@ const MAX_BACKOFF_MS: u64 = 600;
 pub(super) struct GridState {
     /// The last decided catalog.
     pub(super) catalog: Arc<Catalog>,
-    /// The median of the servers' clocks.
-    pub(super) unix_ms: u64,
+    pub(super) time: TimeBounds,
     pub(super) full_count: usize,
     reply_count: usize,
 }
 
 impl GridState {
-    fn from_replies(known_catalog: Arc<Catalog>, replies: &[CatalogReply]) -> Self {
+    fn from_replies(
+        known_catalog: Arc<Catalog>,
+        replies: &[CatalogReply],
+        server_count: usize,
+    ) -> Self {
         // The key of a revoked manager can sign anything, so an honest server must vouch for its catalog.
         let revoked_catalogs =
             replies.iter().filter_map(|it| Some(&it.revoked_catalog.as_ref()?.catalog));
@@ -47,10 +51,12 @@ impl GridState {
         });
         let catalog = vouched_catalogs
             .fold(&known_catalog, |a, b| std::cmp::max_by_key(a, b, |it| it.serial));
-        let mut times_ms: Vec<_> = replies.iter().map(|reply| reply.unix_ms).collect();
+        let times_ms = replies.iter().map(|reply| reply.unix_ms).collect();
+        let liar_count = CatalogQuorums::LIAR_COUNT.min(replies.len() / 2);
         Self {
             catalog: catalog.clone(),
-            unix_ms: *times_ms.select_nth_unstable(replies.len() / 2).1,
+            time: TimeBounds::from_clocks(times_ms, server_count, liar_count)
+                .expect("a quorum has replied"),
             full_count: replies.iter().filter(|reply| reply.is_full).count(),
             reply_count: replies.len(),
         }
@@ -144,8 +150,10 @@ impl CatalogProposer<'_> {
             Arc::new(key.sign_record(CatalogBallot { ballot, manager: credential.clone() }));
         let promises =
             self.collect_votes(CatalogRequest::Promise(ballot.clone()), PROMISE_STRAGGLER_TIMEOUT);
-        let (replies, _) = promises.await.map_err(SnapshotError::Unavailable)?;
-        let mut grid = GridState::from_replies(pool.get_catalog_cell().get_catalog(), &replies);
+        let (replies, round) = promises.await.map_err(SnapshotError::Unavailable)?;
+        let server_count = replies.len() + round.get_failures().len();
+        let mut grid =
+            GridState::from_replies(pool.get_catalog_cell().get_catalog(), &replies, server_count);
         let registers = replies.iter().map(|reply| &reply.register);
         if let Some(required) =
             CatalogRegister::find_required_catalog(registers, grid.catalog.serial)

@@ -63,7 +63,7 @@ fn add_snapshot(
     next.snapshots.push(Snapshot {
         serial: next.serial,
         name: name.into(),
-        unix_ms: grid.unix_ms,
+        unix_ms: grid.time.latest_ms,
         period,
     });
     next.validate()?;

@@ -31,7 +31,7 @@ pub struct Snapshot {
     pub serial: Stamp,
     /// Its unique name.
     pub name: String,
-    /// When it was created, in milliseconds since 1970 by the median of the servers' clocks.
+    /// When it was created, in milliseconds since 1970 by the servers' clocks.
     pub unix_ms: u64,
     /// The part of the schedule that created it, and that deletes it.
     pub period: Option<SnapshotPeriod>,

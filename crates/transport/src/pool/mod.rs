@@ -252,6 +252,11 @@ impl Pool {
         self.0.shared.network.get_boot_time()
     }
 
+    /// Returns this machine's wall-clock time.
+    pub fn get_wall_time(&self) -> std::time::SystemTime {
+        self.0.shared.network.get_wall_time()
+    }
+
     /// Returns the cell that the pool reads and updates.
     pub fn get_roster_cell(&self) -> RosterCell {
         self.0.shared.roster.clone()

@@ -129,6 +129,16 @@ impl SimulatedNetwork {
         self.0.lock().nodes[node.0].stopped_duration += duration;
     }
 
+    /// Returns the true wall clock.
+    pub fn get_wall_clock(&self) -> Arc<crate::SimulatedWallClock> {
+        self.0.lock().wall_clock.clone()
+    }
+
+    /// Sets the wall clock of `node` ahead of the true one by `offset_seconds`, or behind if that is negative.
+    pub fn set_clock_offset(&self, node: Node, offset_seconds: i64) {
+        self.0.lock().nodes[node.0].clock_offset_seconds = offset_seconds;
+    }
+
     /// Adds `delay` to everything that `node` sends or receives from now on.
     pub fn set_extra_delay(&self, node: Node, delay: Duration) {
         self.0.lock().nodes[node.0].extra_delay = delay;

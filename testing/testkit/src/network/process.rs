@@ -138,6 +138,14 @@ impl Network for Process {
             .boxed()
     }
 
+    fn get_wall_time(&self) -> std::time::SystemTime {
+        let state = self.network.0.lock();
+        let offset_seconds = state.nodes[self.node.0].clock_offset_seconds;
+        let offset = std::time::Duration::from_secs(offset_seconds.unsigned_abs());
+        let time = crate::WallClock::get_time(&*state.wall_clock);
+        if offset_seconds < 0 { time - offset } else { time + offset }
+    }
+
     fn get_boot_time(&self) -> BootTime {
         let state = self.network.0.lock();
         BootTime(

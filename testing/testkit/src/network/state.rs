@@ -30,6 +30,7 @@ pub(super) struct NodeState {
     pub(super) extra_delay: Duration,
     /// The time that its boot clock has missed.
     pub(super) stopped_duration: Duration,
+    pub(super) clock_offset_seconds: i64,
     /// The limit of each direction, if any.
     pub(super) bits_per_second: Option<u32>,
     /// Whether the limited link queues a whole window of each connection, so that they alternate in bursts.
@@ -54,6 +55,7 @@ impl NodeState {
             has_power: true,
             extra_delay: Duration::ZERO,
             stopped_duration: Duration::ZERO,
+            clock_offset_seconds: 0,
             bits_per_second: None,
             has_deep_queue: false,
             link_idle_times: [None; 2],
@@ -115,6 +117,7 @@ pub(super) struct State {
     pub(super) start_time: Instant,
     /// The time that has passed on the boot clocks, and not on tokio's clock.
     pub(super) suspended_duration: Duration,
+    pub(super) wall_clock: Arc<crate::SimulatedWallClock>,
     pub(super) nodes: Vec<NodeState>,
     pub(super) nodes_by_key: BTreeMap<PublicKey, Node>,
     pub(super) sockets: BTreeMap<SocketId, Socket>,
@@ -133,6 +136,7 @@ impl State {
             latency,
             start_time: Instant::now(),
             suspended_duration: Duration::ZERO,
+            wall_clock: Arc::new(crate::SimulatedWallClock::new()),
             nodes: Vec::new(),
             nodes_by_key: BTreeMap::new(),
             sockets: BTreeMap::new(),

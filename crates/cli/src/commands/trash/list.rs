@@ -53,7 +53,7 @@ async fn measure_item(item: &Item) -> Result<u64, Error> {
 
 pub async fn print_trash(root: Directory, is_json: bool) -> Result<()> {
     let mut items = collect_trash(root, true).await?.0;
-    items.sort_by_cached_key(|item| (item.format_path(), item.trashed.get_removal_time()));
+    items.sort_by_cached_key(|item| (item.format_path(), item.trashed.get_removal_order()));
     let sizes = stream::iter(&items).map(async |item| {
         let report_error = |error| {
             print_message(format_args!("warning: no size for '{}': {error}", item.format_path()))

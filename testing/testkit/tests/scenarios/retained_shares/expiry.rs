@@ -1,4 +1,4 @@
-//! A version expires without a later root, but never by one honest server's clock.
+//! A version expires without a later root, but never by a minority of the clocks.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,7 +45,7 @@ fn automatic_versions_expire_and_named_ones_stay() {
 }
 
 #[test]
-fn share_frees_a_version_only_if_over_f_peers_agree() {
+fn share_frees_a_version_only_if_a_majority_agrees() {
     run_simulation(async {
         let mut fixture = Fixture::start(10).await;
         fixture.save_range(0, FILE_BYTES).await;
@@ -58,12 +58,31 @@ fn share_frees_a_version_only_if_over_f_peers_agree() {
             })
         };
         let Fixture { grid, holders, .. } = &fixture;
-        holders[3..].iter().for_each(|it| grid.set_interceptor(*it, Some(Arc::new(deny_expiry))));
+        holders[5..].iter().for_each(|it| grid.set_interceptor(*it, Some(Arc::new(deny_expiry))));
         pass_expiry(&fixture);
         sleep(SWEEP_TIME).await;
         assert_eq!(fixture.inspect_retention(holders[0]).await.stored_versions, [Version(1)]);
-        grid.set_interceptor(holders[3], None);
+        grid.set_interceptor(holders[5], None);
         sleep(SWEEP_TIME).await;
         assert_eq!(fixture.inspect_retention(holders[0]).await.stored_versions, []);
+    });
+}
+
+#[test]
+fn copies_that_fast_clocks_have_freed_are_rebuilt() {
+    run_simulation(async {
+        let mut fixture = Fixture::start(10).await;
+        fixture.save_range(0, FILE_BYTES).await;
+        let Fixture { grid, holders, .. } = &fixture;
+        for (offset_seconds, expected) in [(8 * 86_400, &[][..]), (0, &[Version(1)])] {
+            for server in &holders[..6] {
+                grid.get_network().set_clock_offset(grid.get_node(*server), offset_seconds);
+            }
+            sleep(3 * SWEEP_TIME).await;
+            for server in &holders[..6] {
+                assert_eq!(fixture.inspect_retention(*server).await.stored_versions, expected);
+            }
+        }
+        fixture.assert_versions_sound().await;
     });
 }

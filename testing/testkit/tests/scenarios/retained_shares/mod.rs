@@ -1,5 +1,6 @@
 //! Retained versions on the servers.
 
+mod clocks;
 mod expiry;
 mod faults;
 mod fixture;

@@ -7,7 +7,7 @@ use tokio::time::sleep;
 use truckee_format::Ballot;
 use truckee_manager::SnapshotError;
 use truckee_protocol::{CatalogBallot, CatalogRequest, Refusal, Request};
-use truckee_testkit::{DiskSnapshot, PowerLoss, Process, WallClock, run_simulation};
+use truckee_testkit::{DiskSnapshot, PowerLoss, Process, SimulatedGrid, WallClock, run_simulation};
 use truckee_transport::Lane;
 
 use super::support::*;
@@ -124,9 +124,9 @@ fn two_managers_run_one_schedule() {
         let grid = start_grid(10, 0);
         create_snapshot(&grid, "manual").await;
         create_manager(&grid).0.set_snapshot_schedule(Some(2), Some(1)).await.unwrap();
-        // 2027-01-15T22:59:30Z.
+        // 2097-01-15T22:59:30Z.
         let (clock, first_time) =
-            (grid.get_wall_clock(), UNIX_EPOCH + Duration::from_secs(1_800_053_970));
+            (grid.get_wall_clock(), UNIX_EPOCH + Duration::from_secs(4_009_129_170));
         let mut managers = Vec::<Process>::new();
         for hour in 0..2 {
             managers.iter().for_each(Process::kill_process);
@@ -136,7 +136,7 @@ fn two_managers_run_one_schedule() {
             sleep(Duration::from_mins(1)).await;
         }
         let expected =
-            ["manual", "hourly-2027-01-15T23Z", "hourly-2027-01-16T00Z", "daily-2027-01-16"];
+            ["manual", "hourly-2097-01-15T23Z", "hourly-2097-01-16T00Z", "daily-2097-01-16"];
         assert_eq!(list_snapshot_names(&grid).await, expected);
         delete_snapshot(&grid, expected[3]).await;
         sleep(Duration::from_mins(1)).await;
@@ -144,7 +144,40 @@ fn two_managers_run_one_schedule() {
         let (manager, client) = create_manager(&grid);
         client.fetch_catalog().await.unwrap();
         let summary = manager.get_status().snapshots.to_string();
-        assert!(summary.starts_with("3, the newest from 2027-01-16T00:00:"), "{summary}");
-        assert!(summary.ends_with("the next is due at 2027-01-16T01:00:00Z"), "{summary}");
+        assert!(summary.starts_with("3, the newest from 2097-01-16T00:00:"), "{summary}");
+        assert!(summary.ends_with("the next is due at 2097-01-16T01:00:00Z"), "{summary}");
+    });
+}
+
+/// Runs a new manager for a minute, while the clocks of `servers` are `day_count` days ahead.
+async fn run_schedule(grid: &SimulatedGrid, servers: std::ops::Range<usize>, day_count: i64) {
+    let set_offset = |seconds| {
+        servers
+            .clone()
+            .for_each(|it| grid.get_network().set_clock_offset(grid.get_node(it), seconds))
+    };
+    set_offset(day_count * 86_400);
+    let manager = start_manager(grid);
+    sleep(Duration::from_mins(1)).await;
+    manager.kill_process();
+    set_offset(0);
+}
+
+#[test]
+fn schedule_ignores_a_minority_of_clocks_and_skips_no_day_after_fast_ones() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        create_manager(&grid).0.set_snapshot_schedule(None, Some(7)).await.unwrap();
+        grid.kill_server(9);
+        grid.kill_server(8);
+        for day_count in [0, 3, -3, 0] {
+            run_schedule(&grid, 0..4, day_count).await;
+            assert_eq!(list_snapshot_names(&grid).await, ["daily-2087-01-27"]);
+        }
+        for day_count in [1, 0, 1] {
+            run_schedule(&grid, 0..10, day_count).await;
+        }
+        let expected = ["daily-2087-01-27", "daily-2087-01-28", "daily-2087-01-28.5"];
+        assert_eq!(list_snapshot_names(&grid).await, expected);
     });
 }

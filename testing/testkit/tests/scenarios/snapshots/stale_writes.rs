@@ -6,8 +6,9 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use truckee_client::{Error, Version};
 use truckee_format::{ProposalKind, Stamp};
-use truckee_protocol::Refusal;
+use truckee_protocol::{Refusal, Reply};
 use truckee_testkit::{SimulatedGrid, run_simulation};
+use truckee_transport::{Caller, Handler};
 
 use super::support::*;
 use crate::raw_writer::RawWriter;
@@ -165,5 +166,54 @@ fn snapshot_does_not_change_if_all_holders_of_a_write_were_stopped() {
         grid.start_stopped_servers();
         sleep(Duration::from_secs(30)).await;
         assert_eq!(fetch_version().await, first_version, "the snapshot has changed");
+    });
+}
+
+/// One liar and two stopped servers hold the write, and the first read sees no holder.
+#[test]
+#[should_panic(expected = "the snapshot has changed")]
+fn snapshot_does_not_change_if_a_liar_hides_a_write() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let RawWriter { grid, file, holders, .. } = &writer;
+        let edit = writer.build_edit(1);
+        for index in 0..3 {
+            writer.send_proposal(index, &edit, 1).await.unwrap();
+        }
+        holders[..2].iter().for_each(|server| grid.kill_server(*server));
+        let hide_proposal = |handler: &dyn Handler, caller: &Caller, request| {
+            map_response(handler.handle_request(caller, request), |mut response| {
+                if let Ok(Reply::Head(head)) = &mut response {
+                    (head.report.accepted, head.report.fast_votes) = Default::default();
+                }
+                response
+            })
+        };
+        grid.set_interceptor(holders[2], Some(Arc::new(hide_proposal)));
+        create_snapshot(grid, "cut").await;
+        let fetch_version = async || {
+            open_in_snapshot(grid, file, "cut").await.unwrap().get_status().await.unwrap().version
+        };
+        let first_version = fetch_version().await;
+        grid.set_interceptor(holders[2], None);
+        grid.start_stopped_servers();
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(fetch_version().await, first_version, "the snapshot has changed");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the idle file is unreadable")]
+fn idle_file_of_a_snapshot_is_readable_without_two_of_five_racks() {
+    run_simulation(async {
+        let grid = start_grid(5, 0);
+        let file = grid.create_client().create_file(Default::default(), 8 * KIB).await.unwrap();
+        wait_until_current(&file).await;
+        create_snapshot(&grid, "cut").await;
+        sleep(Duration::from_mins(10)).await;
+        [0, 1, 5, 6].into_iter().for_each(|server| grid.kill_server(server));
+        reopen_file(&grid, &file).await.get_status().await.unwrap();
+        let result = open_in_snapshot(&grid, &file, "cut").await.map(drop);
+        assert!(result.is_ok(), "the idle file is unreadable: {result:?}");
     });
 }

@@ -1,0 +1,22 @@
+# 117: A paused client, or its wrong clock, ended a retention period at once
+
+**Found by** model testers of directories and of the admitted limits.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A resumed `rm` purged the file that it had just removed | The expiry was fixed before the commit and its retries | The remover reads the servers' clocks after the commit, and stamps a late entry again |
+| After a hypervisor's pause, a mount's removal skipped the trash | It extrapolated a reading by clocks that had stood still | The same |
+| After such a pause, a gateway's overwrite kept no version | The same | The proposal expires with its stamp, by each server's clock. The writer then stamps it again |
+| A write to a removed file got no period | The purge trusted the writer's change time, and took its distance in either direction | A time in the future is recent. A writer that is behind stores the servers' time |
+
+**Rejected.** Storing the file's version in the trash record covers no tree: its files are not read at the removal. An expiry on a removal's proposal would fail the whole batch, and needs a new ballot each minute.
+
+**A wrong first version.** Every attempt expired. With a short period and silent liars each took over 3 s, and seed 2000000699 committed empty versions for ever. Only the first attempt expires now.
+
+**Cost.** One round trip without a disk write after each removal or replacement. A period can be short by a thousandth, 3 s at least and 10 minutes at most.
+After a pause, or a step of the servers' clocks, a write that retains commits an empty version first, so a conditional one gets a conflict. A file whose change time is far ahead stays in the trash until then.
+
+**Left.** A remover that was paused for the whole period loses it if it dies, or another client purges, in the two round trips after its commit.
+A write to a removed file from a machine whose clocks have stood still has that machine's old time, until its writer takes a ballot.
+
+**Tests.** `pause_at_any_step_of_a_removal_shortens_no_retention`, `save_after_a_pause_that_stopped_the_clients_clocks_retains_its_parent` and `wrong_clock_of_a_removed_files_writer_shortens_no_retention`.
