@@ -5,10 +5,12 @@
 | Symptom | Cause | Fix |
 |---|---|---|
 | `--snapshot NAME` failed if the name had been used before, and a lagging server answered first | The name's serial came from one server's catalog | That serial is provisional until the first file's round has delivered the current catalog |
-| After an interrupted revocation of the manager that had signed the catalog, `snapshot list` was empty | A client discards that catalog, and took its own empty one for the answer | The listing fails while over two servers hold a newer catalog with a revoked signer, and names the remedy |
+| After an interrupted revocation of the manager that had signed the catalog, `snapshot list` was empty | A client discards that catalog, and took its own empty one for the answer | `revoke` signs the catalog again before it changes the roster. If that has failed, the listing fails while over two servers hold a newer catalog with a revoked signer, and names the remedy |
 
 **Rejected.** Asking all servers for the name would make each node of a render farm connect to the whole grid.
 
+**Left.** In that state `status` can still say "Yes", although new clients cannot write.
+
 **Cost.** One more read of the first file, if the name has changed.
 
-**Tests.** `reused_name_opens_the_new_snapshot_although_lagging_servers_answer_first` and `catalog_of_a_revoked_manager_is_unavailable_and_not_empty`.
+**Tests.** `reused_name_opens_the_new_snapshot_although_lagging_servers_answer_first`, `catalog_that_is_signed_again_before_a_revocation_stays_readable` and `catalog_of_a_revoked_manager_is_unavailable_and_not_empty`.

@@ -7,6 +7,7 @@ mod summary;
 use std::time::Duration;
 
 use tokio::time::sleep;
+use truckee_format::PublicKey;
 use truckee_protocol::{
     Catalog, CatalogError, STAMP_WINDOW, Snapshot, SnapshotPeriod, SnapshotSchedule,
     validate_snapshot_name,
@@ -122,6 +123,19 @@ impl Manager {
             Ok((schedule != grid.catalog.schedule).then_some(next))
         })
         .await
+    }
+
+    /// Signs the catalog again if `key`, which is about to be revoked, has signed it. The servers must have
+    /// answered an earlier request of this process.
+    pub async fn resign_catalog(&self, key: PublicKey) -> Result<(), SnapshotError> {
+        let cell = self.pool.get_catalog_cell();
+        let has_signer = || cell.get_signed_catalog().is_some_and(|it| it.manager.key == key);
+        if has_signer() {
+            let resign =
+                |grid: &GridState| Ok(has_signer().then(|| grid.catalog.build_successor()));
+            self.maintain_catalog(resign).await?;
+        }
+        Ok(())
     }
 
     /// Signs the catalog again if the roster has revoked its signer. New clients cannot write until then.

@@ -336,6 +336,8 @@ async fn revoke_key(
     if !base.is_revoked(&key) {
         if may_be_manager {
             resign_placements(session, key, is_forced).await?;
+            // A failure must not delay the revocation. The renewal below repeats it, and reports it.
+            let _ = session.manager.resign_catalog(key).await;
         }
         changed.revoked_keys.push(key);
     }

@@ -114,3 +114,17 @@ fn catalog_of_a_revoked_manager_is_unavailable_and_not_empty() {
         assert!(matches!(opening, Err(Error::Unavailable(_))), "{opening:?}");
     });
 }
+
+#[test]
+fn catalog_that_is_signed_again_before_a_revocation_stays_readable() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (signer, signer_client) = create_manager(&grid);
+        signer.create_snapshot("before").await.unwrap();
+        let (manager, client) = create_manager(&grid);
+        client.fetch_catalog().await.unwrap();
+        manager.resign_catalog(signer_client.credential.key).await.unwrap();
+        grid.update_roster(|roster| roster.revoked_keys.push(signer_client.credential.key));
+        assert_eq!(list_snapshot_names(&grid).await, ["before"]);
+    });
+}
