@@ -12,8 +12,8 @@ use truckee_protocol::machine::reader::{
     HeadAnswer, ReadGoal, ReadPlan, Reader, ReaderAction, ReaderEvent,
 };
 use truckee_protocol::{
-    BootTime, CacheLeaseRequest, FileRequest, HeadReply, HeadRequest, Omissions, Reply, ShareSet,
-    get_root_version,
+    BootTime, CacheLeaseRequest, FileRequest, HeadReply, HeadRequest, Omissions, Refusal, Reply,
+    ShareSet, get_root_version,
 };
 use truckee_transport::Lane;
 
@@ -188,7 +188,10 @@ impl<'a> QuorumRead<'a> {
                     if matches!(failure, Failure::Refused(_) | Failure::Uncorroborated) {
                         self.useless_shares.insert(index);
                     }
-                    ReaderEvent::Failure(index)
+                    match failure {
+                        Failure::Refused(Refusal::NoSuchShare) => ReaderEvent::NoShare(index),
+                        _ => ReaderEvent::Failure(index),
+                    }
                 }
                 Event::Timer | Event::Ended => {
                     file.record_hedge();

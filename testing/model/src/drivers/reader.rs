@@ -8,7 +8,8 @@ use truckee_protocol::machine::reader::{
     HeadAnswer, ReadGoal, ReadPlan, Reader, ReaderAction, ReaderEvent,
 };
 use truckee_protocol::{
-    FastVotes, FileRequest, HeadReply, HeadRequest, Reply, Response, ShareSet, get_root_version,
+    FastVotes, FileRequest, HeadReply, HeadRequest, Refusal, Reply, Response, ShareSet,
+    get_root_version,
 };
 
 use super::write_back::WriteBackDriver;
@@ -237,7 +238,10 @@ impl ReaderDriver {
 
 fn convert_response(response: &Response, context: &Context) -> ReaderEvent {
     let Ok(Reply::Head(reply)) = response else {
-        return ReaderEvent::Failure(context.get_sender());
+        return match response {
+            Err(Refusal::NoSuchShare) => ReaderEvent::NoShare(context.get_sender()),
+            _ => ReaderEvent::Failure(context.get_sender()),
+        };
     };
     let HeadReply { version, is_root_durable, mut report, .. } = HeadReply::clone(reply);
     if context.model.has_mutation(Mutation::ReaderIgnoresProposals) {

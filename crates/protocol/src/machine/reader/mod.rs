@@ -81,6 +81,8 @@ pub enum ReaderEvent {
     Failure(ShareIndex),
     /// Like [`Self::Failure`], for a share that is unlikely to answer soon.
     Unreachable(ShareIndex),
+    /// Like [`Self::Failure`], for a server that has no share of the file, and so no proposal.
+    NoShare(ShareIndex),
     /// This client may now return the root, for a reason outside the round.
     ReadableRoot(Arc<SignedRoot>),
     /// These shares have served invalid blocks for the proposal.
@@ -211,6 +213,12 @@ impl Reader {
             ReaderEvent::Unreachable(index) => {
                 self.awaited.remove(index);
                 self.member_wait.failed_shares.insert(index);
+            }
+            ReaderEvent::NoShare(index) => {
+                self.awaited.remove(index);
+                if matches!(self.plan.goal, ReadGoal::Snapshot(_)) {
+                    self.member_wait.absent_shares.insert(index);
+                }
             }
             ReaderEvent::ReadableRoot(root) => {
                 if root.version >= get_root_version(self.head.as_ref()) {

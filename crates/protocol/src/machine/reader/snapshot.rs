@@ -16,6 +16,8 @@ use crate::{Evidence, ShareSet, get_root_version};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct MemberWait {
     pub(super) failed_shares: ShareSet,
+    /// The members that have no share. One that they get later takes no new stale body.
+    pub(super) absent_shares: ShareSet,
     has_started: bool,
     pub(super) has_expired: bool,
 }
@@ -55,7 +57,8 @@ impl Reader {
         let proposals = evidence.list_signed_proposals().filter(|it| it.body.stamp < serial);
         let holder_count =
             proposals.map(|it| evidence.select_holders(&it.body).count_shares()).max().unwrap_or(0);
-        let unanswered_count = placement.members.len() - answered.count_shares();
+        let unanswered_count =
+            placement.members.len() - answered.union(self.member_wait.absent_shares).count_shares();
         let max_holder_count =
             placement.encoding.tolerated_liars().min(placement.encoding.needed_shares() - 1);
         (holder_count + unanswered_count).saturating_sub(max_holder_count)

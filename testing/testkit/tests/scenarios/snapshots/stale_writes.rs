@@ -217,3 +217,19 @@ fn idle_file_of_a_snapshot_is_readable_without_two_of_five_racks() {
         assert!(result.is_ok(), "the idle file is unreadable: {result:?}");
     });
 }
+
+#[test]
+fn members_without_a_share_block_no_snapshot_read_beside_two_stopped_racks() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        (0..2).for_each(|server| grid.kill_server(server));
+        let client = grid.create_client();
+        let file = client.create_file(Default::default(), 8 * KIB).await.unwrap();
+        wait_for_publication().await;
+        client.process.kill_process();
+        grid.start_stopped_servers();
+        create_snapshot(&grid, "cut").await;
+        (2..4).for_each(|server| grid.kill_server(server));
+        assert_snapshot_contents(&grid, &file, "cut", &[0; 8 << 10]).await;
+    });
+}
