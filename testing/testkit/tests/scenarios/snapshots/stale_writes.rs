@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use truckee_client::{Error, Version};
+use truckee_client::{Encoding, Error, Version};
 use truckee_format::{ProposalKind, Stamp};
-use truckee_protocol::{Refusal, Reply};
+use truckee_protocol::{FileRequest, Refusal, Reply};
 use truckee_testkit::{SimulatedGrid, run_simulation};
 use truckee_transport::{Caller, Handler};
 
@@ -231,5 +231,28 @@ fn members_without_a_share_block_no_snapshot_read_beside_two_stopped_racks() {
         create_snapshot(&grid, "cut").await;
         (2..4).for_each(|server| grid.kill_server(server));
         assert_snapshot_contents(&grid, &file, "cut", &[0; 8 << 10]).await;
+    });
+}
+
+/// The four holders are enough to start a recovery, and too few to supply the blocks.
+#[test]
+#[should_panic(expected = "the archive is unreadable")]
+fn archive_with_an_unfinished_write_is_readable_with_a_read_capability() {
+    run_simulation(async {
+        let grid = start_grid(12, 0);
+        let client = grid.create_client();
+        let file = client.allocate_file(Encoding::new(6, 12, 2, 4096).unwrap()).await.unwrap();
+        file.write(0, vec![1; 4096]).await.unwrap();
+        wait_until_current(&file).await;
+        let (holders, written_file) = (grid.list_holders(&file), file.clone());
+        drop_requests(&grid, &holders[4..], |it| matches!(it, FileRequest::Propose { .. }));
+        client.process.spawn_task(async move { written_file.write(0, vec![2; 4096]).await });
+        sleep(Duration::from_millis(100)).await;
+        client.process.kill_process();
+        holders.iter().for_each(|server| grid.set_interceptor(*server, None));
+        create_snapshot(&grid, "cut").await;
+        let reader = grid.create_client().open_snapshot("cut").await.unwrap();
+        let result = reader.open_file(&file.get_capability().to_read().unwrap()).await.map(drop);
+        assert!(result.is_ok(), "the archive is unreadable: {result:?}");
     });
 }

@@ -8,7 +8,7 @@ use truckee_manager::SnapshotError;
 use truckee_testkit::{DiskSnapshot, SimulatedGrid, run_simulation};
 
 use super::support::*;
-use crate::old_disks::restore_snapshots;
+use crate::old_disks::{restore_snapshots, trust_disks};
 use crate::support::*;
 
 async fn assert_catalog_unavailable(grid: &SimulatedGrid) {
@@ -80,5 +80,28 @@ fn first_snapshot_needs_no_server_of_two_racks() {
         let grid = start_grid(10, 0);
         (0..2).for_each(|server| grid.kill_server(server));
         assert_eq!(create_snapshot(&grid, "first").await, 2);
+    });
+}
+
+#[test]
+#[should_panic(expected = "an acknowledged snapshot is missing")]
+fn snapshots_of_both_sides_survive_the_trust_in_old_disks() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        create_snapshot(&grid, "oldest").await;
+        let restored_servers = [0, 1, 2, 3, 4, 5, 6];
+        let backups = restored_servers.map(|it| (it, grid.get_disk(it).take_snapshot()));
+        create_snapshot(&grid, "before").await;
+        (7..10).for_each(|server| grid.kill_server(server));
+        restore_snapshots(&grid, &backups);
+        restored_servers.into_iter().for_each(|server| grid.start_server(server));
+        sleep(Duration::from_secs(2)).await;
+        trust_disks(&grid, &restored_servers).await;
+        let is_created = create_manager(&grid).0.create_snapshot("after").await.is_ok();
+        grid.start_stopped_servers();
+        create_snapshot(&grid, "newest").await;
+        let names = list_snapshot_names(&grid).await;
+        let expected_count = 3 + usize::from(is_created);
+        assert_eq!(names.len(), expected_count, "an acknowledged snapshot is missing: {names:?}");
     });
 }
