@@ -101,6 +101,8 @@ Every tester and reviewer that the journal mentions is a model.
 | [retained-versions-and-status](retained-versions-and-status.md) | A sound share moves only if W other members store each of its versions |
 | [patched-groups](patched-groups.md) | Patches could replace the copy of a group under a retained version. Not built |
 | [snapshot-catalog](snapshot-catalog.md) | Paxos among all servers decides the catalog |
+| [catalog-quorums](catalog-quorums.md) | One rule on absent servers decides acknowledgements, listings and syncs of the catalog |
+| [retention-time](retention-time.md) | A stamp starts a retention period and a cutoff ends it, each by a majority of the clocks |
 | [snapshot-restore](snapshot-restore.md) | A restore matches entries by file identifier, and derives each step from the two trees |
 | [scratch-directories](scratch-directories.md) | A scratch file has the highest stamp, so no snapshot shows it |
 
