@@ -190,3 +190,19 @@ fn restore_takes_the_last_removal_although_an_earlier_one_has_a_later_time() {
         assert_eq!(trashed.map(|trashed| trashed.entry.file_id), last_file_id);
     });
 }
+
+/// Release 0.3.0 cannot decode a trash record with a directory's version.
+#[test]
+fn trash_of_feature_level_zero_has_no_versions_and_is_ordered_by_time() {
+    run_simulation(async {
+        let (fixture, mut file_ids) = (Fixture::start(0).await, Vec::new());
+        fixture.grid.update_roster(|roster| roster.feature_level = 0);
+        for offset_seconds in [90, 0] {
+            let (_remover, root) = connect_shifted_client(&fixture, offset_seconds).await;
+            file_ids.push(create_file(&root, "scene").await.get_capability().get_file_id());
+            root.remove_file(b"scene", Any).await.unwrap();
+        }
+        let trash = fixture.root.list_restorable_entries().await.unwrap();
+        assert_eq!(Vec::from_iter(trash.iter().map(|trashed| trashed.entry.file_id)), file_ids);
+    });
+}

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use tokio::time::sleep;
 use truckee_format::Ballot;
 use truckee_manager::SnapshotError;
-use truckee_protocol::{CatalogBallot, CatalogRequest, Refusal, Request};
+use truckee_protocol::{CatalogBallot, CatalogProposal, CatalogRequest, Refusal, Request};
 use truckee_testkit::{DiskSnapshot, PowerLoss, Process, SimulatedGrid, WallClock, run_simulation};
 use truckee_transport::Lane;
 
@@ -88,11 +88,14 @@ fn change_needs_a_manager_and_a_quorum() {
         let client = grid.create_client();
         let ballot = Ballot { counter: 1, writer_id: 0 };
         let ballot = CatalogBallot { ballot, manager: client.credential.clone() };
-        let request =
-            Request::Catalog(CatalogRequest::Promise(client.key.sign_record(ballot).into()));
-        let response =
-            client.get_pool().send(grid.get_server_id(0), Lane::Interactive, request, None);
-        assert_eq!(response.await.unwrap(), Err(Refusal::Forbidden));
+        let ballot = std::sync::Arc::new(client.key.sign_record(ballot));
+        let proposal = CatalogProposal { ballot: ballot.clone(), catalog: Default::default() };
+        let proposal = client.key.sign_record(proposal).into();
+        for request in [CatalogRequest::Promise(ballot), CatalogRequest::Propose(proposal)] {
+            let (server, request) = (grid.get_server_id(0), Request::Catalog(request));
+            let response = client.get_pool().send(server, Lane::Interactive, request, None);
+            assert_eq!(response.await.unwrap(), Err(Refusal::Forbidden));
+        }
         (0..4).for_each(|server| grid.kill_server(server));
         let result = create_manager(&grid).0.create_snapshot("refused").await;
         assert!(matches!(result, Err(SnapshotError::Unavailable(_))), "{result:?}");
