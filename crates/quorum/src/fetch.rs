@@ -379,13 +379,19 @@ impl RemoteFile {
     }
 
     /// Describes the tree that results from the uncommitted `body`, which only `holders` have.
+    ///
+    /// The error names no denying share. It concerns the parent's tree, which an honest holder may lack.
     pub async fn build_accepted_source(
         &self,
         parent: &TreeSource,
         body: &ProposalBody,
         holders: ShareSet,
     ) -> Result<TreeSource, FetchError> {
-        let proof = self.fetch_proof(parent, &body.changes).await?;
+        let proof = self.fetch_proof(parent, &body.changes).await.map_err(|error| FetchError {
+            denying_shares: ShareSet::default(),
+            invalid_shares: ShareSet::default(),
+            ..error
+        })?;
         Ok(TreeSource {
             view: View::Accepted(body.compute_digest()),
             root: None,

@@ -135,6 +135,7 @@ impl Transition<'_> {
     }
 
     /// A share without the blocks denies them, and shows its root. One that is wiped or unsynced does not.
+    /// A fetch begins with a proof of the parent, whose failure has no denier.
     pub(crate) fn fail_fetch(&mut self, task_index: usize, denier: Option<usize>) -> Option<()> {
         let (model, state, mut root) = (self.model, &*self.state, None);
         if let Some(server) = denier
@@ -146,10 +147,14 @@ impl Transition<'_> {
                     .get_share(server)
                     .filter(|share| !share.build_acceptor_report().holds_body(&proposal.body))
             };
+            let lacks_parent = state.get_share(server).is_some_and(|share| {
+                get_root_version(share.applied_root.as_ref()).get_next() < proposal.body.version
+            });
             require(!node.is_silent)?;
             match model.scenario.mutation {
                 _ if model.servers[server].is_liar => {}
                 Some(Mutation::SilentHolderDenies) => {}
+                Some(Mutation::ParentDenialCounts) if lacks_parent => {}
                 Some(Mutation::WipedHolderDenies) if node.was_wiped => {}
                 Some(Mutation::SuccessorDenies) => {
                     let newest = &model.placements[*state.history.placements.last()?];

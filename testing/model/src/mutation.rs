@@ -33,6 +33,8 @@ pub enum Mutation {
     WipedHolderDenies,
     /// A holder that has since been rolled back counts as a non-holder.
     UnsyncedHolderDenies,
+    /// A holder that lacks the tree of the proposal's parent counts as a non-holder.
+    ParentDenialCounts,
     /// A denial by the next epoch's holder of a share index counts against the previous holder.
     SuccessorDenies,
     /// A preempted writer reports a conflict.

@@ -102,6 +102,13 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
         UnsyncedHolderDenies => {
             Scenario { rollback_count: 2, ..add_creator(1, add_fast_bodies(build_grid(1, 5, 0))) }
         }
+        ParentDenialCounts => Scenario {
+            writers: vec![(2, 4), (1, 4)],
+            has_creator: true,
+            has_deletion: true,
+            truncates_instead: true,
+            ..add_fast_bodies(majority)
+        },
         SyncSkipsBallot | SyncSkipsProposal => {
             add_rollbacks(1, add_creator_and_rival(add_fast_bodies(majority)))
         }

@@ -4,16 +4,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use truckee_client::Error;
-use truckee_format::{SegmentRange, View};
+use truckee_format::{Change, Hash, NodeId, ProposalBody, SegmentRange, Version, View};
 use truckee_protocol::{FileRequest, Refusal, Reply, Request, Response, Role};
 use truckee_store::Disk;
 use truckee_testkit::run_simulation;
-use truckee_transport::{Caller, Handler};
+use truckee_transport::{Caller, Handler, Outcome};
 
-use crate::raw_writer::RawWriter;
-use crate::support::{assert_contents, map_response, reopen_file};
+use crate::raw_writer::{FastEdit, RawWriter};
+use crate::support::{assert_contents, drop_request, map_response, reopen_file};
 
 /// Makes shares 1 and 2 apply `falsify` to each range of a pending proposal that reaches `min_end`.
 /// Returns the number of clients' requests for such a range.
@@ -140,4 +140,46 @@ fn share_refuses_damaged_blocks_of_a_pending_proposal() {
         sleep(Duration::from_secs(5)).await;
         assert_eq!(writer.send_request(0, request).await, Err(Refusal::Damaged));
     });
+}
+
+#[test]
+fn denial_of_the_parent_does_not_exclude_a_decided_proposal() {
+    for is_truncation in [true, false] {
+        run_simulation(async {
+            let writer = RawWriter::start().await;
+            let mut edit = writer.build_edit(1);
+            if is_truncation {
+                let changes = vec![Change { node: NodeId::ROOT, hash: Hash::HOLE }];
+                edit = FastEdit::from_body(ProposalBody { size: 0, changes, ..edit.body });
+            }
+            let file = reopen_file(&writer.grid, &writer.file).await;
+            // For 2 s, shares 0 to 2 lack the parent's tree, and no other share supplies it.
+            let end_time = Instant::now() + Duration::from_secs(2);
+            for (index, server) in writer.holders.iter().enumerate() {
+                let intercept_request = move |handler: &dyn Handler, caller: &Caller, request| {
+                    let Request::File(_, file_request) = &request else {
+                        return handler.handle_request(caller, request);
+                    };
+                    match file_request {
+                        FileRequest::Recover(_) => drop_request(),
+                        FileRequest::Promise { .. } if (3..5).contains(&index) => drop_request(),
+                        FileRequest::GetNodes { view: View::Version(Version(1)), .. }
+                            if Instant::now() < end_time =>
+                        {
+                            let denial = Refusal::ViewUnavailable(None);
+                            Outcome::Ready(Err(if index < 3 { denial } else { Refusal::Damaged }))
+                        }
+                        _ => handler.handle_request(caller, request),
+                    }
+                };
+                writer.grid.set_interceptor(*server, Some(Arc::new(intercept_request)));
+            }
+            for index in 0..8 {
+                writer.send_proposal(index, &edit, 10).await.unwrap();
+            }
+            assert_eq!(file.write(0, "next").await.unwrap().version, Version(3));
+            let expected = [b"next", edit.contents.get(4..).unwrap_or_default()].concat();
+            assert_contents(&file, &expected).await;
+        });
+    }
 }
