@@ -2,7 +2,6 @@
 
 use std::num::NonZeroUsize;
 use std::ops::Range;
-use std::panic::catch_unwind;
 use std::thread;
 
 use parking_lot::Mutex;
@@ -50,7 +49,10 @@ pub fn run_seeds_with(
     let take_seed = || seeds.lock().next();
     let run_worker = || {
         while let Some(seed) = take_seed() {
-            let result = match catch_unwind(|| run_seed(seed)) {
+            // The name identifies a seed that aborts the process.
+            let builder = thread::Builder::new().name(format!("seed {seed}"));
+            let handle = builder.spawn(move || run_seed(seed)).expect("cannot start a thread");
+            let result = match handle.join() {
                 Ok(result) => result.map_err(|error| format!("{error:#}")),
                 Err(payload) => Err(payload.downcast().map_or("panicked".into(), |text| *text)),
             };
