@@ -41,7 +41,7 @@ pub enum ShareState {
     Joining,
     /// Its server answers, but has no intact share of the file.
     Missing,
-    /// It returned blocks or hashes that do not match the signed root.
+    /// It returned blocks or hashes that do not match the signed root, or reports unhealed damage.
     Corrupt,
     /// Its server gave no usable answer, for this reason.
     Unreachable(String),
@@ -306,6 +306,8 @@ impl File {
                         continue 'placement;
                     }
                     Event::Reply(index, Reply::Share(report)) => {
+                        let is_intact =
+                            report.get_intact_version() == report.acceptor.applied_version;
                         // This compares the root with those of the other shares.
                         report
                             .acceptor
@@ -321,6 +323,8 @@ impl File {
                             ShareState::Joining
                         } else if applied_version < listing.latest_root.version {
                             ShareState::Stale(applied_version)
+                        } else if !is_intact {
+                            ShareState::Corrupt
                         } else {
                             classify_retention(listing, applied_version, &report.retention)
                         };

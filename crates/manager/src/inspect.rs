@@ -44,7 +44,7 @@ impl Inspection {
             || report.membership_state != MembershipState::Voting
         {
             ShareCondition::Joining
-        } else if report.acceptor.applied_version < version {
+        } else if report.get_intact_version() < version {
             ShareCondition::Behind
         } else {
             ShareCondition::Sound
@@ -69,7 +69,7 @@ impl Inspection {
             (file.kind, file.version) = (FileKind::Deleted, root.version);
         }
         let version = file.version;
-        let current = self.reports.iter().filter(|it| it.1.acceptor.applied_version >= version);
+        let current = self.reports.iter().filter(|it| it.1.get_intact_version() >= version);
         file.update_retained_versions(current.map(|(index, report)| (*index, &report.retention)));
     }
 

@@ -198,7 +198,7 @@ impl Manager {
                 return Err(MoveError::Preempted);
             }
             match result {
-                Ok(report) if report.acceptor.applied_version >= version => {
+                Ok(report) if report.get_intact_version() >= version => {
                     return Ok(report.incarnation);
                 }
                 Ok(_) => answer_time = Instant::now(),

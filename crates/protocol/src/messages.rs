@@ -572,13 +572,19 @@ pub struct ShareReport {
     pub shared_ballot: Option<SignedBallot>,
     /// Its unexpired leases.
     pub leases: crate::LeaseRecord,
-    /// The retained versions that it stores and lacks.
+    /// The retained versions that it stores and lacks. A damaged applied version is listed as missing.
     pub retention: crate::RetentionReport,
     /// Its evidence for the highest version that it knows to be final.
     pub finality: Option<crate::Finality>,
 }
 
 impl ShareReport {
+    /// Returns the applied version, or version 0 if the share knows of damage in it.
+    pub fn get_intact_version(&self) -> Version {
+        let version = self.acceptor.applied_version;
+        if self.retention.missing_versions.contains(&version) { Version(0) } else { version }
+    }
+
     /// Returns whether this is the intact share `index` of `placement`, and has voted in its epoch.
     ///
     /// Only such a share's state counts toward a quorum of that epoch. A move's target never does.

@@ -274,6 +274,14 @@ impl Quorums {
                 && self.is_write_quorum(voters.union(lost)))
     }
 
+    /// Returns whether `holders` can decode a version without a former member's share: they number
+    /// k + f, or at least k and all but one of the `live` shares. A recovery quorum may be below k.
+    pub fn can_decode_version(encoding: &Encoding, holders: ShareSet, live: ShareSet) -> bool {
+        let required_count = live.count_shares().saturating_sub(1);
+        holders.count_shares()
+            >= required_count.clamp(encoding.needed_shares(), Self::get_block_quorum(encoding))
+    }
+
     /// Like [`Self::is_recovery_quorum`], where `abstainers` count toward W, and only the intact
     /// `non_voters` among them count toward R.
     ///

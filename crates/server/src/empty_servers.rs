@@ -8,7 +8,7 @@ use truckee_protocol::{DurablePosition, Reply, ServerId};
 use truckee_store::{Disk, StoreError};
 
 use crate::Server;
-use crate::rollback::state_file::{read_state_file, save_state_file};
+use crate::rollback::state_file::{read_state_file, save_state_file, scrub_state_file};
 
 const MARKS_PATH: &str = "empty-servers";
 
@@ -22,6 +22,11 @@ impl EmptyServers {
     pub(crate) fn open(disk: Arc<dyn Disk>) -> Result<Self, StoreError> {
         let marks = read_state_file(&*disk, MARKS_PATH)?.unwrap_or_default();
         Ok(Self { disk, marks: Mutex::new(marks) })
+    }
+
+    pub(crate) async fn scrub_file(&self) {
+        let marks = self.marks.lock().await;
+        scrub_state_file(&self.disk, MARKS_PATH, marks.clone()).await;
     }
 }
 

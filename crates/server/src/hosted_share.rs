@@ -14,13 +14,14 @@ use truckee_store::{LogPosition, Share, ShareGuard, StoreError};
 
 use crate::Server;
 use crate::backlog::Backlog;
+use crate::damage_record::DamageRecord;
 use crate::error::convert_store_error;
 use crate::recovery::RecoveryState;
-use crate::repair::{RetentionState, SpaceShortage};
+use crate::repair::{KnownDamage, RetentionState, SpaceShortage};
 use crate::requests::RootDemand;
 use crate::space_refusals::SpaceRefusals;
 
-/// The damaged nodes that one share remembers. Scrubbing finds the rest again.
+/// The damaged nodes that one share remembers. A scan of the damaged ranges finds the rest again.
 const MAX_DAMAGED_NODES: usize = 4096;
 
 pub(crate) struct HostedShare {
@@ -49,6 +50,7 @@ pub(crate) struct State {
     pub(crate) relay: crate::requests::RelayState,
     /// The subtrees to fetch again although their hashes match.
     pub(crate) damaged_nodes: Vec<NodeId>,
+    pub(crate) damage: KnownDamage,
     pub(crate) retention: RetentionState,
     pub(crate) space_shortage: Option<SpaceShortage>,
     pub(crate) space_refusals: SpaceRefusals,
@@ -72,7 +74,11 @@ pub(crate) struct LockedShare<'a> {
 
 impl HostedShare {
     /// Returns `None` if the control record does not describe this share.
-    pub(crate) fn from_control(store_share: Arc<Share>, control: Control) -> Option<Arc<Self>> {
+    pub(crate) fn from_control(
+        store_share: Arc<Share>,
+        control: Control,
+        damage_record: DamageRecord,
+    ) -> Option<Arc<Self>> {
         let describes_share = |placement: &Arc<SignedPlacement>| {
             placement.file_id == store_share.get_file_id()
                 && placement.encoding == store_share.get_encoding()
@@ -92,6 +98,7 @@ impl HostedShare {
             root_demand: RootDemand::default(),
             relay: Default::default(),
             damaged_nodes: Vec::new(),
+            damage: KnownDamage::from_record(damage_record),
             retention: RetentionState::default(),
             space_shortage: None,
             space_refusals: SpaceRefusals::default(),
@@ -230,7 +237,10 @@ impl LockedShare<'_> {
 
     /// Schedules the replacement of damaged subtrees.
     pub(crate) fn report_damage(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        let version = self.store.get_applied_version();
         for node in nodes {
+            self.record_damage(node.get_segments());
+            self.state.damage.mark_suspect_from(version);
             if self.state.damaged_nodes.len() < MAX_DAMAGED_NODES
                 && !self.state.damaged_nodes.contains(&node)
             {

@@ -7,6 +7,7 @@
 mod allocator;
 mod backlog;
 mod cache_budget;
+mod damage_record;
 mod digests;
 mod disk_watchdog;
 mod empty_servers;

@@ -19,7 +19,9 @@ use truckee_transport::Lane;
 
 use crate::Server;
 use crate::rollback::WitnessTable;
-use crate::rollback::state_file::{read_state_file, save_state_file, write_state_file};
+use crate::rollback::state_file::{
+    read_state_file, save_state_file, scrub_state_file, write_state_file,
+};
 
 const REPORTS_PATH: &str = "peer-quorums";
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -61,6 +63,12 @@ impl ReadQuorums {
             spread_quorum: AtomicU8::new(MIN_UNREPORTED_READ_QUORUM),
             save_lock: Default::default(),
         })
+    }
+
+    pub(crate) async fn scrub_file(&self) {
+        let _guard = self.save_lock.lock().await;
+        let reports = self.reports.lock().clone();
+        scrub_state_file(&self.disk, REPORTS_PATH, reports).await;
     }
 
     fn lower_quorum(&self, quorum: u8) {

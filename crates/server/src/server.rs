@@ -204,7 +204,7 @@ impl Server {
     pub async fn run(&self) -> ServerError {
         let receiver = self.repair_receiver.lock().take().expect("run is called once");
         let background = async {
-            tokio::join!(biased; repair::run_repairs(self, receiver), self.retained_repairs.run_tasks(self), repair::run_sweeps(self), repair::run_scrubber(self), run_rollback_detection(self), run_recoveries(self), run_fork_checks(self), run_audits(self), self.disk_watchdog.watch_store(&self.store), self.announcements.run_saves(), self.run_quorum_reports(), self.run_lease_expiry(), self.run_snapshot_tasks());
+            tokio::join!(biased; repair::run_repairs(self, receiver), self.retained_repairs.run_tasks(self), repair::run_sweeps(self), repair::run_scrubber(self), self.run_damage_reports(), run_rollback_detection(self), run_recoveries(self), run_fork_checks(self), run_audits(self), self.disk_watchdog.watch_store(&self.store), self.announcements.run_saves(), self.run_quorum_reports(), self.run_lease_expiry(), self.run_snapshot_tasks());
             std::future::pending().await
         };
         let requests = self.request_queues.run_tasks().then(|()| std::future::pending());
@@ -278,8 +278,9 @@ impl Server {
         {
             return Ok(Some(share.clone()));
         }
-        let control = read_control(&stored).map_err(|error| self.store.stop_with_error(error))?;
-        let share = HostedShare::from_control(stored, control);
+        let (control, damage_record) =
+            read_control(&stored).map_err(|error| self.store.stop_with_error(error))?;
+        let share = HostedShare::from_control(stored, control, damage_record);
         if let Some(share) = &share {
             table.insert_share(self, share.clone());
             let mut share = share.lock(self);
@@ -288,6 +289,9 @@ impl Server {
             // A proposal that survived a restart may be acknowledged.
             share.restart_recovery_timer();
             share.schedule_finality_inspections();
+            if share.is_damage_scan_due() {
+                share.start_repair();
+            }
         }
         Ok(share)
     }

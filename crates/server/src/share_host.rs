@@ -3,25 +3,29 @@
 use std::sync::Arc;
 
 use truckee_format::{
-    Ballot, Payload, RetainedList, ShareIndex, SignedProposal, SignedRoot, Version, encode_to_vec,
+    Ballot, Payload, RetainedList, ShareIndex, SignedProposal, SignedRoot, Version,
 };
 use truckee_protocol::machine::share::{Control, ReadGrant, ShareHost};
 use truckee_protocol::{
-    Acceptor, BootTime, CacheGrants, Catalog, LeaseRecord, Refusal, RetentionReport, ServerId,
-    SyncState,
+    Acceptor, BootTime, CacheGrants, Catalog, CopyState, LeaseRecord, Refusal, RetentionReport,
+    ServerId, SyncState,
 };
 use truckee_store::{Share, StoreError};
 
+use crate::damage_record::DamageRecord;
 use crate::hosted_share::LockedShare;
 
-/// Decodes the control record of `share`. The store has verified its checksum, so an error means that
-/// another release wrote it.
-pub(crate) fn read_control(share: &Share) -> Result<Control, StoreError> {
-    let control = Control::from_stored_bytes(share.lock().get_control()).and_then(|control| {
+/// Decodes the control record and the damage record of `share`. The store has verified their checksum,
+/// so an error means that another release wrote them.
+pub(crate) fn read_control(share: &Share) -> Result<(Control, DamageRecord), StoreError> {
+    let stored = share.lock().get_control().clone();
+    let mut bytes = &stored[..];
+    let control = DamageRecord::decode_prefix(&mut bytes).and_then(|damage_record| {
+        let control = Control::from_stored_bytes(bytes)?;
         if control.voted_epoch > Some(control.placement.epoch) {
             return Err(std::io::Error::other("voted_epoch is above the placement's epoch"));
         }
-        Ok(control)
+        Ok((control, damage_record))
     });
     control.map_err(|cause| {
         let structure = format!("the control record of file {}", share.get_file_id());
@@ -95,6 +99,10 @@ impl ShareHost for LockedShare<'_> {
         self.state.is_healing
     }
 
+    fn has_applied_damage(&self) -> bool {
+        self.state.damage.is_version_suspect(self.store.get_applied_version())
+    }
+
     fn is_catch_up_blocked(&self) -> bool {
         self.state.space_refusals.is_catch_up_blocked(|| self.server.get_status().free_bytes)
     }
@@ -112,9 +120,11 @@ impl ShareHost for LockedShare<'_> {
             self.get_retained_list(),
             &self.get_catalog(),
             self.server.options.get_unix_ms(),
-            |version| {
-                let stored = self.store.get_retained_state(version).expect("the version is listed");
-                self.state.retention.get_copy_state(version, stored)
+            |version| match self.get_copy_state(version) {
+                CopyState::Stored if self.state.damage.is_version_suspect(version) => {
+                    CopyState::Missing
+                }
+                state => state,
             },
         )
     }
@@ -139,7 +149,8 @@ impl ShareHost for LockedShare<'_> {
     }
 
     fn log_control(&mut self, control: Control) -> Result<(), StoreError> {
-        self.store.set_control(encode_to_vec(&control).into())?;
+        let bytes = self.encode_control(&control);
+        self.store.set_control(bytes.into())?;
         if control.placement.epoch > self.state.control.placement.epoch {
             self.hosted.placement_change.notify_waiters();
             self.hosted.head_change.notify_waiters();

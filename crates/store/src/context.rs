@@ -1,7 +1,7 @@
 //! What all shares of a store have in common: the files, the log, caches and space accounting.
 
 use std::any::Any;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 use tokio::time::Instant;
-use truckee_format::FileId;
+use truckee_format::{FileId, SegmentRange};
 
 use crate::cache::Cache;
 use crate::checkpoint::{Catalog, Leaks};
@@ -106,6 +106,9 @@ pub(crate) struct Context {
     /// The shares whose retained versions' space awaits a measurement.
     pub unmeasured_shares: Mutex<BTreeSet<FileId>>,
     pub measurement_requested: Notify,
+    /// For each file, one range that covers the groups whose copies a checkpoint has filled with zeros.
+    pub damaged_ranges: Mutex<BTreeMap<FileId, SegmentRange>>,
+    pub damage_found: Notify,
 }
 
 impl Context {
@@ -157,6 +160,8 @@ impl Context {
             share_activated: Notify::new(),
             unmeasured_shares: Mutex::default(),
             measurement_requested: Notify::new(),
+            damaged_ranges: Mutex::default(),
+            damage_found: Notify::new(),
         })
     }
 

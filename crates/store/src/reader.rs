@@ -24,6 +24,8 @@ use crate::{Result, StoreError};
 /// How long a checkpoint waits for the readers of an epoch before it makes them fail.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// How often a checkpoint or a replay repeats a read that has failed with `EIO`.
+const READ_RETRY_COUNT: u32 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum IoMode {
@@ -130,11 +132,16 @@ impl Reader {
         if self.mode == IoMode::Blocking && self.epoch.is_some() {
             self.context.blocking_read_count.add_amount(1);
         }
-        let result = volume.read_extent(extent, self.mode).await;
-        self.check_epoch()?;
-        match result {
-            Err(error) if is_data_loss(&error) => Ok(None),
-            result => Ok(Some(result?)),
+        // What a checkpoint or a replay cannot read is lost for good, even if the error was transient.
+        let mut retry_count = if self.epoch.is_none() { READ_RETRY_COUNT } else { 0 };
+        loop {
+            let result = volume.read_extent(extent, self.mode).await;
+            self.check_epoch()?;
+            match result {
+                Err(error) if is_data_loss(&error) && retry_count > 0 => retry_count -= 1,
+                Err(error) if is_data_loss(&error) => return Ok(None),
+                result => return Ok(Some(result?)),
+            }
         }
     }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::Instant;
-use truckee_format::{Blob, Encoding, FileId, ShareIndex};
+use truckee_format::{Blob, Encoding, FileId, SegmentRange, ShareIndex};
 
 use crate::checkpoint::restore_checkpoint;
 use crate::context::Context;
@@ -237,6 +237,19 @@ impl Store {
     /// and rewrites a corrupt one.
     pub async fn scrub_tables(&self) -> Result<()> {
         crate::scrubbing::scrub_tables(&self.0.registry.context).await
+    }
+
+    /// Waits until a checkpoint has copied a group that it could not read, and returns the file and a
+    /// range that covers such groups. Any of the share's trees may refer to them.
+    pub async fn receive_damaged_range(&self) -> (FileId, SegmentRange) {
+        let context = self.get_context();
+        loop {
+            let next = context.damaged_ranges.lock().pop_first();
+            match next {
+                Some(damage) => return damage,
+                None => context.damage_found.notified().await,
+            }
+        }
     }
 
     /// Reads every tile twice, to find allocated space and references that nothing holds. Returns

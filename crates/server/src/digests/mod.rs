@@ -156,8 +156,8 @@ impl Server {
     /// Returns whether the digest was outdated.
     fn refresh_loaded_share(&self, hosted: &Arc<HostedShare>) -> bool {
         let mut share = hosted.lock(self);
-        // Damage in a retained version is not logged.
-        let is_outdated = share.has_outdated_digest() || share.state.retention.has_damage();
+        // Damage changes a share's report without a log entry.
+        let is_outdated = share.has_outdated_digest() || !share.state.damage.is_empty();
         if is_outdated {
             share.update_digest();
         }

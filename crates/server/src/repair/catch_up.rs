@@ -112,7 +112,13 @@ impl Repair<'_> {
             let mut share = self.hosted.lock(self.server);
             share.state.is_healing = false;
             match &result {
-                Ok(()) => share.state.damaged_nodes.retain(|node| !damaged_nodes.contains(node)),
+                Ok(()) => {
+                    share.finish_release(applied_version);
+                    if !damaged_nodes.is_empty() {
+                        share.state.damaged_nodes.retain(|node| !damaged_nodes.contains(node));
+                        share.request_damage_scan();
+                    }
+                }
                 Err(RepairError::Store(StoreError::Damaged { node })) => {
                     share.report_damage([*node])
                 }

@@ -7,9 +7,12 @@ use truckee_store::{IoPriority, StoreError};
 
 use super::sink::Sink;
 use super::{RepairError, RepairResult};
+use crate::damage_record::RangeCover;
 
 /// Damage makes a comparison start again, so one covers at most this many nodes.
 const COMPARED_NODE_COUNT: usize = 512;
+/// A search for released nodes reads the tiles of a subtree of at most this level.
+const MAX_SEARCHED_LEVEL: u8 = 14;
 
 fn are_overlapping(first: NodeId, second: NodeId) -> bool {
     first.get_segments().intersect(second.get_segments()).is_some()
@@ -22,6 +25,8 @@ pub(super) struct Difference<'a> {
     reported_damage: &'a [NodeId],
     /// The damaged nodes that are holes in the staging.
     cleared_nodes: BTreeSet<NodeId>,
+    /// Where an earlier copy has left hashes without content.
+    released_ranges: RangeCover,
 }
 
 impl<'a> Difference<'a> {
@@ -35,7 +40,17 @@ impl<'a> Difference<'a> {
         for node in cleared_nodes.iter().rev() {
             sink.clear_node(*node).await?;
         }
-        Ok(Self { base, reported_damage, cleared_nodes })
+        let released_ranges = sink.get_released_ranges();
+        Ok(Self { base, reported_damage, cleared_nodes, released_ranges })
+    }
+
+    /// Returns whether the base may have only hashes for a part of `node`.
+    async fn may_be_released(&self, sink: &Sink<'_>, node: NodeId) -> RepairResult<bool> {
+        if !self.released_ranges.overlaps_range(node.get_segments()) {
+            return Ok(false);
+        }
+        let view = sink.get_share().lock().get_view(self.base, IoPriority::Bulk)?;
+        Ok(node.level > MAX_SEARCHED_LEVEL || Box::pin(view.has_lost_content(node)).await?)
     }
 
     /// Returns those of `subtrees` that the base lacks or has only damaged, and that no other version supplies.
@@ -44,7 +59,8 @@ impl<'a> Difference<'a> {
         sink: &mut Sink<'_>,
         subtrees: &[Change],
     ) -> RepairResult<Vec<Change>> {
-        let mut missing = Vec::new();
+        let (mut missing, mut released_groups) = (Vec::new(), BTreeSet::new());
+        let group_level = sink.get_share().get_group_length().ilog2() as u8;
         for chunk in subtrees.chunks(COMPARED_NODE_COUNT) {
             let mut nodes: Vec<NodeId> = chunk.iter().map(|subtree| subtree.node).collect();
             nodes.retain(|node| {
@@ -62,12 +78,23 @@ impl<'a> Difference<'a> {
                 }
             };
             let mut own = nodes.into_iter().zip(hashes).peekable();
-            missing.extend(chunk.iter().filter(|subtree| {
-                own.next_if(|(node, _)| *node == subtree.node)
-                    .is_none_or(|own| own.1 != subtree.hash)
-            }));
+            for subtree in chunk {
+                let Some((node, hash)) = own.next_if(|(node, _)| *node == subtree.node) else {
+                    missing.push(*subtree);
+                    continue;
+                };
+                let is_released = !hash.is_hole()
+                    && (hash == subtree.hash || node.level == group_level)
+                    && self.may_be_released(sink, node).await?;
+                missing.extend((is_released || hash != subtree.hash).then_some(*subtree));
+                released_groups.extend((is_released && node.level == group_level).then_some(node));
+            }
         }
         self.share_local_subtrees(sink, &mut missing).await?;
+        // Staging a part of a group reads the rest of it.
+        for subtree in missing.iter().filter(|subtree| released_groups.contains(&subtree.node)) {
+            sink.clear_node(subtree.node).await?;
+        }
         Ok(missing)
     }
 

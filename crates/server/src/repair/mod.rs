@@ -4,6 +4,7 @@ mod abandonment;
 mod catch_up;
 mod comparison;
 mod copy_slots;
+mod damage;
 mod deletion;
 mod difference;
 mod driver;
@@ -25,6 +26,7 @@ use parking_lot::Mutex;
 
 pub(crate) use comparison::FailedComparisons;
 use comparison::PeerAnswers;
+pub(crate) use damage::KnownDamage;
 pub(crate) use proposal_fetch::fetch_proposal_blocks;
 pub(crate) use retained::{RetainedRepairs, RetentionState};
 use schedule::LargePasses;
@@ -45,7 +47,7 @@ use truckee_store::StoreError;
 
 use crate::Server;
 use crate::backlog::Backlog;
-use crate::hosted_share::HostedShare;
+use crate::hosted_share::{HostedShare, LockedShare};
 use crate::prefetch::Prefetch;
 
 const MAX_REPAIR_TASKS: usize = 512;
@@ -111,6 +113,7 @@ enum Step {
     Sync,
     Join,
     ChangeIndex(ShareIndex),
+    ScanDamage,
     CatchUp,
     ApplyDeletion(Arc<SignedRoot>),
     Release,
@@ -160,6 +163,7 @@ async fn repair_share(
             Step::Sync => Box::pin(repair.sync_with_peers()).await,
             Step::Join => Box::pin(repair.join_placement()).await,
             Step::ChangeIndex(index) => repair.change_share_index(index),
+            Step::ScanDamage => Box::pin(repair.scan_damage()).await,
             Step::CatchUp => Box::pin(repair.catch_up_on_own_branch()).await,
             Step::ApplyDeletion(root) => Box::pin(repair.apply_deletion(root)).await,
             Step::Release => Box::pin(repair.release_if_replaced()).await,
@@ -197,6 +201,7 @@ async fn repair_share(
     if is_deferred {
         copy_slots.defer_copy(hosted);
     } else {
+        // Unhealable damage must not block catch-ups. It stays recorded, and a sweep finds it again.
         share.state.damaged_nodes.clear();
     }
     if failing_since.is_some() {
@@ -204,6 +209,14 @@ async fn repair_share(
     }
     drop((share, copy_slot));
     copy_slots.resume_copy(server);
+}
+
+impl LockedShare<'_> {
+    /// Returns whether the file is deleted, or the share has moved to another server.
+    fn is_copy_obsolete(&self) -> bool {
+        self.get_pending_deletion().is_some()
+            || self.get_membership_state() == MembershipState::Retired
+    }
 }
 
 impl<'a> Repair<'a> {
@@ -271,6 +284,7 @@ impl<'a> Repair<'a> {
             _ if self.hosted.store_share.is_removed() => None,
             MembershipState::Released => None,
             _ if let Some(root) = share.get_pending_deletion() => Some(Step::ApplyDeletion(root)),
+            MembershipState::Retired if share.is_damage_scan_due() => Some(Step::ScanDamage),
             MembershipState::Retired => Some(Step::Release),
             MembershipState::Joining => Some(Step::Join),
             MembershipState::Target
@@ -279,6 +293,7 @@ impl<'a> Repair<'a> {
                 Some(Step::ChangeIndex(index))
             }
             _ if share.state.needs_resync || !share.is_synced() => Some(Step::Sync),
+            _ if share.is_damage_scan_due() => Some(Step::ScanDamage),
             _ if share.is_behind() || !share.state.damaged_nodes.is_empty() => Some(Step::CatchUp),
             MembershipState::Voting | MembershipState::Target => None,
         }
@@ -368,15 +383,12 @@ impl<'a> Repair<'a> {
         }
     }
 
-    /// Waits until the file is deleted, or the share has moved to another server.
     async fn wait_until_copy_is_obsolete(&self) {
         loop {
             let head_changed = self.hosted.head_change.notified();
             {
                 let mut share = self.hosted.lock(self.server);
-                if share.get_pending_deletion().is_some()
-                    || share.get_membership_state() == MembershipState::Retired
-                {
+                if share.is_copy_obsolete() {
                     share.state.is_healing = false;
                     share.state.backlog = Backlog::default();
                     return;

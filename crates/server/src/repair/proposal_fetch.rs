@@ -6,8 +6,8 @@ use truckee_format::{Change, Payload, ProposalBody, SignedProposal, StagingId, V
 use truckee_protocol::machine::repair::RepairEvent;
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    FastVotes, MAX_INLINE_BYTES, MAX_NODE_COUNT, MembershipState, Refusal, ShareSet,
-    SignedPlacement, SyncState, get_root_version,
+    FastVotes, MAX_INLINE_BYTES, MAX_NODE_COUNT, Refusal, ShareSet, SignedPlacement, SyncState,
+    get_root_version,
 };
 use truckee_quorum::{RemoteFile, TreeSource, TreeWalk};
 use truckee_store::{IoPriority, StoreError};
@@ -67,9 +67,9 @@ impl Repair<'_> {
         let build_report = || hosted.lock(server).build_acceptor_report();
         let is_covered = || build_report().covers_votes(proposal, votes);
         while !is_covered() && hosted.lock(server).is_behind() {
-            // The catch-up of a retired share returns at once, and leaves it behind.
-            if hosted.lock(server).get_membership_state() == MembershipState::Retired {
-                return Ok(RepairEvent::AdoptionFailed { denying_shares: ShareSet::default() });
+            // Such a catch-up returns at once, and leaves the share behind.
+            if hosted.lock(server).is_copy_obsolete() {
+                return Err(RepairError::Outdated);
             }
             self.catch_up_on_own_branch().await?;
         }
@@ -148,7 +148,7 @@ impl Repair<'_> {
                     TreeWalk::new(remote, &source, changes.unwrap_or_else(|| body.changes.clone()));
                 sink.copy_tree(remote, &source, walk, None).await
             }
-            Err(_) => Err(RepairError::TooFewPeers),
+            Err(error) => Err(error.into()),
         };
         if let Some(root) = remote.get_highest_root() {
             self.hosted.lock(self.server).record_root(&root)?;

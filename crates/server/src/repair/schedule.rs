@@ -268,7 +268,7 @@ impl<'a> CopySchedule<'a> {
                 // A busy writer's latest root may not have reached every peer.
                 Event::Reply(index, Reply::PeerShare { report, .. })
                     if report.has_voted_in(&placement, index)
-                        && (report.acceptor.applied_version >= self.version
+                        && (report.get_intact_version() >= self.version
                             || report
                                 .acceptor
                                 .accepted

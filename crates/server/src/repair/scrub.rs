@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use futures::{StreamExt, future};
 use tokio::time::sleep;
-use truckee_format::{FileId, PublicKey};
+use truckee_format::{FileId, PublicKey, Version};
 use truckee_protocol::get_max_range_segments;
 use truckee_store::{IoPriority, ScrubStep, StoreError};
 
+use super::Repair;
 use super::sweep::list_file_ids;
 use crate::Server;
 use crate::hosted_share::HostedShare;
@@ -21,6 +22,7 @@ pub(crate) async fn run_scrubber(server: &Server) {
         if let Err(error) = server.store.scrub_tables().await {
             tracing::warn!(%error, "cannot scrub the store's tables");
         }
+        Box::pin(scrub_state_files(server)).await;
         // A pass can outlast the process, so a random start gives each share the same chance.
         let start = FileId(PublicKey(server.entropy.generate_bytes()));
         let wrapped =
@@ -35,8 +37,18 @@ pub(crate) async fn run_scrubber(server: &Server) {
     }
 }
 
+/// Rewrites from memory each corrupt file that the next start would read.
+async fn scrub_state_files(server: &Server) {
+    server.rollback_detector.scrub_files().await;
+    server.witness_table.scrub_file().await;
+    server.read_quorums.scrub_file().await;
+    server.empty_servers.scrub_file().await;
+    server.announcements.scrub_file().await;
+    server.snapshots.scrub_file().await;
+}
+
 /// Scrubs all versions of the share from `start_segment` on, and reports their damage.
-async fn scrub_chunk(
+pub(super) async fn scrub_chunk(
     server: &Server,
     hosted: &Arc<HostedShare>,
     start_segment: u64,
@@ -49,7 +61,13 @@ async fn scrub_chunk(
         let store = hosted.store_share.lock();
         (store.get_applied_version(), store.get_version_set_view(IoPriority::Background)?)
     };
-    let step = view.scrub_from(start_segment, max_record_count).await?;
+    let step = match view.scrub_from(start_segment, max_record_count).await {
+        // Other requests kept the disk busy until a checkpoint ended the view.
+        Err(StoreError::Busy(_)) => {
+            ScrubStep { next_segment: Some(start_segment), ..ScrubStep::default() }
+        }
+        result => result?,
+    };
     drop(permit);
     let mut share = hosted.lock(server);
     for &(version, node) in &step.damage {
@@ -63,16 +81,16 @@ async fn scrub_chunk(
 }
 
 async fn scrub_share(server: &Server, hosted: &Arc<HostedShare>) {
+    // After an error, the next pass tries again.
+    _ = hosted.store_share.scrub_header(IoPriority::Background).await;
+    if matches!(hosted.store_share.scrub_history().await, Ok(false)) {
+        _ = Box::pin(Repair::new(server, hosted).fill_history(Version(u64::MAX))).await;
+    }
     let record_bytes = hosted.store_share.get_encoding().record_bytes() as u64;
     let bytes_per_second = server.options.scrub_bytes_per_second.max(1) as f64;
     let mut next_segment = Some(0);
     while let Some(start_segment) = next_segment {
-        let step = match scrub_chunk(server, hosted, start_segment).await {
-            Ok(step) => step,
-            // Other requests kept the disk busy until a checkpoint ended the view.
-            Err(StoreError::Busy(_)) => ScrubStep { next_segment, ..ScrubStep::default() },
-            Err(_) => return,
-        };
+        let Ok(step) = scrub_chunk(server, hosted, start_segment).await else { return };
         next_segment = step.next_segment;
         server.repair_metrics.scrubbed_bytes.inc_by(step.record_count * record_bytes);
         let byte_count = (step.record_count + 1) * record_bytes;

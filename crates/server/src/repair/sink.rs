@@ -20,6 +20,7 @@ use super::difference::Difference;
 use super::schedule::CopySchedule;
 use super::space::SupersededRanges;
 use super::{Repair, RepairError, RepairResult};
+use crate::damage_record::RangeCover;
 
 /// The fetches in flight when each has the full length.
 const MIN_CONCURRENT_FETCHES: u64 = 4;
@@ -452,8 +453,12 @@ impl<'a> Sink<'a> {
         }
     }
 
-    /// Frees the applied records whose successors are staged. If the copy then fails, the next one
-    /// finds them damaged and fetches them again.
+    pub(super) fn get_released_ranges(&self) -> RangeCover {
+        self.repair.hosted.lock(self.repair.server).state.damage.get_released_ranges()
+    }
+
+    /// Frees the applied records whose successors are staged. It logs their ranges first, so that if
+    /// the copy fails, the next one fetches them again even if their hashes match.
     async fn release_superseded_ranges(&mut self) -> RepairResult {
         let (share, ranges) = (self.get_share(), self.superseded_ranges.take_ranges());
         let Some(version) =
@@ -461,6 +466,16 @@ impl<'a> Sink<'a> {
         else {
             return Ok(());
         };
+        if ranges.is_empty() || !self.repair.server.can_log_damage() {
+            return Ok(());
+        }
+        {
+            let mut share = self.repair.hosted.lock(self.repair.server);
+            if share.store.get_applied_version() != version {
+                return Err(RepairError::Outdated);
+            }
+            share.record_release(&ranges)?;
+        }
         for range in ranges {
             self.repair.server.store.wait_for_log_space().await?;
             let prefetch = share.lock().prefetch_nodes(None, range.list_covering_nodes());

@@ -237,6 +237,10 @@ impl Sweep<'_> {
             let mut share = hosted.lock(server);
             server.read_quorums.record_share(share.get_control().placement.quorums.read);
             share.state.needs_resync |= !self.is_retry;
+            // The repair of a retained version has its own retries.
+            if share.has_applied_damage() || !share.has_retained_damage() {
+                share.request_damage_scan();
+            }
         }
         let has_withheld_answer = answers.as_ref().is_some_and(|it| it.has_withheld_answer);
         self.repair_unclaimed_share(&hosted, answers).await;
@@ -253,6 +257,7 @@ impl Sweep<'_> {
                     share.build_retention_report();
                 share.is_synced()
                     && !share.is_behind()
+                    && !share.has_applied_damage()
                     && missing_versions == unrecoverable_versions
             }
             MembershipState::Joining | MembershipState::Retired => false,

@@ -17,7 +17,7 @@ use truckee_transport::Caller;
 
 use super::Answered;
 use crate::Server;
-use crate::rollback::state_file::{read_state_file, save_state_file};
+use crate::rollback::state_file::{is_state_file_corrupt, read_state_file, save_state_file};
 
 const STATE_PATH: &str = "quarantines";
 /// How often the ages are saved. Each restart can extend a quarantine by this much.
@@ -89,6 +89,12 @@ impl Announcements {
         }
         entries.insert(key, Entry { time: Instant::now(), relayed });
         Ok(())
+    }
+
+    pub(crate) async fn scrub_file(&self) {
+        if is_state_file_corrupt(&self.disk, STATE_PATH).await {
+            self.save_request.notify_one();
+        }
     }
 
     pub(crate) async fn run_saves(&self) {

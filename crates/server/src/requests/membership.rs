@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
-use truckee_format::{FileId, ShareIndex};
+use truckee_format::{FileId, ShareIndex, Version};
 use truckee_protocol::machine::share::{Control, ShareHost};
 use truckee_protocol::{
     Epoch, Incarnation, MAX_LISTED_SHARES, Member, MembershipState, Refusal, Reply, Response,
@@ -253,7 +253,10 @@ impl LockedShare<'_> {
             placement: self.get_control().placement.clone(),
             membership_state: self.get_effective_membership_state(),
             latest_version: get_root_version(latest_root),
-            applied_version: self.store.get_applied_version(),
+            applied_version: match self.has_applied_damage() {
+                true => Version(0),
+                false => self.store.get_applied_version(),
+            },
             size: latest_root.map_or(0, |root| root.size),
             stored_bytes: self.store.measure_stored_bytes(),
             retained_bytes: self.store.get_retained_bytes(),

@@ -52,6 +52,10 @@ impl PendingRead {
                     0 => view.read_records(range).await,
                     _ => view.read_range(range, true).await,
                 };
+                if omissions.skips_server_cache {
+                    // A verification also covers the header, without which a restart loses the blocks.
+                    _ = Box::pin(hosted.store_share.scrub_header(IoPriority::Foreground)).await;
+                }
                 let mut result = result.map_err(convert_error);
                 result.iter_mut().for_each(|data| omissions.trim_answer(version, range, data));
                 match &mut reply {

@@ -90,8 +90,9 @@ impl LockedShare<'_> {
         staging_id: StagingId,
         version: Version,
     ) -> Answered {
-        if self.store.get_retained_root(version).is_some()
-            && self.build_retention_report().missing_versions.contains(&version)
+        if (self.store.get_retained_root(version).is_some()
+            && self.build_retention_report().missing_versions.contains(&version))
+            || (version == self.store.get_applied_version() && self.has_applied_damage())
         {
             return Err(Refusal::Damaged);
         }

@@ -12,7 +12,10 @@ use truckee_format::{Entropy, SigningKey};
 use truckee_protocol::{BootHistory, ServerId, SignedPosition, SyncState};
 use truckee_store::{Disk, Store, StoreError};
 
-use super::state_file::{read_state_file, save_state_file, write_state_file};
+use super::directory_check::IDENTITY_PATH;
+use super::state_file::{
+    is_state_file_corrupt, read_state_file, save_state_file, scrub_state_file, write_state_file,
+};
 use super::{DirectoryCheck, StoreStatus};
 
 pub(super) const HISTORY_PATH: &str = "boot-history";
@@ -258,6 +261,15 @@ impl RollbackDetector {
     /// Waits up to `duration` for the sync state of all shares to change, and returns whether it did.
     pub(crate) async fn wait_for_change(&self, duration: Duration) -> bool {
         timeout(duration, self.state_change.notified()).await.is_ok()
+    }
+
+    /// Replaces the history and the directory's owner if their files are corrupt.
+    pub(crate) async fn scrub_files(&self) {
+        if is_state_file_corrupt(&self.disk, HISTORY_PATH).await {
+            self.state.lock().is_saved = false;
+            self.save_request.notify_one();
+        }
+        scrub_state_file(&self.disk, IDENTITY_PATH, ServerId(self.key.get_public_key())).await;
     }
 
     /// Writes the history whenever it is not durable.

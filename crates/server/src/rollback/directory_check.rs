@@ -10,7 +10,7 @@ use super::detector::{HISTORY_PATH, record_overwrite};
 use super::state_file::{read_state_file, write_state_file};
 use crate::ServerError;
 
-const IDENTITY_PATH: &str = "server-id";
+pub(super) const IDENTITY_PATH: &str = "server-id";
 /// A write sets both times of the log. The end of a `fallocate` may set only the change time.
 const MAX_CHANGE_DELAY: Duration = Duration::from_millis(50);
 /// Earlier releases did not set the modification time of the boot history, so it follows the creation.

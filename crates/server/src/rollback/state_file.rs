@@ -13,14 +13,15 @@ const MAX_FILE_BYTES: u64 = 4 << 20;
 
 type StateVersion = VersionByte<1>;
 
-/// Returns the contents of `path`, or `None` if the file is missing, corrupt or unreadable. An intact
-/// file that does not decode is an error.
-pub(crate) fn read_state_file<T: BorshDeserialize>(
-    disk: &dyn Disk,
-    path: &str,
-) -> Result<Option<T>, StoreError> {
+enum FileContents {
+    Missing,
+    Corrupt,
+    Intact(Vec<u8>),
+}
+
+fn read_contents(disk: &dyn Disk, path: &str) -> io::Result<FileContents> {
     let file = match disk.open_file(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(FileContents::Missing),
         result => result?,
     };
     let mut bytes = vec![0; file.get_length()?.min(MAX_FILE_BYTES) as usize];
@@ -31,10 +32,20 @@ pub(crate) fn read_state_file<T: BorshDeserialize>(
     let is_intact =
         |(checksum, content): &(&[u8; 32], &[u8])| hash_record(path, content).0 == **checksum;
     let Some((_, content)) = bytes.split_first_chunk().filter(is_intact) else {
-        tracing::warn!(path, "ignoring a corrupt file in the data directory");
-        return Ok(None);
+        tracing::warn!(path, "found a corrupt file in the data directory");
+        return Ok(FileContents::Corrupt);
     };
-    match borsh::from_slice::<(StateVersion, T)>(content) {
+    Ok(FileContents::Intact(content.to_vec()))
+}
+
+/// Returns the contents of `path`, or `None` if the file is missing, corrupt or unreadable. An intact
+/// file that does not decode is an error.
+pub(crate) fn read_state_file<T: BorshDeserialize>(
+    disk: &dyn Disk,
+    path: &str,
+) -> Result<Option<T>, StoreError> {
+    let FileContents::Intact(content) = read_contents(disk, path)? else { return Ok(None) };
+    match borsh::from_slice::<(StateVersion, T)>(&content) {
         Ok((_, state)) => Ok(Some(state)),
         Err(cause) => Err(StoreError::from_decode_error(format_args!("the file {path}"), cause)),
     }
@@ -65,8 +76,34 @@ pub(crate) async fn save_state_file(
     path: &'static str,
     state: impl BorshSerialize + Send + 'static,
 ) -> io::Result<()> {
+    run_disk_job(disk, move |disk| write_state_file(disk, path, &state)).await
+}
+
+/// Runs `job` off the event loop.
+pub(crate) async fn run_disk_job<T: Send + 'static>(
+    disk: &Arc<dyn Disk>,
+    job: impl FnOnce(&dyn Disk) -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
     let ((sender, receiver), job_disk) = (oneshot::channel(), disk.clone());
-    let job = move || drop(sender.send(write_state_file(&*job_disk, path, &state)));
-    disk.run_blocking(Box::new(job)).await;
+    disk.run_blocking(Box::new(move || drop(sender.send(job(&*job_disk))))).await;
     receiver.await.map_err(io::Error::other)?
+}
+
+/// Returns whether `path` exists, and is unreadable or fails its checksum.
+pub(crate) async fn is_state_file_corrupt(disk: &Arc<dyn Disk>, path: &'static str) -> bool {
+    let contents = run_disk_job(disk, move |disk| read_contents(disk, path)).await;
+    matches!(contents, Ok(FileContents::Corrupt))
+}
+
+/// Replaces `path` with `state` if it is corrupt. The caller excludes other saves of that file.
+pub(crate) async fn scrub_state_file(
+    disk: &Arc<dyn Disk>,
+    path: &'static str,
+    state: impl BorshSerialize + Send + 'static,
+) {
+    if is_state_file_corrupt(disk, path).await
+        && let Err(error) = save_state_file(disk, path, state).await
+    {
+        tracing::warn!(%error, path, "cannot replace a corrupt file in the data directory");
+    }
 }

@@ -11,7 +11,7 @@ use truckee_protocol::{DurablePosition, ServerId, SignedPosition};
 use truckee_store::{Disk, StoreError};
 use truckee_transport::Pool;
 
-use super::state_file::{read_state_file, save_state_file};
+use super::state_file::{is_state_file_corrupt, read_state_file, save_state_file};
 
 const POSITIONS_PATH: &str = "peer-positions";
 /// The minimum time between two writes of the file, unless a server's first position waits.
@@ -83,6 +83,12 @@ impl WitnessTable {
                 return;
             }
             change.await;
+        }
+    }
+
+    pub(crate) async fn scrub_file(&self) {
+        if is_state_file_corrupt(&self.disk, POSITIONS_PATH).await {
+            self.save_request.notify_one();
         }
     }
 

@@ -7,10 +7,11 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tokio::sync::oneshot;
 use truckee_format::{Hash, VersionByte, encode_to_vec, hash_record};
 use truckee_protocol::{CatalogRegister, SignedCatalog};
 use truckee_store::{Disk, DiskFile, StoreError, is_data_loss};
+
+use crate::rollback::state_file::run_disk_job;
 
 const CATALOG_PATH: &str = "snapshots";
 /// Above two catalogs and three credentials at their limits.
@@ -102,12 +103,28 @@ impl CatalogFile {
         if state == self.state {
             return Ok(());
         }
-        let ((sender, receiver), disk, generation) =
-            (oneshot::channel(), self.disk.clone(), self.generation + 1);
-        let job = move || drop(sender.send(write_slot(&*disk, generation, &state).map(|()| state)));
-        self.disk.run_blocking(Box::new(job)).await;
-        self.state = receiver.await.map_err(io::Error::other)??;
+        self.write_next_slot(state).await
+    }
+
+    async fn write_next_slot(&mut self, state: CatalogState) -> io::Result<()> {
+        let generation = self.generation + 1;
+        let job = move |disk: &dyn Disk| write_slot(disk, generation, &state).map(|()| state);
+        self.state = run_disk_job(&self.disk, job).await?;
         self.generation = generation;
         Ok(())
+    }
+
+    /// Saves the state again if its slot is corrupt, since the next start would take the older one.
+    pub(super) async fn scrub_slot(&mut self) -> io::Result<()> {
+        let generation = self.generation;
+        let job = move |disk: &dyn Disk| {
+            let slot = read_slot(&*disk.open_file(CATALOG_PATH)?, generation);
+            Ok(slot.map_err(io::Error::other)?.is_some_and(|slot| slot.0 == generation))
+        };
+        if generation == 0 || run_disk_job(&self.disk, job).await? {
+            return Ok(());
+        }
+        tracing::warn!(path = CATALOG_PATH, "found a corrupt file in the data directory");
+        self.write_next_slot(self.state.clone()).await
     }
 }

@@ -48,6 +48,12 @@ impl Snapshots {
         })
     }
 
+    pub(crate) async fn scrub_file(&self) {
+        if let Err(error) = self.file.lock().await.scrub_slot().await {
+            tracing::warn!(%error, "cannot scrub the snapshot catalog");
+        }
+    }
+
     fn get_saved_serial(&self) -> Stamp {
         Stamp(self.saved_serial.load(Ordering::Acquire))
     }

@@ -197,7 +197,7 @@ impl CheckpointSnapshot {
         let (mut changes, mut history_blocks) = (Vec::new(), Vec::new());
         let history_limit = reader.context.compute_history_block_limit()?;
         for (snapshot, previous, nodes, trees) in shares {
-            planner.place_nodes(nodes)?;
+            planner.place_nodes(snapshot.get_file_id(), nodes)?;
             let entry = write_share(&mut planner, snapshot, previous, &trees, history_limit)?;
             history_blocks
                 .push(entry.as_ref().map(|entry| entry.history_blocks.clone()).unwrap_or_default());

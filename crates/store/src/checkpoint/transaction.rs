@@ -150,11 +150,20 @@ impl Transaction {
     /// Makes the trees in memory refer to what the durable checkpoint has written.
     pub(super) fn publish_locations(&mut self) {
         let context = &self.reader.context;
+        let damaged_groups = std::mem::take(&mut self.writes.damaged_groups);
         std::mem::take(&mut self.writes).patch_cached_groups(context);
         for (address, content, byte_count) in self.cached_blocks.drain(..) {
             context.metadata.cache.insert_value(address, content, byte_count);
         }
         self.written_nodes.drain(..).for_each(|(link, location)| link.mark_written(location));
+        for (file_id, segments) in damaged_groups {
+            tracing::warn!(%file_id, segments.start, "a checkpoint could not read a group that it copies");
+            let mut ranges = context.damaged_ranges.lock();
+            let range = ranges.entry(file_id).or_insert(segments);
+            (range.start, range.end) =
+                (range.start.min(segments.start), range.end.max(segments.end));
+            context.damage_found.notify_one();
+        }
     }
 
     /// Frees what only the previous checkpoint refers to. Blocks.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use truckee_format::{Hash, NodeId};
+use truckee_format::{FileId, Hash, NodeId};
 
 use super::catalog::Catalog;
 use super::references::{References, build_key};
@@ -298,23 +298,26 @@ impl<'a> TreePlanner<'a> {
 
     fn write_group(
         &mut self,
+        file_id: FileId,
         geometry: Geometry,
         group: NewGroup,
         location: Location,
         is_in_place: bool,
     ) {
-        self.transaction.writes.add_group(geometry, location, group.slots, is_in_place);
+        let node = NodeId { level: geometry.get_group_level(), index: group.index };
+        let owner = (file_id, node.get_segments());
+        self.transaction.writes.add_group(geometry, location, group.slots, is_in_place, owner);
         self.set_location(group.link, location, false);
     }
 
     /// Chooses the locations of a share's dirty nodes, and adds their writes to the transaction.
-    pub fn place_nodes(&mut self, mut nodes: DirtyNodes) -> Result<()> {
+    pub fn place_nodes(&mut self, file_id: FileId, mut nodes: DirtyNodes) -> Result<()> {
         let (geometry, mut groups, mut moved) =
             (nodes.geometry, std::mem::take(&mut nodes.groups), Vec::new());
         groups.sort_by_key(|group| group.index);
         for group in groups {
             match self.claim_dead_group(&nodes, &group) {
-                Some(location) => self.write_group(geometry, group, location, true),
+                Some(location) => self.write_group(file_id, geometry, group, location, true),
                 None => moved.push(group),
             }
         }
@@ -333,7 +336,7 @@ impl<'a> TreePlanner<'a> {
             }
         }
         for (group, location) in moved.into_iter().zip(locations) {
-            self.write_group(geometry, group, location, false);
+            self.write_group(file_id, geometry, group, location, false);
         }
         for NewTile { level, link, mut tile, new_children, .. } in nodes.tiles {
             for (index, identity) in new_children {

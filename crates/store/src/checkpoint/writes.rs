@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use truckee_format::{FileId, SegmentRange};
 
 use super::pacing::{Pacer, Pacing};
 use crate::Result;
@@ -28,6 +29,8 @@ struct SlotWrite {
     slots: Arc<[Slot]>,
     indexes: Range<usize>,
     is_in_place: bool,
+    /// The file and the segments of the group.
+    owner: (FileId, SegmentRange),
 }
 
 impl SlotWrite {
@@ -76,6 +79,8 @@ pub(super) struct Writes {
     slots: Vec<SlotWrite>,
     /// The address and bytes of each run of blocks.
     blocks: Vec<(u64, Vec<u8>)>,
+    /// The groups that were written with zeros in place of unreadable slots.
+    pub damaged_groups: Vec<(FileId, SegmentRange)>,
 }
 
 impl Writes {
@@ -101,6 +106,7 @@ impl Writes {
         location: Location,
         slots: Vec<Slot>,
         is_in_place: bool,
+        owner: (FileId, SegmentRange),
     ) {
         let is_present = |slot: &Slot| matches!(slot, Slot::Stored(source) if *source == location);
         let (slots, mut start): (Arc<[Slot]>, _) = (slots.into(), 0);
@@ -114,6 +120,7 @@ impl Writes {
                     slots: slots.clone(),
                     indexes,
                     is_in_place,
+                    owner,
                 });
             }
         }
@@ -142,7 +149,8 @@ impl Writes {
         let mut pacer = Pacer::new(pacing, mode, merged.len() + self.blocks.len());
         let mut merged = merged.into_iter();
         while let Some((batch, mode)) = pacer.take_batch(&mut merged, |run| measure_slots(run)) {
-            let extents = encode_slot_writes(&Reader::for_store(context, mode), &batch).await?;
+            let reader = Reader::for_store(context, mode);
+            let extents = encode_slot_writes(&reader, &batch, &mut self.damaged_groups).await?;
             context.records.write_extents(extents, mode).await?;
             pacer.finish_batch().await;
         }
@@ -184,11 +192,19 @@ fn measure_slots(writes: &[SlotWrite]) -> usize {
     writes.iter().map(|write| write.get_extent().length as usize).sum()
 }
 
-/// Returns the address and the bytes of each of `runs`, whose writes are adjacent.
-async fn encode_slot_writes(reader: &Reader, runs: &[&[SlotWrite]]) -> Result<Vec<(u64, Bytes)>> {
+/// Returns the address and the bytes of each of `runs`, whose writes are adjacent. Adds each group
+/// whose source is unreadable to `damaged_groups`.
+async fn encode_slot_writes(
+    reader: &Reader,
+    runs: &[&[SlotWrite]],
+    damaged_groups: &mut Vec<(FileId, SegmentRange)>,
+) -> Result<Vec<(u64, Bytes)>> {
     let sources: Vec<_> =
         runs.iter().copied().flatten().flat_map(SlotWrite::list_sources).collect();
     let contents = reader.read_groups(sources).await?;
+    let damaged = (runs.iter().copied().flatten())
+        .filter(|write| write.list_sources().any(|source| contents.get_bytes(source).is_none()));
+    damaged_groups.extend(damaged.map(|write| write.owner));
     let length = runs.iter().copied().map(measure_slots).sum();
     let buffer = AlignedBuffer::build_with(length, |output| {
         for write in runs.iter().copied().flatten() {

@@ -295,6 +295,13 @@ impl MemoryDisk {
         state.get_file(inode).unreadable_pages.insert(offset / PAGE_BYTES as u64);
     }
 
+    /// Fails with `EIO` the next `read_count` reads of the file, whose content stays intact.
+    pub fn fail_reads(&self, path: &str, read_count: u64) {
+        let mut state = self.0.lock();
+        let inode = state.find_inode(path).expect("the file exists");
+        state.get_file(inode).failing_read_count = read_count;
+    }
+
     /// Flips one bit in a random written page of the files whose path `selects_path` accepts.
     ///
     /// Returns the path and offset. Records are in the file `records.0`.
@@ -540,8 +547,13 @@ impl DiskFile for MemoryFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.lock_disk()?;
         state.counters.read_bytes += buffer.len() as u64;
-        state.get_file(self.inode).check_access(offset, buffer.len(), false)?;
-        state.get_file(self.inode).read_bytes(offset, buffer);
+        let file = state.get_file(self.inode);
+        if file.failing_read_count > 0 {
+            file.failing_read_count -= 1;
+            return Err(rustix::io::Errno::IO.into());
+        }
+        file.check_access(offset, buffer.len(), false)?;
+        file.read_bytes(offset, buffer);
         Ok(())
     }
 

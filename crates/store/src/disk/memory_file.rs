@@ -27,6 +27,8 @@ pub(super) struct FileContent {
     preallocated_page_count: u64,
     /// The indexes of the pages that fail until they are overwritten whole.
     pub unreadable_pages: BTreeSet<u64>,
+    /// The number of next reads that fail.
+    pub failing_read_count: u64,
 }
 
 /// Splits a byte range into page index, range within the page and range within the buffer.

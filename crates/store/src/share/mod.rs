@@ -12,6 +12,7 @@ mod retained;
 mod retained_space;
 mod rewrites;
 mod runs;
+mod scrubbing;
 mod staging;
 mod state;
 mod subtree_sharing;

@@ -240,6 +240,31 @@ impl TreeView {
         Ok(self.reader.find_links(&self.tree, &[node]).await?[0].record_count as usize)
     }
 
+    /// Returns whether a part of `node` has only a hash, or a damaged tile. It reads no records.
+    pub async fn has_lost_content(self, node: NodeId) -> Result<bool> {
+        check_node(node)?;
+        let search = async {
+            let link = self.reader.find_links(&self.tree, &[node]).await?.swap_remove(0);
+            let mut stack = vec![(node, link)];
+            while let Some((node, link)) = stack.pop() {
+                match link.get_content() {
+                    Content::Lost => return Ok(true),
+                    Content::Hole => {}
+                    _ if node.level <= self.reader.geometry.get_group_level() => {}
+                    content => {
+                        let children = self.reader.split_content(node, link.hash, content).await?;
+                        stack.extend(node.get_children().into_iter().zip(children));
+                    }
+                }
+            }
+            Ok(false)
+        };
+        match search.await {
+            Err(StoreError::Damaged { .. }) => Ok(true),
+            result => result,
+        }
+    }
+
     /// Rereads and checks the tiles and records of `range`.
     ///
     /// Returns the damaged nodes, ascending and disjoint; they can extend beyond `range`.

@@ -29,6 +29,7 @@ mod hedged_reads;
 mod hostile_readers;
 mod interrupted_moves;
 mod keyless_recovery;
+mod known_damage;
 mod large_dead_writes;
 mod lease_continuity;
 mod lease_waiters;

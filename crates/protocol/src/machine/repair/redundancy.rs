@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use truckee_format::{ShareIndex, SignedRoot, Version};
 
-use crate::{MembershipState, ShareReport, ShareSet, SignedPlacement, SyncState, get_root_version};
+use crate::{
+    MembershipState, Quorums, ShareReport, ShareSet, SignedPlacement, SyncState, get_root_version,
+};
 
 /// Why a server would free a share that does not vote.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -81,7 +83,7 @@ impl RedundancyCheck {
             self.required_version = Some(get_root_version(latest_root));
             return RedundancyVerdict::Repeat;
         };
-        let holders = select_voters(&|report| report.acceptor.applied_version >= version);
+        let holders = select_voters(&|report| report.get_intact_version() >= version);
         let states = reports.values().map(|(report, _)| report.membership_state);
         let joiner_count = states.filter(|state| *state == MembershipState::Joining).count();
         let awaits_handover = self.reason != FreeingReason::Unusable
@@ -100,9 +102,14 @@ impl RedundancyCheck {
                     witnesses.count_shares() > self.placement.encoding.tolerated_liars();
                 let non_holders =
                     if is_unrecoverable { non_holders.difference(witnesses) } else { non_holders };
-                !self.is_stored_by(holders.difference(non_holders))
+                !self.can_supply_blocks(holders.difference(non_holders))
             });
-        match self.is_stored_by(holders) && !awaits_handover && !awaits_retained_version {
+        let has_blocks = latest_root.is_some_and(|root| {
+            !root.retained_digest.is_hole() || !(root.deleted || root.tree_root.is_hole())
+        });
+        let is_stored =
+            if has_blocks { self.can_supply_blocks(holders) } else { self.is_stored_by(holders) };
+        match is_stored && !awaits_handover && !awaits_retained_version {
             true => RedundancyVerdict::Redundant,
             false => RedundancyVerdict::Needed,
         }
@@ -116,6 +123,11 @@ impl RedundancyCheck {
                 quorums.is_recovery_quorum(encoding, shares, self.live_shares)
             }
         }
+    }
+
+    fn can_supply_blocks(&self, holders: ShareSet) -> bool {
+        self.is_stored_by(holders)
+            && Quorums::can_decode_version(&self.placement.encoding, holders, self.live_shares)
     }
 
     fn is_stored_by(&self, holders: ShareSet) -> bool {

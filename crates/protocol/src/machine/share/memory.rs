@@ -157,6 +157,10 @@ impl ShareHost for MemoryShare {
         false
     }
 
+    fn has_applied_damage(&self) -> bool {
+        false
+    }
+
     fn is_catch_up_blocked(&self) -> bool {
         !self.has_space(get_root_version(self.latest_root.as_ref()))
     }

@@ -23,7 +23,9 @@ pub use control::{Control, LeaseControl};
 pub use fences::FenceBounds;
 pub use memory::MemoryShare;
 pub use reads::{ReadAccess, ReadGrant};
-use truckee_format::{Ballot, RetainedList, ShareIndex, SignedProposal, SignedRoot, Version};
+use truckee_format::{
+    Ballot, MAX_RETAINED_VERSIONS, RetainedList, ShareIndex, SignedProposal, SignedRoot, Version,
+};
 
 use crate::{
     Acceptor, AcceptorReport, BootTime, CacheGrants, CacheLeaseId, CastVote, Catalog, Epoch,
@@ -59,6 +61,8 @@ pub trait ShareHost: Sized {
     fn build_lease_record(&self) -> LeaseRecord;
     /// Returns whether damage is being replaced, for which the applied version must not change.
     fn is_healing(&self) -> bool;
+    /// Returns whether the applied version may lack blocks that its tree names.
+    fn has_applied_damage(&self) -> bool;
     /// Returns whether the disk has no space for the blocks of the latest root.
     fn is_catch_up_blocked(&self) -> bool;
     /// Returns the last logged pinned parent.
@@ -208,7 +212,12 @@ pub trait ShareHost: Sized {
 
     /// Returns everything that a peer or a manager may learn of the share.
     fn build_report(&self) -> ShareReport {
-        let control = self.get_control();
+        let (control, acceptor) = (self.get_control(), self.build_acceptor_report());
+        let mut retention = self.build_retention_report();
+        if self.has_applied_damage() {
+            retention.missing_versions.truncate(MAX_RETAINED_VERSIONS - 1);
+            retention.missing_versions.push(acceptor.applied_version);
+        }
         ShareReport {
             placement: control.placement.clone(),
             previous_placement: control.previous_placement.clone(),
@@ -216,13 +225,13 @@ pub trait ShareHost: Sized {
             incarnation: control.incarnation,
             membership_state: self.get_membership_state(),
             voted_epoch: control.voted_epoch,
-            acceptor: self.build_acceptor_report(),
+            acceptor,
             register: control.register.clone(),
             displaced_ballots: control.lease_control.displaced_ballots.clone(),
             shared_ballot: control.lease_control.shared_ballot.clone(),
             leases: self.build_lease_record(),
             finality: control.finality.clone(),
-            retention: self.build_retention_report(),
+            retention,
         }
     }
 }

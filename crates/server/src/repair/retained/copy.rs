@@ -171,9 +171,12 @@ impl Repair<'_> {
             self.share_healed_subtrees(version, &damaged_nodes).await;
             server.repair_metrics.healed_ranges.inc_by(damaged_nodes.len() as u64);
         } else {
-            let retention = &mut hosted.lock(server).state.retention;
-            retention.record_healing(version, &damaged_nodes);
-            lost_nodes.iter().for_each(|node| _ = retention.add_damage(version, *node));
+            let mut share = hosted.lock(server);
+            share.state.retention.record_healing(version, &damaged_nodes);
+            for node in &lost_nodes {
+                share.record_damage(node.get_segments());
+                share.state.retention.add_damage(version, *node);
+            }
         }
         Ok(lost_nodes)
     }

@@ -20,8 +20,8 @@ pub(crate) use state::RetentionState;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 use truckee_format::{FileId, NodeId, Version};
-use truckee_protocol::MembershipState;
 use truckee_protocol::machine::share::ShareHost;
+use truckee_protocol::{CopyState, MembershipState};
 use truckee_store::RetainedState;
 
 use super::{GIVE_UP_TIME, Repair};
@@ -123,8 +123,12 @@ async fn run_pass(server: &Server, hosted: &Arc<HostedShare>) -> bool {
             is_complete = false;
         }
     }
-    let LockedShare { state, store, .. } = &mut hosted.lock(server);
-    state.retention.remove_unlisted_versions(store.get_retained_list());
+    let mut share = hosted.lock(server);
+    let list = share.store.get_retained_list().clone();
+    share.state.retention.remove_unlisted_versions(&list);
+    if is_complete {
+        share.request_damage_scan();
+    }
     is_complete
 }
 
@@ -137,10 +141,22 @@ impl LockedShare<'_> {
             && self.check_fork().is_ok()
     }
 
+    /// Returns the state of the listed `version`, apart from damage that no scan has located yet.
+    pub(crate) fn get_copy_state(&self, version: Version) -> CopyState {
+        let stored = self.store.get_retained_state(version).expect("the version is listed");
+        self.state.retention.get_copy_state(version, stored)
+    }
+
+    pub(super) fn has_retained_damage(&mut self) -> bool {
+        self.state.retention.remove_unlisted_versions(self.store.get_retained_list());
+        self.state.retention.has_damage()
+    }
+
     /// Returns the missing versions. A share first catches up, since its list may be old, and heals its
     /// applied tree, which they share.
     fn list_versions_to_fetch(&self) -> Vec<Version> {
-        let versions = self.build_retention_report().missing_versions;
+        let mut versions = self.build_retention_report().missing_versions;
+        versions.retain(|version| self.get_copy_state(*version) != CopyState::Stored);
         let must_wait = || {
             self.is_behind()
                 || !self.state.damaged_nodes.is_empty()
@@ -170,6 +186,7 @@ impl LockedShare<'_> {
             return;
         }
         for node in nodes {
+            self.record_damage(node.get_segments());
             if self.state.retention.add_damage(version, node) {
                 tracing::warn!(file_id = %self.hosted.get_file_id(), version = version.0, level = node.level, index = node.index, "found damaged data in a retained version");
                 self.server.repair_metrics.damaged_ranges.inc();

@@ -10,7 +10,7 @@ use truckee_store::RetainedState;
 
 use crate::repair::SpaceShortage;
 
-/// The damaged nodes that one version remembers. Scrubbing finds the rest again.
+/// The damaged nodes that one version remembers. A scan of the damaged ranges finds the rest again.
 const MAX_DAMAGED_NODES: usize = 1024;
 /// A failed copy starts again from the beginning. The pause after it limits the discarded bytes to this rate.
 const MAX_DISCARDED_BYTES_PER_SECOND: u64 = 1 << 20;
