@@ -88,6 +88,7 @@ Every tester and reviewer that the journal mentions is a model.
 | [comparing-servers](comparing-servers.md) | Servers compare digests of buckets instead of inspecting each share |
 | [partial-scans](partial-scans.md) | A large grid lists only the files that can be at risk |
 | [truthful-status](truthful-status.md) | Servers report their own failures to `status` |
+| [damage-record](damage-record.md) | A share logs the ranges of its known damage, and a scan tells which versions have it |
 | [rootless-versions-and-status](rootless-versions-and-status.md) | `status` runs a client's read for a file with an unfinished write |
 
 ## Versions and snapshots
