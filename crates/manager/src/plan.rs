@@ -135,19 +135,13 @@ impl<'a> Planner<'a> {
         })
     }
 
-    /// Returns whether `entry` can take the share `index` and holds none. Its host may hold no other
+    /// Returns whether `entry` is usable for the share `index` and holds none. Its host may hold no other
     /// share, now or after `plan`.
-    fn is_free_target(
-        &self,
-        entry: &ServerEntry,
-        index: ShareIndex,
-        plan: &Plan,
-        is_optional: bool,
-    ) -> bool {
+    fn is_free_target(&self, entry: &ServerEntry, index: ShareIndex, plan: &Plan) -> bool {
         self.file.placement.find_share_index(&entry.id).is_none()
             && self.find_host_shares(entry).all(|other| other == index)
             && plan.iter().all(|replacement| replacement.target.get_host() != entry.get_host())
-            && self.can_take_share(entry, is_optional)
+            && self.servers.is_usable_target(entry)
     }
 
     fn can_take_share(&self, entry: &ServerEntry, is_optional: bool) -> bool {
@@ -169,7 +163,9 @@ impl<'a> Planner<'a> {
         let holder = self.roster.get_server(&self.file.get_server(index));
         let holder = holder.filter(|entry| is_missing && self.can_take_share(entry, false));
         let others = self.candidates.iter().copied();
-        let others = others.filter(|entry| self.is_free_target(entry, index, plan, is_optional));
+        let others = others.filter(|entry| {
+            self.is_free_target(entry, index, plan) && self.can_take_share(entry, is_optional)
+        });
         // A target replaces its former share. Only the move of a trusted share waits for that one's readers.
         let has_pin = |entry: &ServerEntry| self.file.pin_holders.contains(&entry.id);
         let others = others.filter(|entry| {
@@ -393,7 +389,14 @@ impl<'a> Planner<'a> {
                     && !self.file.pin_holders.contains(&target.id)
                     && (target.rack == source.rack
                         || count_rack_shares(&self.racks, &target.rack) < source_rack_size)
-                    && self.is_free_target(target, index, &Plan::new(), true)
+                    && self.is_free_target(target, index, &Plan::new())
+                    && (self.can_take_share(target, true)
+                        || (is_overfull
+                            && servers.stays_emptier(
+                                &target.id,
+                                &source.id,
+                                self.file.stored_bytes,
+                            )))
             })?;
             let reason = if is_overfull { MoveReason::Overfull } else { MoveReason::Rebalance };
             let plan = vec![Replacement { index, target: (*target).clone(), reason }];

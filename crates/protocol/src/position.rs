@@ -143,17 +143,9 @@ impl BootHistory {
 
     /// Records that the disk is a copy, which may have been taken before the last boot ended.
     pub fn record_copy(&mut self) {
-        self.update_share_states(|state| state.max(SyncState::Copied));
-    }
-
-    /// Withdraws the suspicion that rollbacks and copies have put on the unsynced shares.
-    pub fn clear_suspicion(&mut self) {
-        self.update_share_states(|_| SyncState::Restarted);
-    }
-
-    fn update_share_states(&mut self, update: impl Fn(SyncState) -> SyncState) {
         let states = self.earlier.iter_mut().map(|boot| &mut boot.share_state);
-        states.chain([&mut self.oldest_share_state]).for_each(|state| *state = update(*state));
+        let states = states.chain([&mut self.oldest_share_state]);
+        states.for_each(|state| *state = SyncState::Copied.max(*state));
     }
 
     /// Returns the state of a share that last synced in the boot `synced_boot_id`.

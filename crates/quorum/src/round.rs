@@ -12,7 +12,8 @@ use futures::future::{BoxFuture, Shared};
 use tokio::time::{Instant, Sleep, sleep_until};
 use truckee_format::{ShareIndex, SignedRoot, SigningKey};
 use truckee_protocol::{
-    FileRequest, Refusal, Reply, Request, Response, ShareSet, SignedPlacement, get_reported_root,
+    FileRequest, Quorums, Refusal, Reply, Request, Response, ShareSet, SignedPlacement,
+    get_reported_root,
 };
 use truckee_transport::{Lane, PAUSE_CHECK_INTERVAL, PauseDetector, PendingResponse, Transfer};
 
@@ -92,6 +93,8 @@ pub struct Round {
     timer: Pin<Box<Sleep>>,
     relocation_time: Instant,
     relocation: Option<BoxFuture<'static, ()>>,
+    /// Whether the round has begun the search that it awaits once no request is outstanding.
+    has_final_relocation: bool,
     /// The last corroboration. Most shares report the same root.
     corroboration: Option<(Arc<SignedRoot>, RootVerdict)>,
     /// The shares that refuse because of a fork that is not proven.
@@ -125,6 +128,7 @@ impl Round {
             timer: Box::pin(sleep_until(deadline)),
             relocation_time: now + RELOCATION_DELAY,
             relocation: None,
+            has_final_relocation: false,
             corroboration: None,
             fork_reporters: ShareSet::default(),
         }
@@ -371,20 +375,29 @@ impl Round {
                     return Poll::Ready(self.handle_result(position, result));
                 }
             }
+            let mut is_finished = self.calls.is_empty() && timer.is_none();
             if self.follows_moves {
-                if now >= self.relocation_time {
+                // Calls to servers that have left the roster fail long before `relocation_time`.
+                if is_finished && self.has_lost_its_members() {
+                    if !std::mem::replace(&mut self.has_final_relocation, true) {
+                        self.relocation = Some(self.file.clone().refresh_placement().boxed());
+                    }
+                } else if now >= self.relocation_time {
                     self.relocation_time = now + RELOCATION_DELAY / 4;
                     if self.relocation.is_none() && self.may_miss_redirect() {
                         self.relocation = Some(self.file.clone().refresh_placement().boxed());
                     }
                 }
-                wake_time = wake_time.min(self.relocation_time);
+                if !(is_finished && self.has_final_relocation) {
+                    wake_time = wake_time.min(self.relocation_time);
+                }
                 self.relocation.take_if(|lookup| lookup.poll_unpin(context).is_ready());
+                is_finished &= !self.has_final_relocation || self.relocation.is_none();
                 if self.file.get_placement().epoch > self.placement.epoch {
                     return Poll::Ready(Event::Moved);
                 }
             }
-            if now >= self.deadline || (self.calls.is_empty() && timer.is_none()) {
+            if now >= self.deadline || is_finished {
                 return Poll::Ready(Event::Ended);
             }
             if timer.is_some_and(|time| now >= time) {
@@ -395,6 +408,13 @@ impl Round {
             }
             ready!(self.timer.as_mut().poll(context));
         }
+    }
+
+    /// Returns whether the roster has too few of the members for a read quorum, or for k honest shares.
+    fn has_lost_its_members(&self) -> bool {
+        let live = self.placement.get_live_shares(&self.file.get_pool().get_roster());
+        !self.placement.quorums.is_read_quorum(live)
+            || live.count_shares() < Quorums::get_block_quorum(&self.placement.encoding)
     }
 
     /// Returns whether the members that know of a move may all be gone. Otherwise a slow round means

@@ -1,4 +1,4 @@
-//! The durable record of the ranges in which a share may lack blocks that its trees name.
+//! The durable record of the ranges in which a share may lack blocks that its trees name, and of a fork.
 //!
 //! It precedes the control record, so it is logged in order with the share's data, also on a full disk.
 
@@ -6,6 +6,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{SEGMENT_LIMIT, SegmentRange, Version, VersionByte, encode_to_vec};
+use truckee_protocol::Fork;
 
 /// The feature level from which a server stores the record.
 pub(crate) const DAMAGE_RECORD_FEATURE_LEVEL: u32 = 1;
@@ -54,6 +55,8 @@ pub(crate) struct DamageRecord {
     pub(crate) damaged_ranges: RangeCover,
     /// The first applied version of which a catch-up has freed records, and the cover of those.
     pub(crate) released_ranges: Option<(Version, RangeCover)>,
+    /// The proof that the file has two histories, which only the other branch's servers could repeat.
+    pub(crate) fork: Option<Fork>,
 }
 
 impl DamageRecord {

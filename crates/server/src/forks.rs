@@ -94,6 +94,9 @@ impl LockedShare<'_> {
     /// Stops the share from voting and from catching up, so that it keeps its branch.
     pub(crate) fn record_fork(&mut self, fork: &Fork) {
         if self.server.blocked_files.add_fork(fork) {
+            if fork.is_proven() {
+                self.log_fork(fork);
+            }
             // The repair task sends the fork to the peers.
             self.request_repair(true);
         }

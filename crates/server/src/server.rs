@@ -284,6 +284,7 @@ impl Server {
         if let Some(share) = &share {
             table.insert_share(self, share.clone());
             let mut share = share.lock(self);
+            share.state.damage.get_fork().cloned().inspect(|fork| share.record_fork(fork));
             share.apply_audit_state();
             share.restore_leases();
             // A proposal that survived a restart may be acknowledged.

@@ -66,6 +66,8 @@ pub(crate) struct Context {
     pub reserve_file: ReserveFile,
     pub schedule: Mutex<Option<Schedule>>,
     pub open_time: Instant,
+    /// The lowest result of [`Context::get_used_bytes`] since the log was replayed.
+    pub lowest_used_bytes: AtomicU64,
     pub share_count: Counter,
     pub staging_count: Counter,
     pub reader_pin_count: Counter,
@@ -135,6 +137,7 @@ impl Context {
             leaks: Mutex::default(),
             schedule: Mutex::default(),
             open_time: Instant::now(),
+            lowest_used_bytes: AtomicU64::new(0),
             share_count: Counter::default(),
             staging_count: Counter::default(),
             reader_pin_count: Counter::default(),
@@ -204,12 +207,13 @@ impl Context {
         let withheld_bytes =
             self.options.headroom_bytes - usable_reserve_bytes + self.unwritten_bytes.get_total();
         let available_bytes = disk.free_bytes + self.reserve_file.get_allocated_bytes();
+        // Removals must also work if the quota was lowered below what the store holds.
+        let used_bytes = self.get_used_bytes();
+        let lowest_bytes = self.lowest_used_bytes.fetch_min(used_bytes, Ordering::Relaxed);
+        let limit_bytes =
+            quota_bytes.max(lowest_bytes.min(used_bytes)).saturating_add(usable_reserve_bytes);
         let free_bytes = (available_bytes.saturating_sub(withheld_bytes))
-            .min(
-                quota_bytes
-                    .saturating_add(usable_reserve_bytes)
-                    .saturating_sub(self.get_used_bytes()),
-            )
+            .min(limit_bytes.saturating_sub(used_bytes))
             .saturating_sub(self.reserved_bytes.get_total());
         Ok(DiskSpace { capacity_bytes: disk.capacity_bytes.min(quota_bytes), free_bytes })
     }

@@ -6,8 +6,8 @@ use crate::space::MAX_DATA_FILE_BYTES;
 
 const MIB: u64 = 1 << 20;
 
-/// The largest control record.
-pub const MAX_CONTROL_BYTES: usize = 256 << 10;
+/// The largest control record. It can hold two proposals with their retained lists.
+pub const MAX_CONTROL_BYTES: usize = 1 << 20;
 /// The most record bytes in one `accept` or `install`.
 pub const MAX_INLINE_BYTES: usize = 4 << 20;
 /// The most segments in one `read_range`.

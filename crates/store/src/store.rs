@@ -77,6 +77,7 @@ impl Store {
         let registry = Registry::new(context);
         replay_log(&registry)?;
         let context = &registry.context;
+        context.lowest_used_bytes.store(context.get_used_bytes(), Ordering::Relaxed);
         context.reserve_file.set_length(&*context.disk, context.compute_reserve_length());
         Ok(Self(Arc::new(Maintenance::new(registry))))
     }

@@ -51,7 +51,7 @@ impl FirstStartScenario {
             ..state.clone()
         };
         let mut successors = vec![state.clone(), restart_server(0), restart_server(1)];
-        successors[0].machine.finish_round(&witnesses);
+        successors[0].machine.finish_round(&witnesses, |_| ());
         let sent_store = state.machine.get_status().permits_signing().then_some(state.store_index);
         for (index, witness) in witnesses.into_iter().enumerate() {
             let (mut next, held_store) = (state.clone(), state.saved_stores[index].or(sent_store));

@@ -127,6 +127,30 @@ impl ServerTable {
         })
     }
 
+    /// Returns whether `target` keeps a larger part of its disk free than `source`, and still accepts
+    /// writes, after the moves in progress and one of `stored_bytes`.
+    pub(crate) fn stays_emptier(
+        &self,
+        target: &ServerId,
+        source: &ServerId,
+        stored_bytes: u64,
+    ) -> bool {
+        let (target, source) = (self.get_record(target), self.get_record(source));
+        let Some((target_status, source_status)) = target.status.zip(source.status) else {
+            return false;
+        };
+        let count_moved_bytes =
+            |bytes: u64| bytes as f64 * self.manager_count as f64 + stored_bytes as f64;
+        let target_free_bytes = target_status.free_bytes as f64
+            - count_moved_bytes(target.inbound_bytes)
+            - target.unfetched_bytes as f64;
+        let source_free_bytes =
+            source_status.free_bytes as f64 + count_moved_bytes(source.outbound_bytes);
+        target_free_bytes > ServerStatus::compute_reserve(target_status.capacity_bytes) as f64
+            && target_free_bytes / target_status.capacity_bytes as f64
+                >= source_free_bytes / source_status.capacity_bytes as f64
+    }
+
     /// Returns the assigned bytes for each unit of weight, after the moves in progress.
     pub(crate) fn compute_load(&self, entry: &ServerEntry) -> f64 {
         let record = self.get_record(&entry.id);
@@ -141,19 +165,18 @@ impl ServerTable {
         is_due.then_some(self.mean_load)
     }
 
-    /// Returns the `count` least loaded servers that take shares and are not demoted.
+    /// Returns the `count` least loaded servers that take shares and are not demoted. Nearly full ones come last.
     pub(crate) fn list_emptiest_targets<'a>(
         &self,
         roster: &'a VerifiedRoster,
         count: usize,
     ) -> Vec<&'a ServerEntry> {
         let is_target = |entry: &&ServerEntry| {
-            self.is_usable_target(entry)
-                && !self.get_record(&entry.id).is_demoted()
-                && self.has_room(&entry.id, 0, true)
+            self.is_usable_target(entry) && !self.get_record(&entry.id).is_demoted()
         };
         let mut targets: Vec<_> = roster.servers.iter().filter(is_target).collect();
         targets.sort_by(|a, b| self.compute_load(a).total_cmp(&self.compute_load(b)));
+        targets.sort_by_key(|entry| !self.has_room(&entry.id, 0, true));
         targets.truncate(count);
         targets
     }

@@ -123,3 +123,22 @@ fn repair_stops_before_it_fills_the_only_target() {
         assert!(compute_fill(&status, target) < 0.9, "{:?}", status.servers[target]);
     });
 }
+
+#[test]
+fn full_server_sheds_shares_to_targets_that_are_nearly_full() {
+    run_simulation(async {
+        let grid = start_grid(12, 12, 0);
+        ModeledFile::create_many(&grid, 12, 512 * KIB).await;
+        sleep(CHECKPOINT_TIME).await;
+        for server in grid.list_servers() {
+            let disk = grid.get_disk(server);
+            let free_bytes = if server == 0 { 0 } else { disk.get_allocated_bytes() / 6 };
+            disk.set_capacity(disk.get_allocated_bytes() + free_bytes + 128 * KIB);
+        }
+        let status = survey_grid(&grid).await;
+        assert!((1..12).all(|server| compute_fill(&status, server) > 0.85));
+        let manager = SimulatedManager::start(&grid);
+        wait_until("a share has moved", async || manager.count_moves(MoveReason::Overfull) > 0)
+            .await;
+    });
+}

@@ -74,12 +74,19 @@ impl FirstStart {
     }
 
     /// Advances the status if two thirds of `witnesses` have answered, and returns whether it did.
-    /// So a new grid serves while two of its racks have never started.
-    pub fn finish_round(&mut self, witnesses: &[ServerId]) -> bool {
-        let has_quorum =
-            self.list_awaited_witnesses(witnesses).len() <= witnesses.len().div_ceil(3);
+    ///
+    /// Those may all be reinstalled too. So a provisional store also waits while the others span more
+    /// racks, by `get_rack`, than the two without which a new grid must serve.
+    pub fn finish_round<R: Ord>(
+        &mut self,
+        witnesses: &[ServerId],
+        get_rack: impl Fn(&ServerId) -> R,
+    ) -> bool {
+        let awaited = self.list_awaited_witnesses(witnesses);
+        let has_quorum = awaited.len() <= witnesses.len().div_ceil(3);
+        let rack_count = BTreeSet::from_iter(awaited.iter().map(get_rack)).len();
         self.status = match self.status {
-            StoreStatus::Provisional if has_quorum => StoreStatus::Registering,
+            StoreStatus::Provisional if has_quorum && rack_count <= 2 => StoreStatus::Registering,
             StoreStatus::Registering if has_quorum => StoreStatus::Established,
             _ => return false,
         };

@@ -45,8 +45,10 @@ impl Server {
                 tokio::task::yield_now().await;
             }
         }
-        let position = self.digests.table.lock().log_position;
-        self.store.wait_until_durable(position).await.map_err(convert_store_error)?;
+        let positions = self.digests.table.lock().volatile_positions.clone();
+        for position in positions {
+            self.store.wait_until_durable(position).await.map_err(convert_store_error)?;
+        }
         Ok(Reply::Comparison { answers, caller_position: self.witness_table.get_position(&caller) })
     }
 

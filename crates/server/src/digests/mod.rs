@@ -84,7 +84,8 @@ impl LockedShare<'_> {
         };
         self.state.digest_position = self.store.get_log_position();
         let table = &mut *self.server.digests.table.lock();
-        table.log_position = table.log_position.max(self.state.digest_position);
+        table.volatile_positions.push(self.state.digest_position);
+        table.volatile_positions.retain(|position| !self.server.store.is_durable(*position));
         let members =
             placement.members.iter().map(|member| match roster.get_server(&member.server) {
                 Some(_) => table.servers.intern_value(member.server),

@@ -113,8 +113,9 @@ pub(crate) struct DigestTable {
     pub(crate) servers: Interner<ServerId>,
     /// What a share's sync state depends on: the boot in which it last synced, and its f.
     pub(super) sync_keys: Interner<(u128, usize)>,
-    /// Every digest is durable once this is.
-    pub(super) log_position: LogPosition,
+    /// The log positions of digests that may not be durable. A later entry of another file does not
+    /// cover one that waits for a direct write.
+    pub(super) volatile_positions: Vec<LogPosition>,
 }
 
 impl DigestTable {

@@ -132,7 +132,7 @@ impl Repair<'_> {
         metrics.healed_ranges.inc_by(damaged_nodes.len() as u64);
         tracing::debug!(file_id = %root.file_id, from = applied_version.0, to = root.version.0, "caught up");
         if !self.hosted.lock(self.server).is_behind() {
-            // The history only resolves old indeterminate writes, so a gap in it is no failure.
+            // The history only resolves old indeterminate writes, so a gap is left to the scrubber.
             let _ = self.fill_history(root.version).await;
         }
         Ok(())
@@ -235,16 +235,27 @@ impl Repair<'_> {
         Ok(())
     }
 
-    /// Copies the roots that the share has missed, newest first.
-    pub(super) async fn fill_history(&self, mut before: Version) -> RepairResult {
+    /// Like [`Self::fill_history_within`] for the repair task. A member must soon catch up again, whereas
+    /// a move's target may replace the last holder of those roots.
+    pub(super) async fn fill_history(&self, before: Version) -> RepairResult {
+        let has_voted = self.hosted.lock(self.server).get_control().voted_epoch.is_some();
+        self.fill_history_within(before, if has_voted { FETCH_TIMEOUT / 10 } else { FETCH_TIMEOUT })
+            .await
+    }
+
+    /// Copies the roots that the share has missed, newest first. `timeout` applies to each request.
+    pub(super) async fn fill_history_within(
+        &self,
+        mut before: Version,
+        timeout: Duration,
+    ) -> RepairResult {
         loop {
             let prefetch = self.hosted.store_share.lock().prefetch_history(Version(0)..=before);
             prefetch.await;
             let gap = self.hosted.store_share.lock().get_history_gap(before)?;
             let Some(gap) = gap else { return Ok(()) };
             let count = u64::from(MAX_ROOT_COUNT).min(gap.end().0 - gap.start().0 + 1);
-            let roots =
-                self.remote.fetch_roots(*gap.end(), count as u32, FETCH_TIMEOUT / 10).await?;
+            let roots = self.remote.fetch_roots(*gap.end(), count as u32, timeout).await?;
             let roots: Vec<_> =
                 roots.into_iter().take(count as usize).map(Arc::unwrap_or_clone).collect();
             before = Version(gap.end().0 + 1 - roots.len() as u64);

@@ -1,6 +1,7 @@
 //! Keeps a share's damage known until a scan of its ranges finds none.
 
 use truckee_format::{SegmentRange, Version, encode_to_vec};
+use truckee_protocol::Fork;
 use truckee_protocol::machine::share::Control;
 use truckee_store::{RetainedState, StoreError};
 
@@ -9,6 +10,7 @@ use super::{Repair, RepairResult};
 use crate::Server;
 use crate::damage_record::{DAMAGE_RECORD_FEATURE_LEVEL, DamageRecord, RangeCover};
 use crate::hosted_share::LockedShare;
+use crate::scheduler::WorkClass;
 
 #[derive(Default)]
 pub(crate) struct KnownDamage {
@@ -38,6 +40,10 @@ impl KnownDamage {
     pub(crate) fn mark_suspect_from(&mut self, version: Version) {
         self.first_suspect_version =
             Some(version.min(self.first_suspect_version.unwrap_or(version)));
+    }
+
+    pub(crate) fn get_fork(&self) -> Option<&Fork> {
+        self.record.fork.as_ref()
     }
 
     pub(super) fn get_released_ranges(&self) -> RangeCover {
@@ -87,6 +93,13 @@ impl LockedShare<'_> {
     /// Records that some version has damage in `range`. If logging fails, the next vote logs it.
     pub(crate) fn record_damage(&mut self, range: SegmentRange) {
         _ = self.update_damage_record(|record| record.damaged_ranges.add_range(range));
+    }
+
+    /// Makes the proven `fork` outlast a restart.
+    pub(crate) fn log_fork(&mut self, fork: &Fork) {
+        if let Err(error) = self.update_damage_record(|record| record.fork = Some(fork.clone())) {
+            tracing::warn!(file_id = %fork.get_file_id(), %error, "cannot log a fork");
+        }
     }
 
     /// Must succeed before `ranges` of the applied version are freed.
@@ -145,7 +158,10 @@ impl Repair<'_> {
         for range in cover.get_ranges() {
             let mut next_segment = Some(range.start);
             while let Some(start_segment) = next_segment.filter(|segment| *segment < range.end) {
-                let step = scrub_chunk(self.server, self.hosted, start_segment).await?;
+                // The share counts as damaged meanwhile, so this takes none of the scrubber's pauses.
+                let step =
+                    scrub_chunk(self.server, self.hosted, start_segment, WorkClass::BulkRead)
+                        .await?;
                 has_damage |= !step.damage.is_empty();
                 next_segment = step.next_segment;
             }

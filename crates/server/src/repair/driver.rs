@@ -98,6 +98,7 @@ impl Repair<'_> {
                     return Err(RepairError::Pinned);
                 }
                 Some(RepairAction::Release(control)) => {
+                    Box::pin(self.check_branch_before_release(&control)).await?;
                     let index = hosted.store_share.get_share_index();
                     server.replace_share(Some(hosted), index, &control)?;
                     tracing::info!(file_id = %hosted.get_file_id(), share = index.0, "released a share that has moved");

@@ -40,8 +40,8 @@ use truckee_format::{ShareIndex, SignedRoot, Version};
 use truckee_protocol::machine::repair::{
     FreeingReason, HandoverMachine, ReleaseMachine, RepairOutcome, SyncMachine,
 };
-use truckee_protocol::machine::share::ShareHost;
-use truckee_protocol::{Fork, MembershipState, ServerId, get_root_version};
+use truckee_protocol::machine::share::{Control, ShareHost};
+use truckee_protocol::{FileRequest, Fork, MembershipState, ServerId, get_root_version};
 use truckee_quorum::{FetchError, RemoteFile};
 use truckee_store::StoreError;
 
@@ -370,7 +370,29 @@ impl<'a> Repair<'a> {
         let attempt = self.run_machine(|share, actions| {
             ReleaseMachine::start(share, share.get_live_shares(), reason, actions)
         });
-        check_outcome(attempt.await?.1)
+        let (machine, outcome) = attempt.await?;
+        let root = self.hosted.store_share.lock().get_latest_root().cloned();
+        // The members may have replaced the holders of a write that old disks had hidden.
+        if let Some(root) = root.filter(|root| !root.is_certified()) {
+            let (placement, shares) =
+                (self.remote.get_placement(), machine.select_members_behind(root.version));
+            let request = FileRequest::Commit { epoch: placement.epoch, root };
+            self.remote.notify_shares(&placement, shares, &request);
+        }
+        check_outcome(outcome)
+    }
+
+    /// Fails if the share's data is on another branch than the members', or the share has changed since
+    /// the decision to replace its control record with `released`.
+    async fn check_branch_before_release(&self, released: &Control) -> RepairResult {
+        self.check_branch().await?;
+        let share = self.hosted.lock(self.server);
+        share.check_fork().map_err(|_| RepairError::Forked)?;
+        if share.has_client_pin() || share.get_control().placement.epoch != released.placement.epoch
+        {
+            return Err(RepairError::Outdated);
+        }
+        Ok(())
     }
 
     /// Catches up, unless the peers' history shows that the applied version is on another branch.

@@ -7,11 +7,12 @@ use std::time::Duration;
 use futures::{StreamExt, future};
 use tokio::time::sleep;
 use truckee_format::{FileId, PublicKey, Version};
-use truckee_protocol::get_max_range_segments;
+use truckee_protocol::machine::share::ShareHost;
+use truckee_protocol::{MembershipState, get_max_range_segments};
 use truckee_store::{IoPriority, ScrubStep, StoreError};
 
-use super::Repair;
 use super::sweep::list_file_ids;
+use super::{FETCH_TIMEOUT, Repair};
 use crate::Server;
 use crate::hosted_share::HostedShare;
 use crate::scheduler::WorkClass;
@@ -52,11 +53,12 @@ pub(super) async fn scrub_chunk(
     server: &Server,
     hosted: &Arc<HostedShare>,
     start_segment: u64,
+    class: WorkClass,
 ) -> Result<ScrubStep, StoreError> {
     let encoding = hosted.store_share.get_encoding();
     let max_record_count = get_max_range_segments(&encoding);
     let chunk_bytes = max_record_count as usize * encoding.record_bytes();
-    let permit = server.scheduler.admit_background(WorkClass::Scrub, chunk_bytes).await;
+    let permit = server.scheduler.admit_background(class, chunk_bytes).await;
     let (applied_version, view) = {
         let store = hosted.store_share.lock();
         (store.get_applied_version(), store.get_version_set_view(IoPriority::Background)?)
@@ -83,14 +85,18 @@ pub(super) async fn scrub_chunk(
 async fn scrub_share(server: &Server, hosted: &Arc<HostedShare>) {
     // After an error, the next pass tries again.
     _ = hosted.store_share.scrub_header(IoPriority::Background).await;
-    if matches!(hosted.store_share.scrub_history().await, Ok(false)) {
-        _ = Box::pin(Repair::new(server, hosted).fill_history(Version(u64::MAX))).await;
+    _ = hosted.store_share.scrub_history().await;
+    if hosted.lock(server).get_membership_state() == MembershipState::Voting {
+        let repair = Repair::new(server, hosted);
+        _ = Box::pin(repair.fill_history_within(Version(u64::MAX), FETCH_TIMEOUT)).await;
     }
     let record_bytes = hosted.store_share.get_encoding().record_bytes() as u64;
     let bytes_per_second = server.options.scrub_bytes_per_second.max(1) as f64;
     let mut next_segment = Some(0);
     while let Some(start_segment) = next_segment {
-        let Ok(step) = scrub_chunk(server, hosted, start_segment).await else { return };
+        let Ok(step) = scrub_chunk(server, hosted, start_segment, WorkClass::Scrub).await else {
+            return;
+        };
         next_segment = step.next_segment;
         server.repair_metrics.scrubbed_bytes.inc_by(step.record_count * record_bytes);
         let byte_count = (step.record_count + 1) * record_bytes;

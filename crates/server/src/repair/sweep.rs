@@ -237,8 +237,10 @@ impl Sweep<'_> {
             let mut share = hosted.lock(server);
             server.read_quorums.record_share(share.get_control().placement.quorums.read);
             share.state.needs_resync |= !self.is_retry;
-            // The repair of a retained version has its own retries.
-            if share.has_applied_damage() || !share.has_retained_damage() {
+            // A request would void a running scan. The repair of a retained version has its own retries.
+            if !share.state.is_repairing
+                && (share.has_applied_damage() || !share.has_retained_damage())
+            {
                 share.request_damage_scan();
             }
         }

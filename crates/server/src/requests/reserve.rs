@@ -26,7 +26,7 @@ impl LockedShare<'_> {
         self.start_repair();
     }
 
-    /// Refuses new records that would take that half without `uses_reserve`.
+    /// Refuses new records, and copies of retained ones, that would take that half without `uses_reserve`.
     pub(super) fn check_reserve(
         &mut self,
         epoch: Epoch,
@@ -34,7 +34,8 @@ impl LockedShare<'_> {
         payload: &Payload,
         uses_reserve: bool,
     ) -> Result<(), Refusal> {
-        let byte_count = payload.count_record_bytes();
+        let byte_count =
+            payload.count_record_bytes() + self.store.estimate_proposal_copies(body) as usize;
         let was_refused = self.state.space_refusals.refused_write_id == Some(body.write_id);
         if uses_reserve && byte_count > 0 && !was_refused {
             self.state.space_refusals.reserve_version = body.version;

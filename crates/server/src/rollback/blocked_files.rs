@@ -1,6 +1,6 @@
 //! The files on which this server does not vote: for lack of synced peers, or because of a fork.
 //!
-//! Nothing here is durable. After a restart each share syncs, and finds its condition again.
+//! Nothing here is durable. After a restart each share syncs, or has logged its fork.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

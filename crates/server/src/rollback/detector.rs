@@ -145,9 +145,12 @@ impl RollbackDetector {
         self.state.lock().file.history.get_boot_id()
     }
 
-    /// Returns what the history says of a share that last synced in `synced_boot_id`.
+    /// Returns what the history says of a share that last synced in `synced_boot_id`, unless the
+    /// operator has withdrawn that suspicion.
     pub(crate) fn get_recorded_state(&self, synced_boot_id: u128) -> SyncState {
-        self.state.lock().file.history.get_share_state(synced_boot_id)
+        let state = self.state.lock();
+        let recorded = state.file.history.get_share_state(synced_boot_id);
+        if state.is_trusted { recorded.min(SyncState::Restarted) } else { recorded }
     }
 
     /// Returns the state under which such a share counts in a sync. `tolerated_liars` of the
@@ -248,13 +251,10 @@ impl RollbackDetector {
         self.state.lock().has_asked_witnesses
     }
 
-    /// Counts every unsynced share as current, on the operator's authority.
+    /// Counts every unsynced share as current, on the operator's authority, until the next start.
     pub(crate) fn trust_disk(&self) {
         tracing::warn!("the operator has declared this server's disk current");
-        let mut state = self.state.lock();
-        state.file.history.clear_suspicion();
-        (state.is_saved, state.is_trusted) = (false, true);
-        self.save_request.notify_one();
+        self.state.lock().is_trusted = true;
         self.state_change.notify_one();
     }
 

@@ -63,7 +63,8 @@ pub(super) async fn verify_first_start(server: &Server) {
         if detector.get_store_status().is_final() {
             return;
         }
-        let has_advanced = first_start.finish_round(&witnesses);
+        let get_rack = |id: &ServerId| roster.get_server(id).map(|entry| &entry.rack);
+        let has_advanced = first_start.finish_round(&witnesses, get_rack);
         detector.set_store_status(first_start.get_status());
         if has_advanced {
             continue;
@@ -75,7 +76,7 @@ pub(super) async fn verify_first_start(server: &Server) {
                 silent_witnesses.iter().map(|id| roster.get_server_name(id)).collect();
             tracing::warn!(
                 silent_witnesses = names.join(", "),
-                "this new server takes no shares until two thirds of its witnesses have answered"
+                "this new server takes no shares until two thirds of its witnesses, and all outside two racks, have answered"
             );
         }
         sleep(RETRY_DELAY).await;

@@ -237,9 +237,8 @@ impl ShareGuard<'_> {
         self.check_root(&root)?;
         self.check_writable()?;
         self.admit_runs(runs, check_space)?;
-        if !root.retained_digest.is_hole() {
-            self.check_copied_groups(changes)?;
-        }
+        let copied_bytes = self.estimate_copied_bytes(changes, !root.retained_digest.is_hole());
+        check_space(&self.share.context, copied_bytes)?;
         self.check_install_space(changes, runs)?;
         let runs = self.share.prepare_runs(runs)?;
         self.submit_entry(Entry::Install { root, changes: changes.to_vec(), runs })

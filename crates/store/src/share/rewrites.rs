@@ -75,15 +75,46 @@ impl ShareGuard<'_> {
     }
 
     /// A hole within a group copies the rest of it. If a retained version keeps the original, that
-    /// space does not come back, so the copy is admitted as new records are.
-    pub(super) fn check_copied_groups(&self, changes: &[Change]) -> Result<()> {
+    /// space does not come back, so the copy is admitted and reserved as new records are.
+    pub(super) fn estimate_copied_bytes(&self, changes: &[Change], is_retained: bool) -> u64 {
         let geometry = self.share.geometry;
         let holes = (changes.iter()).filter(|change| {
-            change.hash.is_hole() && change.node.level < geometry.get_group_level()
+            is_retained && change.hash.is_hole() && change.node.level < geometry.get_group_level()
         });
         let groups: BTreeSet<_> = holes.map(|hole| geometry.find_group(hole.node)).collect();
-        let byte_count = groups.len() * geometry.get_group_bytes();
-        self.share.context.check_space_using_reserve(byte_count as u64)
+        (groups.len() * geometry.get_group_bytes()) as u64
+    }
+
+    pub(super) fn has_retained_trees(&self) -> bool {
+        !self.core.state.retained.stored.is_empty()
+    }
+
+    /// Returns the number of stored retained versions that `body` still lists.
+    fn count_kept_versions(&self, body: &ProposalBody) -> usize {
+        let stored = &self.core.state.retained.stored;
+        body.get_new_retained_list().map_or(stored.len(), |list| {
+            stored.keys().filter(|version| list.find_entry(**version).is_some()).count()
+        })
+    }
+
+    /// Returns the disk space of the groups that the holes of `body` copy from retained versions.
+    pub fn estimate_proposal_copies(&self, body: &ProposalBody) -> u64 {
+        let is_retained = body.retains_parent() || self.count_kept_versions(body) > 0;
+        self.estimate_copied_bytes(&body.changes, is_retained && !body.deleted)
+    }
+
+    /// Reserves the groups that `entry` copies from retained versions.
+    pub(super) fn charge_copied_groups(&self, entry: &Entry) {
+        self.share.context.reserved_bytes.add_amount(match entry {
+            Entry::Accept { proposal, .. } => self.estimate_proposal_copies(&proposal.body),
+            Entry::Install { root, changes, .. } => {
+                self.estimate_copied_bytes(changes, !root.retained_digest.is_hole())
+            }
+            Entry::StageHash(_, change) => {
+                self.estimate_copied_bytes(&[*change], self.has_retained_trees())
+            }
+            _ => 0,
+        });
     }
 
     /// Like [`ShareGuard::check_install_space`], for accepting `body`. A deletion is always admitted, and
@@ -91,20 +122,12 @@ impl ShareGuard<'_> {
     pub fn check_proposal_space(&self, body: &ProposalBody, runs: &[RecordRun]) -> Result<()> {
         let is_truncation = self.get_applied_root().is_some_and(|root| body.size < root.size);
         let margin = if is_truncation { Margin::Eighth } else { Margin::Quarter };
-        let stored = &self.core.state.retained.stored;
-        let kept_count = body.get_new_retained_list().map_or(stored.len(), |list| {
-            stored.keys().filter(|version| list.find_entry(**version).is_some()).count()
-        });
+        let frees_version = self.count_kept_versions(body) < self.core.state.retained.stored.len();
         let accepted = self.get_accepted().map(|accepted| &accepted.body);
-        if body.deleted
-            || accepted == Some(body)
-            || (body.changes.is_empty() && kept_count < stored.len())
-        {
+        if body.deleted || accepted == Some(body) || (body.changes.is_empty() && frees_version) {
             return Ok(());
         }
-        if !is_truncation && (kept_count > 0 || body.retains_parent()) {
-            self.check_copied_groups(&body.changes)?;
-        }
+        self.share.context.check_space_using_reserve(self.estimate_proposal_copies(body))?;
         let released_bytes = match accepted {
             // The request's parent root will turn the accepted proposal's reservation into rewrites.
             Some(accepted) if accepted.version < body.version => 0,

@@ -25,11 +25,9 @@ impl Share {
         Ok(())
     }
 
-    /// Reads the history blocks from the disk, and returns whether all are intact. The roots of a
-    /// corrupt one become a gap in the history.
-    pub async fn scrub_history(&self) -> Result<bool> {
+    /// Reads the history blocks from the disk. The roots of a corrupt one become a gap in the history.
+    pub async fn scrub_history(&self) -> Result<()> {
         let numbers: Vec<u64> = self.lock().core.history_blocks.keys().copied().collect();
-        let mut is_intact = true;
         for number in numbers {
             let mode = IoMode::Async(IoPriority::Background);
             let reader = Reader::for_request(&self.context, mode).skip_cache();
@@ -38,9 +36,8 @@ impl Share {
             let roots = reader.read_block::<Vec<Arc<SignedRoot>>>(BlockKind::History, pointer);
             if roots.await?.is_none() {
                 self.context.metadata.cache.remove_value(pointer.address);
-                is_intact = false;
             }
         }
-        Ok(is_intact)
+        Ok(())
     }
 }

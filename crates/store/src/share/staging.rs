@@ -18,7 +18,7 @@ use crate::space::Margin;
 use crate::tree::{PayloadParts, Tree};
 use crate::{MAX_READ_BYTES, MAX_SHARE_STAGING_COUNT, Result, StoreError};
 
-/// How long a staging waits for its first use after a restart.
+/// How long a staging of the applied tree waits for a use after a restart, which has ended its catch-up.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(60);
 /// A longer run is logged as several entries.
 const MAX_ENTRY_RECORD_BYTES: u64 = 2 << 20;
@@ -126,10 +126,11 @@ impl ShareGuard<'_> {
         self.renew_accepted_staging();
         let (context, stagings) = (&self.share.context, self.core.state.stagings.clone());
         let timeout = context.options.staging_timeout;
-        for staging_id in stagings.keys() {
+        for (staging_id, staging) in stagings.iter() {
             let deadline = match self.core.staging_uses.get(staging_id) {
                 Some((last_use, _)) => *last_use + timeout,
-                None => context.open_time + timeout.min(RESTART_TIMEOUT),
+                None if staging.base.is_some() => context.open_time + timeout.min(RESTART_TIMEOUT),
+                None => context.open_time + timeout,
             };
             if deadline <= now {
                 self.discard_staging(*staging_id);
@@ -232,6 +233,8 @@ impl ShareGuard<'_> {
         self.check_stageable()?;
         check_node(change.node)?;
         self.renew_staging(staging_id)?;
+        let copied_bytes = self.estimate_copied_bytes(&[change], self.has_retained_trees());
+        self.share.context.check_space(copied_bytes)?;
         // The applied tree keeps what the staging copies, so this space does not come back.
         self.check_rewrites(&[change], &[], Margin::Half)?;
         self.submit_entry(Entry::StageHash(staging_id, change))

@@ -356,6 +356,7 @@ impl ShareGuard<'_> {
         // even if the append fails.
         context.schedule_checkpoint(context.options.checkpoint_interval);
         self.share.charge_runs(entry.get_runs());
+        self.charge_copied_groups(&entry);
         let memory_bytes = roots.len() * ROOT_MEMORY_BYTES + control_bytes.unwrap_or(0);
         context.dirty_bytes.add_amount((editor.dirty_bytes + memory_bytes) as u64);
         context.rewrite_bytes.add_amount(editor.rewrite_bytes);

@@ -198,11 +198,13 @@ impl<V: Clone> Volume<V> {
     }
 
     /// Punches the free pages that `extent` touches, if they are part of a free extent of at least
-    /// `min_free_bytes`. Blocks.
+    /// `min_free_bytes`. It includes the neighbours, which may have been too short until now. Blocks.
     pub fn punch_free_pages(&self, extent: Extent, min_free_bytes: u64) {
         let (start, end) = (extent.address / PAGE * PAGE, extent.get_end().next_multiple_of(PAGE));
         let mut allocator = self.allocator.lock();
         allocator.grow_to(end);
+        let margin_bytes = if min_free_bytes > PAGE { min_free_bytes } else { 0 };
+        let (start, end) = (start.saturating_sub(margin_bytes), end + margin_bytes);
         // A concurrent allocation takes the start of a free extent, so its end is looked up.
         let pages = (allocator.pool.find_containing(extent.get_end() - 1))
             .filter(|free| free.length >= min_free_bytes)

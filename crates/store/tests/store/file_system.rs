@@ -10,7 +10,7 @@ use std::time::Duration;
 use rand::rngs::ChaCha8Rng;
 use rand::{RngExt, SeedableRng};
 use truckee_format::{SEGMENT_LIMIT, SegmentRange, StagingId, View};
-use truckee_store::{FileSystemDisk, Store, StoreError, StoreOptions};
+use truckee_store::{Disk, FileSystemDisk, Store, StoreError, StoreOptions};
 
 use crate::fixture::*;
 
@@ -142,4 +142,13 @@ async fn store_commits_and_restarts_on_a_full_btrfs() {
         running = open_store(&data_directory).await;
         assert_eq!(running.get_share().lock().get_control()[..], [number]);
     }
+}
+
+/// On a full btrfs that would fail. It has no direct sectors, and neither has tmpfs.
+#[test]
+fn opening_a_buffered_data_file_does_not_extend_it() {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    std::fs::write(directory.path().join("records.0"), [1; 512]).unwrap();
+    let file = FileSystemDisk::open(directory.path()).unwrap().open_data_file("records.0").unwrap();
+    assert_eq!(file.get_length().unwrap(), 512);
 }

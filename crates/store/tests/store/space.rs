@@ -313,3 +313,53 @@ async fn refused_punch_is_repeated() {
     tokio::time::sleep(Duration::from_secs(2)).await;
     assert_record_space(&disk, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn store_above_a_lowered_quota_keeps_its_reserve_for_removals() {
+    let (disk, running, share) = start_store();
+    let content = apply_candidate(&share, Content::default().build_write(0, 1000));
+    running.checkpoint_all().await;
+    running.kill_process().await;
+    let options = StoreOptions { capacity_bytes: Some(1), ..StoreOptions::build_small() };
+    let running = RunningStore::open(Arc::new(disk), options).unwrap();
+    let (share, small) = (running.get_share(), content.build_write(0, 1));
+    let result = share.lock().accept(small.proposal.clone(), &small.payload);
+    assert!(matches!(result, Err(StoreError::DiskFull)), "{result:?}");
+    let large = content.build_write(1000, 1200);
+    let result = share.lock().accept_using_reserve(large.proposal, &large.payload);
+    assert!(matches!(result, Err(StoreError::DiskFull)), "{result:?}");
+    share.lock().accept_using_reserve(small.proposal, &small.payload).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn metadata_that_is_freed_in_short_extents_returns_to_the_file_system() {
+    let disk = MemoryDisk::new(1);
+    let running = RunningStore::open(Arc::new(disk.clone()), StoreOptions::default()).unwrap();
+    for number in 0..200 {
+        let share = running.create_share(build_file_id(number));
+        share.lock().set_control(vec![1; 20_000].into()).unwrap();
+    }
+    running.checkpoint_all().await;
+    for remainder in 0..2 {
+        for number in (0..200).filter(|number| number % 2 == remainder) {
+            running.store.remove_share(build_file_id(number)).unwrap();
+        }
+        running.checkpoint_all().await;
+    }
+    let allocated_bytes = disk.open_file(METADATA_PATH).unwrap().get_allocated_bytes().unwrap();
+    assert!(allocated_bytes < 512 << 10, "{allocated_bytes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn upload_keeps_its_whole_timeout_after_a_restart() {
+    let (disk, running, share) = start_store();
+    share.lock().create_staging(StagingId(1), StagingBase::Empty).unwrap();
+    share.lock().create_staging(StagingId(2), StagingBase::Applied).unwrap();
+    running.checkpoint_all().await;
+    let running = running.cycle_power(&disk).await;
+    let share = running.get_share();
+    for expected in [[true, false], [false, false]] {
+        tokio::time::sleep(StoreOptions::build_small().staging_timeout * 2 / 3).await;
+        assert_eq!([1, 2].map(|id| share.lock().has_staging(StagingId(id))), expected);
+    }
+}

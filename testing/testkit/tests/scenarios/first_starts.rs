@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
+use truckee_client::Encoding;
 use truckee_store::MemoryDisk;
 use truckee_testkit::{GridOptions, PowerLoss, SimulatedGrid, run_simulation};
 
@@ -71,4 +72,31 @@ fn new_grid_serves_while_two_racks_have_never_started() {
         let (file, contents) = create_filled_file(&grid, 20 * KIB).await;
         assert_contents(&reopen_file(&grid, &file).await, &contents).await;
     });
+}
+
+/// Restarts the first `reinstalled_count` of ten hosts without their disks, while the others are down.
+async fn assert_reinstalled_hosts_take_no_file(reinstalled_count: usize) {
+    let grid = SimulatedGrid::start(GridOptions::default());
+    create_filled_file(&grid, 20 * KIB).await;
+    sleep(Duration::from_secs(20)).await;
+    grid.list_servers().into_iter().for_each(|server| grid.kill_server(server));
+    for server in 0..reinstalled_count {
+        grid.get_disk(server).restore_snapshot(&MemoryDisk::new(0).take_snapshot());
+        grid.start_unrecorded_server(server);
+    }
+    sleep(Duration::from_secs(20)).await;
+    let result = grid.create_client().allocate_file(Encoding::THREE_OF_TEN).await;
+    assert!(result.is_err(), "reinstalled hosts have stored a file");
+}
+
+#[test]
+fn reinstalled_hosts_wait_while_three_racks_are_silent() {
+    run_simulation(assert_reinstalled_hosts_take_no_file(7));
+}
+
+/// They hold exactly what the servers in `new_grid_serves_while_two_racks_have_never_started` do.
+#[test]
+#[should_panic(expected = "reinstalled hosts have stored a file")]
+fn reinstalled_hosts_wait_while_two_racks_are_silent() {
+    run_simulation(assert_reinstalled_hosts_take_no_file(8));
 }

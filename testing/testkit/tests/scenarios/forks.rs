@@ -13,7 +13,8 @@ use truckee_testkit::{SimulatedGrid, run_simulation};
 use truckee_transport::{Caller, Handler, Lane, Outcome};
 
 use crate::old_disks::{
-    ACKNOWLEDGED, FIRST, create_current_file, fetch_sync_status, hide_write, trust_disks,
+    ACKNOWLEDGED, FIRST, create_current_file, fetch_sync_status, hide_write, kill_servers,
+    start_servers, trust_disks,
 };
 use crate::support::{assert_contents, reopen_file, start_grid, wait_until_current};
 
@@ -152,4 +153,43 @@ fn liar_cannot_plant_history_roots_with_bad_signatures() {
         let expected = fetch_history(&grid, holders[1], &file).await;
         assert!(fetch_history(&grid, holders[0], &file).await == expected);
     });
+}
+
+#[test]
+fn fork_outlasts_a_restart_without_the_other_branch() {
+    run_simulation(async {
+        let grid = start_grid(10, 1);
+        let (file, holders) = create_fork(&grid, 1).await;
+        grid.start_stopped_servers();
+        sleep(Duration::from_secs(30)).await;
+        kill_servers(&grid, &holders);
+        start_servers(&grid, &holders[..7]);
+        sleep(Duration::from_secs(120)).await;
+        assert_eq!(fetch_sync_status(&grid, holders[0], None).await.forks.len(), 1);
+        assert_forked(reopen_file(&grid, &file).await.read(0, 100).await);
+    });
+}
+
+#[test]
+fn replaced_holders_reveal_a_hidden_write_when_they_return() {
+    for write_count in [0, 5] {
+        run_simulation(async {
+            let grid = start_grid(10, 1);
+            let (file, holders) = create_fork(&grid, write_count).await;
+            (10..13).for_each(|rack_index| _ = grid.add_server(rack_index));
+            let (manager, client) = grid.create_manager();
+            client.process.spawn_task(async move { manager.run().await });
+            sleep(Duration::from_secs(1800)).await;
+            let moved = reopen_file(&grid, &file).await;
+            assert!(grid.list_holders(&moved).iter().all(|it| !holders[7..].contains(it)));
+            client.process.kill_process();
+            grid.start_stopped_servers();
+            sleep(Duration::from_secs(120)).await;
+            let result = reopen_file(&grid, &file).await.read(0, 100).await;
+            match write_count {
+                0 => assert_eq!(result.unwrap().data, ACKNOWLEDGED),
+                _ => assert_forked(result),
+            }
+        });
+    }
 }

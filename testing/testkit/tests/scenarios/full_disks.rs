@@ -512,3 +512,26 @@ fn seeds_with_a_removal_reserve_keep_the_promises() {
     assert_eq!(summary.failures, []);
     assert_eq!(summary.seed_count, 2000);
 }
+
+#[test]
+fn trims_under_a_retained_version_leave_the_reserve_for_removals() {
+    const IMAGE_BYTES: u64 = 32 * MIB;
+    run_simulation(async {
+        let mut options = GridOptions { server: Default::default(), ..GridOptions::default() };
+        let capacity_bytes = options.server.store.log_bytes + 24 * MIB;
+        options.server.store.capacity_bytes = Some(capacity_bytes);
+        let grid = SimulatedGrid::start(options);
+        let (file, _) = create_filled_file(&grid, IMAGE_BYTES).await;
+        file.keep_version("original").await.unwrap();
+        let mut result = Ok(());
+        for offset in (0..IMAGE_BYTES).step_by(64 << 10) {
+            result = result.and(file.commit(Edit::new().zero(offset, 4 * KIB)).await.map(drop));
+        }
+        assert!(matches!(result, Err(Error::DiskFull { .. })), "{result:?}");
+        sleep(Duration::from_secs(120)).await;
+        for usage in grid.list_servers().into_iter().map(|server| grid.get_store_usage(server)) {
+            assert!(usage.used_bytes < capacity_bytes, "{usage:?}");
+        }
+        file.delete_all_versions().await.unwrap();
+    });
+}

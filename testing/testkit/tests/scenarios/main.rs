@@ -16,6 +16,7 @@ mod data_retention;
 mod dead_writer;
 mod deferred_roots;
 mod distant_writer;
+mod durable_votes;
 mod edit_cost;
 mod false_holders;
 mod fast_votes;

@@ -61,3 +61,86 @@ fn legacy_proposal_does_not_block_a_write_quorum() {
         reopen_file(&writer.grid, &writer.file).await.write(0, "next").await.unwrap();
     });
 }
+
+#[test]
+#[should_panic(expected = "Unavailable")]
+fn file_stays_readable_if_two_of_five_racks_fail_during_its_commit() {
+    run_simulation(async {
+        let grid = start_grid(5, 0);
+        let (file, _) = create_filled_file(&grid, 4 * KIB).await;
+        let failed = ["rack-0", "rack-1"].map(|rack| grid.list_rack_servers(rack)).concat();
+        run_dying_writer(&grid, &file, &failed, crate::finality::is_second_commit).await;
+        kill_servers(&grid, &failed);
+        reopen_file(&grid, &file).await.get_status().await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "Unavailable")]
+fn file_is_repaired_with_two_racks_down_and_two_silent_liars() {
+    run_simulation(async {
+        let grid = start_grid(16, 0);
+        let (file, _) = create_filled_file(&grid, 4 * KIB).await;
+        wait_until_current(&file).await;
+        let holders = grid.list_holders(&file);
+        kill_servers(&grid, &holders[..2]);
+        drop_requests(&grid, &holders[2..4], |_| true);
+        let (manager, client) = grid.create_manager();
+        client.process.spawn_task(async move { manager.run().await });
+        sleep(Duration::from_secs(1200)).await;
+        reopen_file(&grid, &file).await.write(0, "next").await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "Unavailable")]
+fn seven_restarted_servers_serve_a_file_with_an_unfinished_write() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, _) = create_filled_file(&grid, 4 * KIB).await;
+        let holders = grid.list_holders(&file);
+        run_dying_writer(&grid, &file, &holders[2..], |it| {
+            matches!(it, FileRequest::Propose { .. })
+        })
+        .await;
+        kill_servers(&grid, &holders);
+        crate::old_disks::start_servers(&grid, &holders[..7]);
+        sleep(Duration::from_secs(600)).await;
+        reopen_file(&grid, &file).await.get_status().await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "deleted files keep")]
+fn deleted_files_keep_no_space() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let initial_bytes = grid.get_store_usage(0).used_bytes;
+        for _ in 0..100 {
+            create_filled_file(&grid, 4 * KIB).await.0.delete().await.unwrap();
+        }
+        sleep(Duration::from_secs(1200)).await;
+        let kept_bytes = grid.get_store_usage(0).used_bytes - initial_bytes;
+        assert!(kept_bytes < 64 * KIB, "deleted files keep {kept_bytes} bytes");
+    });
+}
+
+#[test]
+#[should_panic(expected = "Unavailable")]
+fn archive_with_an_unfinished_write_is_readable_after_a_restart_without_two_racks() {
+    run_simulation(async {
+        let grid = start_grid(12, 0);
+        let encoding = truckee_client::Encoding::new(6, 12, 2, 4096).unwrap();
+        let file = grid.create_client().allocate_file(encoding).await.unwrap();
+        file.write(0, vec![1; 4096]).await.unwrap();
+        let holders = grid.list_holders(&file);
+        run_dying_writer(&grid, &file, &holders[1..], |it| {
+            matches!(it, FileRequest::Propose { .. })
+        })
+        .await;
+        kill_servers(&grid, &holders);
+        crate::old_disks::start_servers(&grid, &holders[..10]);
+        sleep(Duration::from_secs(600)).await;
+        reopen_file(&grid, &file).await.get_status().await.unwrap();
+    });
+}

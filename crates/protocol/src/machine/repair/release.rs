@@ -1,11 +1,13 @@
 //! Frees a former member's data once the new placement no longer needs it.
 
+use truckee_format::Version;
+
 use super::{
     FreeingReason, InspectionMachine, RedundancyCheck, RedundancyVerdict, RepairAction,
     RepairEvent, RepairMachine, RepairOutcome,
 };
 use crate::machine::share::{Control, ShareHost};
-use crate::{MembershipState, ShareSet};
+use crate::{MembershipState, ShareSet, get_root_version};
 
 /// One attempt to release a retired share.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -26,6 +28,12 @@ impl ReleaseMachine {
             inspection: InspectionMachine::start(host, live_shares, actions),
             check: RedundancyCheck::new(host.get_control().placement.clone(), live_shares, reason),
         }
+    }
+
+    /// Returns the members whose last reports have no root of `version` or a later one.
+    pub fn select_members_behind(&self, version: Version) -> ShareSet {
+        let round = self.inspection.get_round();
+        round.select_shares(|it| get_root_version(it.acceptor.latest_root.as_ref()) < version)
     }
 
     fn evaluate_reports(

@@ -1,6 +1,7 @@
 //! The log and the data files, which are read and written in whole sectors.
 
 use std::fs::{File, OpenOptions};
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::io::{self, IoSliceMut};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
@@ -48,9 +49,25 @@ fn supports_direct_sectors(path: &Path) -> bool {
     })
 }
 
+/// Extends a data file to a whole page, which direct writes need and buffered ones do not leave.
+/// Returns false if the file system has no space for that.
+fn align_length(path: &Path) -> io::Result<bool> {
+    let file = OpenOptions::new().write(true).open(path)?;
+    let length = file.get_length()?;
+    if length.is_multiple_of(PAGE_BYTES as u64) {
+        return Ok(true);
+    }
+    match file.set_len(length.next_multiple_of(PAGE_BYTES as u64)) {
+        Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => Ok(false),
+        // The sync cleans the page before any direct write.
+        result => result.and_then(|()| file.sync_data()).map(|()| true),
+    }
+}
+
 impl SectorFile {
     pub fn open(path: &Path, role: FileRole, locked_directory: Arc<File>) -> io::Result<Self> {
-        let is_direct = supports_direct_sectors(path);
+        let is_direct =
+            supports_direct_sectors(path) && (role == FileRole::Log || align_length(path)?);
         let flags = if is_direct { libc::O_DIRECT } else { 0 };
         let reader = OpenOptions::new().read(true).custom_flags(flags).open(path)?;
         let writer = OpenOptions::new().write(true).custom_flags(flags).open(path)?;
@@ -59,12 +76,6 @@ impl SectorFile {
         let _ = rustix::fs::fcntl_setfl(&reader, flags);
         // Readahead uses large folios, of which one bad sector makes every page unreadable.
         fadvise(&reader, 0, None, Advice::Random)?;
-        let length = writer.get_length()?;
-        if role == FileRole::Data && !length.is_multiple_of(PAGE_BYTES as u64) {
-            // Buffered writes left this length. The sync cleans the page before any direct write.
-            writer.set_len(length.next_multiple_of(PAGE_BYTES as u64))?;
-            writer.sync_data()?;
-        }
         Ok(Self {
             known_length: AtomicU64::new(writer.get_length()?),
             reader,

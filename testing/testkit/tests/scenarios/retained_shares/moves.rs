@@ -275,3 +275,42 @@ fn distant_target_copies_a_file_whose_list_changes_at_every_version() {
         assert!(!saves.is_finished());
     });
 }
+
+#[test]
+fn open_version_stays_readable_after_its_servers_have_left_the_roster() {
+    for removed_count in [8, 10] {
+        run_simulation(async {
+            let mut fixture = Fixture::start(20).await;
+            fixture.save_range(0, 4 * KIB).await;
+            let client = fixture.grid.create_client();
+            let file = client.open_file(fixture.file.get_capability()).await.unwrap();
+            let reader = file.open_version(Version(1)).await.unwrap();
+            fixture.drain_holders().await;
+            let removed = &fixture.holders[..removed_count];
+            let ids = Vec::from_iter(removed.iter().map(|it| fixture.grid.get_server_id(*it)));
+            let roster = (fixture.grid)
+                .update_roster(|roster| roster.servers.retain(|entry| !ids.contains(&entry.id)));
+            removed.iter().for_each(|server| fixture.grid.kill_server(*server));
+            client.get_pool().get_roster_cell().offer_roster(roster).unwrap();
+            assert!(reader.read(0, FILE_BYTES).await.unwrap() == fixture.versions[&Version(1)]);
+        });
+    }
+}
+
+#[test]
+fn targets_on_slow_links_copy_the_history() {
+    run_simulation(async {
+        let mut fixture = Fixture::from_grid(start_grid(20, 0), 4 * KIB).await;
+        for _ in 0..5 {
+            fixture.file.write(0, "edit").await.unwrap();
+        }
+        for server in fixture.grid.list_servers() {
+            let node = fixture.grid.get_node(server);
+            fixture.grid.get_network().set_extra_delay(node, Duration::from_millis(150));
+        }
+        fixture.drain_holders().await;
+        fixture.holders.iter().for_each(|server| fixture.grid.kill_server(*server));
+        fixture.file = reopen_file(&fixture.grid, &fixture.file).await;
+        assert_eq!(fixture.file.list_version_records().await.unwrap().len(), 6);
+    });
+}
