@@ -22,4 +22,5 @@ A report lists a damaged applied version among its missing ones, and a summary g
 
 - Reporting freed ranges as damage through the scan. It raises the alert for a failing disk, and stops the copy from sharing subtrees with retained versions when space is short.
 - Scanning before every catch-up. One destroyed segment would then keep a share from ever catching up.
+- Scanning at the scrubber's pace, and again at each sweep. In simulation seed 3500000197 each sweep voided the running scan, so a healed share stayed damaged.
 - Lowering `applied_version` in the report. Salvage reads it, and needs damaged shares most.
