@@ -20,13 +20,12 @@ pub struct Write {
 }
 
 impl Write {
-    /// Returns whether full disks refuse the write after `head`. A truncation may use their reserve,
-    /// unless it retains its parent, and so frees nothing.
+    /// Returns whether full disks refuse the write after `head`. A truncation may use their reserve.
     pub(super) fn needs_new_space(&self, head: Option<&Arc<SignedRoot>>) -> bool {
         let retains_parent = self.body.retains_parent();
         let has_versions = retains_parent || head.is_some_and(|it| !it.retained_digest.is_hole());
         (self.needs_space || (self.may_copy_groups && has_versions))
-            && (retains_parent || head.is_none_or(|head| self.body.size >= head.size))
+            && head.is_none_or(|head| self.body.size >= head.size)
     }
 }
 
