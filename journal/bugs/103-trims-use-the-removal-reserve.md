@@ -7,8 +7,9 @@
 **Cause.** A hole in a group that a retained version shares copies the other slots for good. The writer marked every edit without records as one that frees space, the server counted only record bytes,
 and the store reserved nothing, so all trims between two checkpoints saw the same free space. Truncations and staged holes skipped the check.
 
-**Fix.** The copy counts as records in all three: the writer refuses it on full servers, the server keeps it out of the reserve, and the store reserves it. A truncation still uses the reserve, even if it retains its parent and so frees nothing: `> file` must work on a full grid.
+**Partial fix.** The store reserves the copy, also for truncations and staged holes, and the server counts it as records.
 
-**Cost.** On full servers such a trim fails with "no space", even if its group is a hole or was copied before.
+**Open.** The writer still marks a trim as one that may use the reserve. Refusing such trims in the writer was tried and withdrawn: an export usually has a retained version, and the writer cannot tell
+whether a group was copied before, so trims that free space failed on a full grid (`full_disks_give_enospc_and_writes_resume_with_space`). The server can tell, so it should decide.
 
-**Test.** `trims_under_a_retained_version_leave_the_reserve_for_removals`.
+**Test.** `trims_under_a_retained_version_leave_the_reserve_for_removals`, an expected failure.

@@ -24,9 +24,6 @@ use crate::edit::Step;
 use crate::lease::ProtectingLease;
 use crate::{ContentId, Edit, Error, Expiry, PendingWrite, Result, Retention, WriteReceipt};
 
-/// Servers store and copy the records of a node of at most this level together.
-const MAX_GROUP_LEVEL: u8 = 4;
-
 pub(super) struct QueuedEdit {
     pub(super) edit: Edit,
     pub(super) precondition: Option<VersionPrecondition>,
@@ -496,9 +493,7 @@ impl<'a> Batch<'a> {
         }
         let (needs_space, ignores_leases) =
             (records.needs_space() && !self.driver.host.uses_reserve, first.is_lease_exempt());
-        let may_copy_groups = !self.driver.host.uses_reserve
-            && body.changes.iter().any(|it| it.hash.is_hole() && it.node.level < MAX_GROUP_LEVEL);
-        let write = Arc::new(Write { body, needs_space, may_copy_groups, ignores_leases });
+        let write = Arc::new(Write { body, needs_space, ignores_leases });
         Ok(Some(Candidate { write, records, sizes }))
     }
 }

@@ -13,8 +13,6 @@ pub struct Write {
     pub body: ProposalBody,
     /// Whether accepting it takes space that the servers have not given yet.
     pub needs_space: bool,
-    /// Whether its holes take space if a retained version keeps the segments around them.
-    pub may_copy_groups: bool,
     /// Whether it may commit while another client holds a lease.
     pub ignores_leases: bool,
 }
@@ -22,10 +20,7 @@ pub struct Write {
 impl Write {
     /// Returns whether full disks refuse the write after `head`. A truncation may use their reserve.
     pub(super) fn needs_new_space(&self, head: Option<&Arc<SignedRoot>>) -> bool {
-        let retains_parent = self.body.retains_parent();
-        let has_versions = retains_parent || head.is_some_and(|it| !it.retained_digest.is_hole());
-        (self.needs_space || (self.may_copy_groups && has_versions))
-            && head.is_none_or(|head| self.body.size >= head.size)
+        self.needs_space && head.is_none_or(|head| self.body.size >= head.size)
     }
 }
 
