@@ -12,4 +12,4 @@ Found by a model tester (backup and design).
 
 **Cost.** The removal of a file is a transaction instead of one directory write. A directory with removals costs one lease query for each of its files, and a moved or removed directory one for each file below it. A refusal takes 5 s. A lock that is taken below a directory after its check is not noticed.
 
-**Tests.** `sync/leases.rs`, and `descriptor_of_a_recoded_file_gets_no_lock`.
+**Tests.** `sync/leases.rs`, and `descriptor_of_a_recoded_file_can_only_read`. `removal_fails_or_the_racing_lock_is_refused` races a lock with the transaction, and `file_of_a_removed_directory_refuses_writes` is an expected failure.

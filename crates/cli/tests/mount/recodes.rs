@@ -2,10 +2,13 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
+use std::os::unix::fs::PermissionsExt;
 
+use rustix::io::Errno;
 use serde_json::Value;
 
 use crate::common::Outcome;
+use crate::harness::{assert_errno, open_read_write, read_range};
 use crate::profiles::{ARCHIVE_ENCODING, DEFAULT_ENCODING, Fixture};
 
 const RECODE_TREE: &str = "recode -r main:show --profile archive";
@@ -140,13 +143,28 @@ fn file_that_cannot_be_replaced_is_named_and_the_others_are_recoded() {
 }
 
 #[test]
-fn descriptor_of_a_recoded_file_gets_no_lock() {
+fn descriptor_of_a_recoded_file_can_only_read() {
     let fixture = Fixture::start();
     fixture.run_line("put large main:f").expect_text();
-    let file = crate::harness::open_read_write(&fixture.mount.get_path("f"));
+    let file = open_read_write(&fixture.mount.get_path("f"));
     fixture.run_line("recode main:f --profile archive").expect_text();
-    crate::harness::assert_errno(file.lock(), rustix::io::Errno::STALE);
-    fixture.run_script("flock f true");
+    assert_errno(file.lock(), Errno::STALE);
+    assert_errno(xattr::FileExt::set_xattr(&file, "user.approved", b"yes"), Errno::STALE);
+    assert_eq!(read_range(&file, 1 << 20, 100).unwrap(), fixture.data[1 << 20..][..100]);
+    let set_mode = |file: &fs::File| file.set_permissions(PermissionsExt::from_mode(0o600));
+    assert_errno(set_mode(&file).and_then(|()| file.sync_all()), Errno::STALE);
+    fixture.run_script("flock f chmod 600 f");
+}
+
+#[test]
+fn link_that_the_search_misses_gives_no_old_bytes() {
+    let fixture = Fixture::start();
+    fixture.run_lines(&["mkdir main:show", "put large main:show/f", "ln main:show/f main:link"]);
+    fixture.run_script("cat link > /dev/null");
+    fixture.run_lines(&[&format!("{RECODE_TREE} --search main:show"), "put small main:show/f"]);
+    fixture.run_line("get main:link -").expect_failure(3, "replaced");
+    assert_errno(fs::read(fixture.mount.get_path("link")), Errno::STALE);
+    fixture.run_script("rm link");
 }
 
 #[test]

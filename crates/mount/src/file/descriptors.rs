@@ -54,6 +54,7 @@ impl Volume {
         };
         let (status, process) = (view.get_status().clone(), self.kernel.get_process_id(caller));
         let base = self.track_base(&node, (caller, process), &status, max_depth);
+        self.directories.check_not_recoded(&node.file, &status).await?;
         if can_write {
             // Otherwise the first commit would attribute a later plain rename to an old backup rename.
             node.check_name(&self.write_back.entry_changes, &status, true).await?;

@@ -313,7 +313,7 @@ impl Volume {
             },
             (None, _, None) => {
                 let expiry = Box::pin(self.check_attribute_locks(&node, caller)).await?;
-                change.commit_alone(&node.file, expiry).await.map(|_| None)?
+                change.commit_alone(&self.directories, &node.file, expiry).await.map(|_| None)?
             }
         };
         let mut attributes = node.state.lock().attributes;

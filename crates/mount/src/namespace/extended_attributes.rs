@@ -142,11 +142,8 @@ impl Volume {
                 Some(session) => Some(session.pause_commits().await?),
                 None => None,
             };
-            #[expect(
-                clippy::disallowed_methods,
-                reason = "attributes may change on a replaced file"
-            )]
-            let Err(error) = node.file.commit(edit).await else { return Ok(()) };
+            let commit = self.directories.commit_attribute_edit(&node.file, edit);
+            let Err(error) = Box::pin(commit).await else { return Ok(()) };
             drop(pause);
             match error {
                 Error::Leased { .. } if Instant::now() < deadline => sleep(RELEASE_DELAY).await,

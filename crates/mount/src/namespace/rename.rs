@@ -353,9 +353,9 @@ impl Rename<'_> {
             && !volume.is_blind_save(new_location, caller, replaced)
         {
             let change = AttributeChange { is_blind_write: Some(false), ..Default::default() };
-            match change.commit_alone(&node.file, None).await {
-                // A link to a deleted file can still be renamed.
-                Ok(_) | Err(truckee_client::Error::Deleted) => {}
+            match change.commit_alone(&volume.directories, &node.file, None).await {
+                // A link to a deleted or displaced file can still be renamed.
+                Ok(_) | Err(truckee_client::Error::Deleted | truckee_client::Error::Replaced) => {}
                 Err(error) => return Err(error.into()),
             }
         }

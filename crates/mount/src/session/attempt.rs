@@ -216,11 +216,9 @@ impl Attempt {
                 edit = protection.require_valid_locks(edit);
             }
             let result = match self.kind {
-                #[expect(
-                    clippy::disallowed_methods,
-                    reason = "attributes may change on a replaced file"
-                )]
-                BatchKind::Attributes => file.commit(edit).await,
+                BatchKind::Attributes => {
+                    Box::pin(write_back.directories.commit_attribute_edit(&file, edit)).await
+                }
                 kind => {
                     let edit = (edit, kind == BatchKind::Append);
                     commit_through_nodes(write_back, &file, edit, &self.nodes).await

@@ -296,7 +296,7 @@ impl Session {
         expiry: Option<Expiry>,
     ) -> Result<()> {
         let _pause = self.pause_commits().await?;
-        change.commit_alone(file, expiry).await?;
+        change.commit_alone(&self.write_back.directories, file, expiry).await?;
         self.send_event(Event::AttributesCommitted(change));
         Ok(())
     }

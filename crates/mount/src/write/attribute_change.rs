@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use truckee_client::{Edit, Expiry, File, Result, WriteReceipt};
-use truckee_directory::Attributes;
+use truckee_directory::{Attributes, Directories};
 
 const SET_USER_ID: u16 = 0o4000;
 pub(crate) const SET_GROUP_ID: u16 = 0o2000;
@@ -108,15 +108,16 @@ impl AttributeChange {
     }
 
     /// Commits the change on top of any version of `file`, whoever holds a lease.
-    #[expect(clippy::disallowed_methods, reason = "attributes may change on a replaced file")]
     pub(crate) async fn commit_alone(
         self,
+        directories: &Directories,
         file: &File,
         expiry: Option<Expiry>,
     ) -> Result<WriteReceipt> {
         // Only a write needs a base time.
         let edit = self.extend_edit(Edit::new(), SystemTime::UNIX_EPOCH);
-        file.commit(edit.set_expiry(expiry).ignore_leases().retry_on_conflict()).await
+        let edit = edit.set_expiry(expiry).ignore_leases().retry_on_conflict();
+        Box::pin(directories.commit_attribute_edit(file, edit)).await
     }
 
     /// Makes `edit` apply the change to the attributes of its parent version.
