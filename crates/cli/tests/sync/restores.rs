@@ -186,3 +186,16 @@ fn scratch_directory_is_moved_back_out_of_another() {
     run_lines(&grid, &["snapshot restore first main:"]);
     assert_eq!(list_names(&grid, "main:"), "cache tmp");
 }
+
+#[test]
+#[should_panic(expected = "the file is deleted")]
+fn link_outlasts_a_restore_after_many_conversions() {
+    let grid = start_grid();
+    run_lines(&grid, &["mkdir main:show", "create main:show/rig --size 1MiB"]);
+    run_lines(&grid, &["ln main:show/rig main:link", "snapshot create first"]);
+    for profile in ["archive", "default"].repeat(4) {
+        run_lines(&grid, &[&format!("recode main:show/rig --profile {profile}")]);
+    }
+    run_lines(&grid, &["snapshot restore first main:show", "trash purge --all main:"]);
+    grid.assert_contents("main:link", &[0; 1 << 20]);
+}
