@@ -6,7 +6,7 @@
 
 **Cause.** A change was acknowledged once two thirds of the servers had it. The other third can be all members of a file.
 
-**Fix.** A command exits with 5 unless the unconfirmed servers are a [tolerable absence](../catalog-quorums.md). The change stays decided, and a repeat checks again. A scheduled snapshot logs a warning.
+**Fix.** A command exits with 5 unless the unconfirmed servers are a [tolerable absence](../catalog-quorums.md). The change stays decided, and a repeat checks again. Scheduled snapshots are [bug 238](238-scheduled-snapshot-in-a-partition.md).
 
 **Cost.** Five dead servers in different racks make `create`, `delete` and `schedule` exit with 5 until they return or are marked lost, on a grid of any size.
 

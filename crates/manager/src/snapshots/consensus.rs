@@ -31,14 +31,25 @@ pub(super) struct GridState {
     pub(super) time: TimeBounds,
     pub(super) full_count: usize,
     reply_count: usize,
+    /// The servers that have not promised, if they are no tolerable absence.
+    pub(super) outage: Option<Unavailable>,
+}
+
+/// Fails if the servers without a reply in `round` may be a quorum of some file.
+fn check_absence(round: &GridRound) -> Result<(), Unavailable> {
+    match round.quorums.is_tolerable_absence(round.list_racks(false)) {
+        true => Ok(()),
+        false => Err(round.build_error("reaching every file's servers", 0)),
+    }
 }
 
 impl GridState {
     fn from_replies(
         known_catalog: Arc<Catalog>,
         replies: &[CatalogReply],
-        server_count: usize,
+        round: &GridRound,
     ) -> Self {
+        let server_count = replies.len() + round.get_failures().len();
         // The key of a revoked manager can sign anything, so an honest server must vouch for its catalog.
         let revoked_catalogs =
             replies.iter().filter_map(|it| Some(&it.revoked_catalog.as_ref()?.catalog));
@@ -59,6 +70,7 @@ impl GridState {
                 .expect("a quorum has replied"),
             full_count: replies.iter().filter(|reply| reply.is_full).count(),
             reply_count: replies.len(),
+            outage: check_absence(round).err(),
         }
     }
 
@@ -151,9 +163,8 @@ impl CatalogProposer<'_> {
         let promises =
             self.collect_votes(CatalogRequest::Promise(ballot.clone()), PROMISE_STRAGGLER_TIMEOUT);
         let (replies, round) = promises.await.map_err(SnapshotError::Unavailable)?;
-        let server_count = replies.len() + round.get_failures().len();
         let mut grid =
-            GridState::from_replies(pool.get_catalog_cell().get_catalog(), &replies, server_count);
+            GridState::from_replies(pool.get_catalog_cell().get_catalog(), &replies, &round);
         let registers = replies.iter().map(|reply| &reply.register);
         if let Some(required) =
             CatalogRegister::find_required_catalog(registers, grid.catalog.serial)
@@ -215,8 +226,8 @@ impl Manager {
                 | Err(SnapshotError::NotFound(_)
                     | SnapshotError::Invalid(CatalogError::DuplicateName(_)))
         );
-        if reports_outcome && !round.quorums.is_tolerable_absence(round.list_racks(false)) {
-            return Err(SnapshotError::Unconfirmed(round.build_error("storing the catalog", 0)));
+        if reports_outcome {
+            check_absence(&round).map_err(SnapshotError::Unconfirmed)?;
         }
         result.map(|()| round.list_failures())
     }

@@ -79,6 +79,8 @@ fn add_due_snapshot(grid: &GridState) -> Result<Option<Catalog>, SnapshotError> 
     if is_in_future {
         return Ok(Some(next));
     }
+    // Writes on the other side of a partition would enter the snapshot.
+    grid.outage.clone().map_or(Ok(()), |cause| Err(SnapshotError::Unavailable(cause)))?;
     let old_count = next.snapshots.iter().filter(|it| it.period == Some(period)).count();
     let excess_count = (old_count + 1).saturating_sub(get_kept_count(&next, period));
     next.snapshots.extract_if(.., |it| it.period == Some(period)).take(excess_count).for_each(drop);

@@ -128,3 +128,18 @@ fn catalog_that_is_signed_again_before_a_revocation_stays_readable() {
         assert_eq!(list_snapshot_names(&grid).await, ["before"]);
     });
 }
+
+#[test]
+fn scheduled_snapshot_waits_for_a_files_servers() {
+    run_simulation(async {
+        let grid = start_grid(30, 0);
+        create_manager(&grid).0.set_snapshot_schedule(None, Some(1)).await.unwrap();
+        (0..10).for_each(|server| grid.kill_server(server));
+        start_manager(&grid);
+        for expected_count in [0, 1] {
+            tokio::time::sleep(std::time::Duration::from_secs(45)).await;
+            assert_eq!(list_snapshot_names(&grid).await.len(), expected_count);
+            grid.start_stopped_servers();
+        }
+    });
+}
