@@ -70,8 +70,10 @@ impl PageCache {
         size: u64,
         attribute_version: u64,
     ) -> bool {
-        let is_adopted =
-            self.inodes.entry(number).or_default().attribute_version <= attribute_version;
+        // A new inode starts with the size of its first reply, and needs no truncation.
+        let inode =
+            self.inodes.entry(number).or_insert_with(|| CachedInode { size, ..Default::default() });
+        let is_adopted = inode.attribute_version <= attribute_version;
         tracing::info!(is_adopted, "a reply has the size {size} for {number}");
         is_adopted
             && (self.invalidate_attributes(number))
