@@ -12,4 +12,4 @@
 
 **Cost.** A page read can still collide twice with an older probe, and then fails.
 
-**Test.** `concurrent_fstat_calls_follow_a_file_that_only_grows`.
+**Test.** `concurrent_fstat_calls_follow_a_file_that_only_grows` runs the workload, but its schedule misses the race: it also passes without the fix. The tester's script on real mounts passes with it.
