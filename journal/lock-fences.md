@@ -7,7 +7,7 @@ It does not stop a takeover, which must repeat a proposal that may be decided. S
 
 ## The decision
 
-The next holder decides the open version itself, as [the protocol](../docs/lease-protocol.md#changes-to-other-files) describes. No step depends on a clock.
+The next holder decides the open version itself, as [the protocol](../docs/lease-protocol.md#changes-to-other-files) describes. The fence depends on no clock. The renewal before it still does in [one case](bugs/118-stopped-clock-grants-held-lock.md).
 
 | Question | Options | Choice |
 |---|---|---|
