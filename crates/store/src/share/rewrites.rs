@@ -98,9 +98,11 @@ impl ShareGuard<'_> {
     }
 
     /// Returns the disk space of the groups that the holes of `body` copy from retained versions.
+    /// A truncation is exempt: it must be admitted on a full disk.
     pub fn estimate_proposal_copies(&self, body: &ProposalBody) -> u64 {
+        let is_truncation = self.get_applied_root().is_some_and(|root| body.size < root.size);
         let is_retained = body.retains_parent() || self.count_kept_versions(body) > 0;
-        self.estimate_copied_bytes(&body.changes, is_retained && !body.deleted)
+        self.estimate_copied_bytes(&body.changes, is_retained && !body.deleted && !is_truncation)
     }
 
     /// Reserves the groups that `entry` copies from retained versions.
@@ -127,7 +129,10 @@ impl ShareGuard<'_> {
         if body.deleted || accepted == Some(body) || (body.changes.is_empty() && frees_version) {
             return Ok(());
         }
-        self.share.context.check_space_using_reserve(self.estimate_proposal_copies(body))?;
+        let copied_bytes = self.estimate_proposal_copies(body);
+        if copied_bytes > 0 {
+            self.share.context.check_space_using_reserve(copied_bytes)?;
+        }
         let released_bytes = match accepted {
             // The request's parent root will turn the accepted proposal's reservation into rewrites.
             Some(accepted) if accepted.version < body.version => 0,
