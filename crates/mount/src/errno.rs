@@ -6,6 +6,9 @@ use truckee_directory::Error as DirectoryError;
 
 pub(crate) type Result<T, E = Failure> = std::result::Result<T, E>;
 
+/// The reason of a [`ClientError::Rejected`] that becomes `EPERM`.
+pub(crate) const OTHER_OWNER_REASON: &str = "the file has another owner";
+
 /// The error number of a failed request.
 #[derive(Clone, Copy, Debug)]
 pub struct Failure(pub Errno);
@@ -47,6 +50,7 @@ impl From<ClientError> for Failure {
             }
             ClientError::DiskFull { .. } => Errno::ENOSPC,
             ClientError::PermissionDenied { .. } | ClientError::HistoryForbidden => Errno::EACCES,
+            ClientError::Rejected { reason: OTHER_OWNER_REASON } => Errno::EPERM,
             ClientError::TooLarge { .. } => Errno::EFBIG,
             error => report_io_error(&error),
         })

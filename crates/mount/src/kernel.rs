@@ -116,6 +116,12 @@ pub trait Kernel: Send + Sync {
     /// A thread that is hidden from the mount counts as a process. It never waits for the caller.
     fn get_process_id(&self, thread_id: ThreadId) -> ProcessId;
 
+    /// Like [`Self::get_process_id`], for a call on which a save depends. It fails if the mount lacks the
+    /// descriptors or the memory to tell.
+    fn identify_process(&self, thread_id: ThreadId) -> io::Result<ProcessId> {
+        Ok(self.get_process_id(thread_id))
+    }
+
     /// Returns why `thread_id`, which waits in a `close`, makes it. It never waits for the caller.
     fn find_close_cause(&self, _thread_id: ThreadId) -> CloseCause {
         CloseCause::Call

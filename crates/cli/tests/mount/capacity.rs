@@ -47,18 +47,18 @@ fn full_grid_reports_its_capacity_and_no_free_space() {
 }
 
 #[test]
-fn redirection_on_a_full_grid_is_restorable_and_ftruncate_frees_space() {
+fn ftruncate_on_a_full_grid_is_restorable() {
     check_truncation_on_a_full_grid(None, run_truncate);
 }
 
 #[test]
-fn ftruncate_on_a_full_grid_frees_space_and_keeps_extended_attributes() {
+fn truncation_on_a_full_grid_keeps_extended_attributes() {
     check_truncation_on_a_full_grid(Some(b"red"), run_truncate);
 }
 
 /// Samba stores a file's DOS attributes after it has truncated the file.
 #[test]
-fn ftruncate_with_an_extended_attribute_change_frees_space_on_a_full_grid() {
+fn ftruncate_with_an_extended_attribute_change_is_restorable_on_a_full_grid() {
     check_truncation_on_a_full_grid(Some(b"red"), |mount| {
         // Another client has restored the file since this process saved it, so its base is stale.
         assert!(!std::fs::read(mount.get_path("0")).unwrap().is_empty());
@@ -106,6 +106,9 @@ fn check_truncation_on_a_full_grid(attribute_value: Option<&[u8]>, truncate_file
     });
     truncate_file(&mount);
     grid.assert_contents(&target, b"");
+    assert_newest_version_is_restorable(&grid, &target, &data.repeat(4));
+    grid.run(&["version", "delete", &target, "--all"]).expect_text();
+    grid.run(&["truncate", &target, "--size", "0"]).expect_text();
     wait_until("the space is free", || {
         let status = statvfs(mount.get_path("")).unwrap();
         status.f_bavail * status.f_frsize > 3 * data.len() as u64

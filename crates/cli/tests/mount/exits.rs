@@ -193,3 +193,18 @@ fn killed_save_outside_the_pid_namespace_keeps_the_old_contents() {
         Signal::KILL,
     );
 }
+
+#[test]
+fn child_does_not_publish_the_rewrite_of_many_threads() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start_in_shared_namespace(&grid, &root);
+    fs::write(mount.get_path("file"), "saved").unwrap();
+    let output = fs::File::create(mount.get_path("file")).unwrap();
+    for _ in 0..1100 {
+        std::thread::scope(|scope| {
+            scope.spawn(|| (&output).write_all(b"x")).join().unwrap().unwrap()
+        });
+    }
+    assert!(Command::new("true").status().unwrap().success());
+    grid.assert_contents(&format!("{root}/file"), b"saved");
+}

@@ -27,7 +27,7 @@ fn map_file(file: &File) -> Mmap {
     unsafe { Mmap::map(file) }.unwrap()
 }
 
-fn map_for_writing(file: &File) -> MmapMut {
+pub fn map_for_writing(file: &File) -> MmapMut {
     // SAFETY: as in `map_file`.
     unsafe { MmapMut::map_mut(file) }.unwrap()
 }

@@ -6,13 +6,18 @@ use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
 use rustix::io::Errno;
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use tempfile::TempDir;
 
 use crate::common::{generate_data, send_signal, wait_until};
-use crate::harness::{Mount, assert_errno, close_file, start_grid};
+use crate::harness::{
+    Mount, assert_errno, close_file, measure_duration, open_read_write, start_grid,
+    wait_for_release,
+};
+use crate::mappings::map_for_writing;
 
 fn set_limit(mount: &Mount, resource: Resource, value: u64) {
     let limit = Rlimit { current: Some(value), maximum: Some(value) };
@@ -64,6 +69,30 @@ fn file_size_limit_fails_the_save_and_keeps_the_mount() {
     set_limit(&mount, Resource::Fsize, 1 << 20);
     assert_errno(fs::write(mount.get_path("file"), vec![0; 60 << 20]), Errno::NOSPC);
     assert_eq!(fs::read(mount.get_path("file")).unwrap(), b"old");
+}
+
+#[test]
+fn stop_in_an_outage_takes_no_timeout_for_each_mapping() {
+    const FILE_COUNT: usize = 24;
+    let (grid, root) = start_grid();
+    let mut mount = Mount::start(&grid, &root, &[]);
+    let create_mapping = |index: usize| {
+        let path = mount.get_path(&index.to_string());
+        fs::write(&path, "old").unwrap();
+        wait_for_release(&grid, &format!("{root}/{index}"));
+        let mapping = map_for_writing(&open_read_write(&path));
+        assert_eq!(&mapping[..], b"old");
+        mapping
+    };
+    let mut mappings = Vec::from_iter((0..FILE_COUNT).map(create_mapping));
+    grid.signal_servers(&grid.list_servers(), Signal::STOP);
+    mappings.iter_mut().for_each(|mapping| mapping.copy_from_slice(b"new"));
+    let (exit_code, duration) = measure_duration(|| mount.stop_process(Signal::TERM));
+    grid.signal_servers(&grid.list_servers(), Signal::CONT);
+    assert!(duration < Duration::from_secs(90), "the stop has taken {duration:?}");
+    let directories = fs::read_dir(mount.find_unsaved_path().parent().unwrap()).unwrap();
+    let contents = directories.map(|entry| fs::read(entry.unwrap().path().join("data")).unwrap());
+    assert_eq!((exit_code, Vec::from_iter(contents)), (Some(1), vec![b"new".to_vec(); FILE_COUNT]));
 }
 
 /// A tmpfs, which is unmounted at the drop.

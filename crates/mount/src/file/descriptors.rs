@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use truckee_client::{ExtentFinder, PinnedReader, Prefetcher, ReadSource};
 
-use crate::errno::Result;
+use crate::errno::{Failure, Result};
 use crate::inode::contents::Contents;
 use crate::inode::{Node, ShownVersions};
 use crate::kernel::ThreadId;
@@ -52,7 +52,7 @@ impl Volume {
             Some(view) => view,
             None => node.file.fetch_latest_view().await?,
         };
-        let (status, process) = (view.get_status().clone(), self.kernel.get_process_id(caller));
+        let (status, process) = (view.get_status().clone(), self.kernel.identify_process(caller)?);
         let base = self.track_base(&node, (caller, process), &status, max_depth);
         self.directories.check_not_recoded(&node.file, &status).await?;
         if can_write {
@@ -166,7 +166,6 @@ impl Volume {
                 self.check_unpinned(node)?;
             }
             open_file.session.refresh_opened_pages(node.number, access).await;
-            open_file.record_flags(flags);
             if has_flag(flags, OFlags::TRUNC) {
                 open_file.begin_rewrite(caller).await?;
                 node.state.lock().kernel_size.record_truncating_open();
@@ -266,11 +265,18 @@ impl Volume {
             writers.is_empty() || writers.remove(&owner)
         };
         let process =
-            (open_file.can_write && may_be_user).then(|| self.kernel.get_process_id(caller));
+            (open_file.can_write && may_be_user).then(|| self.kernel.identify_process(caller));
+        let process = process.transpose().map_err(Failure::from);
+        if let Err(failure) = process {
+            open_file.session.abandon_rewrite(handle, failure).await;
+        }
+        let (identification, process) = (process.map(drop), process.unwrap_or(None));
         process.inspect(|process| open_file.base.record_close(*process));
         let result = match caller {
-            ThreadId::UNMAPPED => open_file.check_unmapped_caller(Some(owner)).await,
-            _ => Ok(()),
+            ThreadId::UNMAPPED => {
+                identification.and(open_file.check_unmapped_caller(Some(owner)).await)
+            }
+            _ => identification,
         };
         let close_result =
             open_file.session.close_descriptor((handle, caller), process, owner).await;

@@ -94,6 +94,10 @@ fn get_caller(request: &Request) -> ThreadId {
     ThreadId(request.pid())
 }
 
+fn get_user_id(request: &Request) -> u32 {
+    request.uid().expect("the mount does not request FUSE_ALLOW_IDMAP")
+}
+
 /// The kernel has already applied the umask to `mode`.
 fn build_creation(
     request: &Request,
@@ -169,10 +173,13 @@ impl Dispatcher {
         reply: ReplyEmpty,
     ) {
         let (name, caller) = (name.as_bytes().to_vec(), get_caller(request));
+        let user_id = get_user_id(request);
         self.run_interruptible(request, async move |volume, _| {
             let call = InodeCall { number, caller, handle: None, is_exclusive: false };
-            let change =
-                Box::pin(volume.set_extended_attribute(number, name, value, flags, caller));
+            let change = Box::pin(async {
+                volume.check_write_permission(number, user_id).await?;
+                volume.set_extended_attribute(number, name, value, flags, caller).await
+            });
             send_status(reply, volume.write_back.run_inode_call(call, change).await);
         });
     }
@@ -289,10 +296,11 @@ impl Filesystem for Dispatcher {
         _: bool,
         reply: ReplyAttr,
     ) {
-        let caller = get_caller(request);
+        let (caller, user_id) = (get_caller(request), get_user_id(request));
         self.run_interruptible(request, async move |volume, _| {
             let call = InodeCall { number, caller, handle, is_exclusive: change.size.is_some() };
-            let change = Box::pin(volume.set_attributes(number, change, handle, caller));
+            let change =
+                Box::pin(volume.set_attributes_as_user(number, change, handle, (caller, user_id)));
             send_attributes(reply, volume.write_back.run_inode_call(call, change).await);
         });
     }
@@ -393,7 +401,7 @@ impl Filesystem for Dispatcher {
         _: bool,
         reply: ReplyOpen,
     ) {
-        let caller = get_caller(request);
+        let (caller, user_id) = (get_caller(request), get_user_id(request));
         let writers = self.parallel_writers.clone();
         self.run_interruptible(request, async move |volume, interrupt| {
             match volume.open_file_until(number, flags, caller, interrupt).await {
@@ -401,6 +409,9 @@ impl Filesystem for Dispatcher {
                     reply.opened(handle, snapshot_replies::FILE_FLAGS)
                 }
                 Ok(handle) => {
+                    if has_flag(flags, OFlags::TRUNC) {
+                        volume.drop_privileges(handle, (caller, user_id)).await;
+                    }
                     let cache_flags = volume.select_cache_flags(handle, caller);
                     let add_descriptor = || writers.add_descriptor(handle, flags);
                     reply.opened(handle, cache_flags.unwrap_or_else(add_descriptor));

@@ -70,10 +70,21 @@ impl Kernel for LinuxKernel {
     }
 
     fn get_process_id(&self, thread_id: ThreadId) -> ProcessId {
-        caller::get_process_id(thread_id)
+        self.identify_process(thread_id).unwrap_or(ProcessId { pid: thread_id.0, generation: 0 })
+    }
+
+    fn identify_process(&self, thread_id: ThreadId) -> io::Result<ProcessId> {
+        caller::identify_process(thread_id).map_err(|error| {
+            tracing::warn!("cannot identify thread {}: {error}", thread_id.0);
+            io::Error::from_raw_os_error(libc::EIO)
+        })
     }
 
     fn find_close_cause(&self, thread_id: ThreadId) -> CloseCause {
-        caller::find_close_cause(thread_id)
+        // That keeps the old contents, and fails the `close`.
+        caller::find_close_cause(thread_id).unwrap_or_else(|error| {
+            tracing::warn!("cannot tell whether thread {} was killed: {error}", thread_id.0);
+            CloseCause::Signal
+        })
     }
 }

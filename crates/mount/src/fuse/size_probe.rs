@@ -19,7 +19,7 @@ use fuser::{Errno, FileAttr, INodeNo, ReplyEmpty};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, lremovexattr, open, statx};
 use rustix::process::getgroups;
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use truckee_client::FileStatus;
 use truckee_directory::FileKind;
 
@@ -35,6 +35,10 @@ const DIRECTORY_NAME: &str = ".truckee-inodes";
 const DIRECTORY_NUMBER: INodeNo = INodeNo(i64::MAX as u64);
 /// Linux checks no permission for a name in this namespace.
 const ATTRIBUTE_NAME: &str = "system.truckee";
+
+/// The running probes of each kind, past which one waits. Each has two threads. One that takes a lock can
+/// wait for a call that needs a size, so the kinds share no limit.
+const MAX_PROBE_COUNT: usize = 256;
 
 /// The reply to a request to remove an extended attribute. Dropping it unlocks the inode.
 pub(crate) struct RemovalReply(pub(crate) Option<ReplyEmpty>);
@@ -62,6 +66,8 @@ pub(crate) struct SizeProbe {
     mount_point: OwnedFd,
     /// The task of each running thread.
     probes: Mutex<BTreeMap<u32, Probe>>,
+    lock_permits: Arc<Semaphore>,
+    size_permits: Arc<Semaphore>,
 }
 
 /// Gives the calling thread an empty table of descriptors, and returns its ID.
@@ -101,7 +107,8 @@ impl SizeProbe {
     /// It must precede the mount at `mount_point`.
     pub(crate) fn new(mount_point: &Path) -> io::Result<Self> {
         let mount_point = open(mount_point, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-        Ok(Self { mount_point, probes: Mutex::default() })
+        let [lock_permits, size_permits] = [MAX_PROBE_COUNT; 2].map(Semaphore::new).map(Arc::new);
+        Ok(Self { mount_point, probes: Mutex::default(), lock_permits, size_permits })
     }
 
     /// Returns the inode that `caller` looks up, if it is a probing thread.
@@ -116,12 +123,12 @@ impl SizeProbe {
     /// Starts a thread that runs `call` on the path of the target of `probe`. It returns any size that it has read.
     fn run_probe(
         self: Arc<Self>,
-        probe: Probe,
+        (probe, permit): (Probe, OwnedSemaphorePermit),
         call: fn(&Path) -> rustix::io::Result<Option<u64>>,
     ) -> impl Future<Output = io::Result<Option<u64>>> {
         let (sender, receiver) = oneshot::channel();
         let run_call = move || {
-            let number = probe.target;
+            let (number, _permit) = (probe.target, permit);
             let mount_point =
                 std::fs::read_link(format!("/proc/self/fd/{}", self.mount_point.as_raw_fd()))?;
             // The probe returns to this thread, which drops its sender.
@@ -160,8 +167,9 @@ impl SizeProbe {
         let (sender, receiver) = oneshot::channel();
         let probe =
             Probe { target: number, name_index: 0, guard_sender: Some(sender), record: None };
-        let removal =
-            self.run_probe(probe, |path| lremovexattr(path, ATTRIBUTE_NAME).map(|()| None));
+        let permit = self.lock_permits.clone().acquire_owned().await.map_err(io::Error::other)?;
+        let removal = self
+            .run_probe((probe, permit), |path| lremovexattr(path, ATTRIBUTE_NAME).map(|()| None));
         match receiver.await {
             Ok(guard) => Ok(guard),
             Err(error) => removal.await.and(Err(io::Error::other(error))),
@@ -191,16 +199,10 @@ impl SizeProbe {
             let flags = AtFlags::STATX_DONT_SYNC | AtFlags::SYMLINK_NOFOLLOW;
             Ok(Some(statx(CWD, path, flags, StatxFlags::SIZE)?.stx_size))
         };
-        self.run_probe(
-            Probe {
-                target: number,
-                name_index: 0,
-                guard_sender: None,
-                record: record.map(Arc::new),
-            },
-            get_size,
-        )
-        .await
+        let record = record.map(Arc::new);
+        let probe = Probe { target: number, name_index: 0, guard_sender: None, record };
+        let permit = self.size_permits.clone().acquire_owned().await.map_err(io::Error::other)?;
+        self.run_probe((probe, permit), get_size).await
     }
 }
 
@@ -347,11 +349,14 @@ mod tests {
             guard_sender: Some(guard_sender),
             record: None,
         };
-        let mut completion =
-            pin!(Arc::new(SizeProbe::new(Path::new("/")).unwrap()).run_probe(probe, |_| {
+        let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
+        let mut completion = pin!(Arc::new(SizeProbe::new(Path::new("/")).unwrap()).run_probe(
+            (probe, permit),
+            |_| {
                 POLL_BARRIER.wait();
                 Ok(None)
-            }));
+            }
+        ));
         let mut guard_receiver = pin!(guard_receiver);
         assert!(completion.as_mut().poll(&mut context).is_pending());
         assert!(guard_receiver.as_mut().poll(&mut context).is_pending());

@@ -8,7 +8,7 @@ pub(crate) mod kernel_size;
 pub(crate) mod number;
 pub(crate) mod scan;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::{Arc, Weak};
 
@@ -121,6 +121,8 @@ pub(crate) struct NodeState {
     pub(crate) attributes: Attributes,
     /// The attributes of its first reply or its last `SETATTR`. The kernel may have ignored all others.
     pub(crate) adopted_attributes: Option<Attributes>,
+    /// With other users, each owner that the kernel was told since that reply, any of which it may have.
+    pub(crate) shown_owner_ids: BTreeSet<u32>,
     /// The last sizes that the kernel was told, any of which it may have.
     pub(crate) recent_sizes: VecDeque<u64>,
     /// The largest size to which a write has raised the kernel's.
@@ -145,10 +147,14 @@ pub(crate) struct NodeState {
     pub(crate) pin: Weak<PinnedReader>,
 }
 
+/// Returns the attributes by which the kernel checks permissions.
+pub(crate) fn get_permissions(attributes: Attributes) -> (u16, Option<u32>, Option<u32>) {
+    (attributes.mode & 0o777, attributes.user_id, attributes.group_id)
+}
+
 impl NodeState {
     /// Returns whether the kernel may check permissions by another mode or owner than those of `attributes`.
     pub(crate) fn has_other_permissions(&self, attributes: Attributes) -> bool {
-        let get_permissions = |it: Attributes| (it.mode & 0o777, it.user_id, it.group_id);
         self.adopted_attributes.is_some_and(|it| get_permissions(it) != get_permissions(attributes))
     }
 

@@ -13,13 +13,13 @@ use crate::errno::Result;
 use crate::inode::attributes::InodeAttributes;
 use crate::inode::{EntryState, Node};
 use crate::kernel::ThreadId;
+use crate::namespace::permissions::ROOT_USER_ID;
 use crate::open_file::OpenFile;
 use crate::session::kernel_cache::MAX_PROBE_WAIT;
 use crate::session::{Change, FlushScope, Session, SizeRequest};
 use crate::volume::Volume;
-use crate::write::attribute_change::{AttributeChange, SET_GROUP_ID, TimeChange};
+use crate::write::attribute_change::{AttributeChange, SET_GROUP_ID, TimeChange, store_group};
 use crate::write::changes::check_file_size;
-use crate::write::retention::DescriptorKind;
 
 /// `st_blksize`, by which programs size their buffers. Each read request costs a round trip.
 const PREFERRED_IO_BYTES: u32 = 1 << 20;
@@ -87,6 +87,9 @@ impl Volume {
         let size = state.pin.upgrade().map_or(size, |pin| pin.get_status().size);
         let snapshot = InodeAttributes { size, ..snapshot };
         state.attributes = attributes;
+        if self.options.allows_other_users {
+            state.shown_owner_ids.insert(attributes.user_id.unwrap_or(self.user_id));
+        }
         state.adopted_attributes.get_or_insert(attributes);
         state.shown_versions = state.shown_versions.add_version(snapshot.version);
         state.record_size(size);
@@ -122,6 +125,7 @@ impl Volume {
             attributes.group_id = inherited.group_id;
             attributes.mode |= if kind == FileKind::Directory { SET_GROUP_ID } else { 0 };
         }
+        store_group(&mut attributes, Some(self.group_id));
         attributes
     }
 
@@ -250,7 +254,10 @@ impl Volume {
             TimeOrNow::Now => now,
         };
         AttributeChange {
-            mode: request.mode.map(|mode| mode.bits()),
+            // Linux adds a mode to a truncation only to clear the set-ID bits.
+            mode: request.mode.map(|mode| mode.bits()).filter(|_| request.size.is_none()),
+            drops_privileges: request.mode.is_some() && request.size.is_some(),
+            own_group_id: request.uid.or(request.gid).map(|_| self.group_id),
             user_id: request.uid.map(|id| to_stored_id(id, self.user_id)),
             group_id: request.gid.map(|id| to_stored_id(id, self.group_id)),
             access_time: request.atime.map(resolve_time),
@@ -276,7 +283,7 @@ impl Volume {
         self.write_back.check_lost_locks(self.kernel.get_process_id(caller), &files).await
     }
 
-    /// Applies `request`. If the caller has the file open for writing, it is buffered with the writes.
+    /// Like [`Self::set_attributes_as_user`], for root.
     pub async fn set_attributes(
         &self,
         number: INodeNo,
@@ -284,9 +291,25 @@ impl Volume {
         handle: Option<FileHandle>,
         caller: ThreadId,
     ) -> Result<FileAttr> {
-        let (node, change) = (self.get_node(number)?, self.build_attribute_change(&request));
+        self.set_attributes_as_user(number, request, handle, (caller, ROOT_USER_ID)).await
+    }
+
+    /// Applies `request` of `user_id`. If the caller has the file open for writing, a change of the size or
+    /// the times is buffered with the writes.
+    pub async fn set_attributes_as_user(
+        &self,
+        number: INodeNo,
+        request: SetAttr,
+        handle: Option<FileHandle>,
+        (caller, user_id): (ThreadId, u32),
+    ) -> Result<FileAttr> {
+        let (node, mut change) = (self.get_node(number)?, self.build_attribute_change(&request));
         if !node.is_writable() {
             return Err(Errno::EACCES.into());
+        }
+        if request.size.is_none() {
+            change.required_user_id =
+                Box::pin(self.check_permission(&node, user_id, &request)).await?;
         }
         let session = self.write_back.find_session(node.get_file_id());
         // The write-back of an earlier store would replace the time. During a truncation it would block.
@@ -302,18 +325,18 @@ impl Volume {
             }
             (Some(size), None, _) => Some(self.truncate_path(&node, caller, size, change).await?),
             (None, _, Some(session)) => match session.find_writer(caller).await? {
-                Some(handle) => {
+                Some(handle) if !change.changes_permissions() => {
                     session.apply_change((handle, caller), Change::Attributes(change)).await?;
                     Some(session)
                 }
-                None => {
+                _ => {
                     let expiry = Box::pin(self.check_attribute_locks(&node, caller)).await?;
                     session.commit_attributes(&node.file, change, expiry).await.map(|()| None)?
                 }
             },
             (None, _, None) => {
                 let expiry = Box::pin(self.check_attribute_locks(&node, caller)).await?;
-                change.commit_alone(&self.directories, &node.file, expiry).await.map(|_| None)?
+                change.commit_alone(&self.directories, &node.file, expiry).await.map(|()| None)?
             }
         };
         let mut attributes = node.state.lock().attributes;
@@ -330,6 +353,7 @@ impl Volume {
         let size = kept_size.unwrap_or(size);
         node.set_kernel_size(size);
         node.state.lock().adopted_attributes = Some(snapshot.attributes);
+        node.state.lock().shown_owner_ids.clear();
         Ok(self.build_file_attr(&node, InodeAttributes { size, ..snapshot }))
     }
 
@@ -343,7 +367,6 @@ impl Volume {
     ) -> Result<Arc<Session>> {
         let open_file =
             self.register_open_file(node.clone(), OpenAccMode::O_WRONLY, caller, None).await?;
-        open_file.session.set_descriptor_kind(open_file.handle, DescriptorKind::PathTruncation);
         let truncate = async {
             self.check_unpinned(node)?;
             open_file.apply_change(caller, Change::Claim(None)).await?;

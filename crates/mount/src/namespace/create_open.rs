@@ -69,7 +69,6 @@ impl Volume {
                         open_file.session.record_empty_open(open_file.handle, EmptyOpen::Creation);
                     }
                     open_file.base.record_creation();
-                    open_file.record_flags(flags);
                     if open_file.node.state.lock().attributes.is_blind_write {
                         open_file.session.mark_blind_writer(open_file.handle);
                     }
@@ -94,7 +93,7 @@ impl Volume {
     async fn plan_creating_save(&self, creation: &Creation) -> Result<Precondition> {
         let (parent, name) = (self.get_node(creation.parent)?, &creation.name);
         let (location, saver) =
-            (parent.locate_child(name), self.kernel.get_process_id(creation.caller));
+            (parent.locate_child(name), self.kernel.identify_process(creation.caller)?);
         let Some(base) = self.find_save_base(&location, saver) else {
             return Ok(Precondition::Absent);
         };

@@ -11,5 +11,6 @@ mod lock_file;
 mod lookup;
 mod missing_save;
 mod open_retry;
+mod permissions;
 mod rename;
 mod versions;

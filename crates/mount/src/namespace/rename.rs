@@ -60,7 +60,7 @@ impl Volume {
             new_parent: &*self.get_node(new_parent)?,
             new_name,
             may_replace: flags.is_empty(),
-            caller: self.kernel.get_process_id(caller),
+            caller: self.kernel.identify_process(caller)?,
         };
         let key = (rename.caller, (rename.parent.get_file_id(), name.to_vec()));
         let mut source_base = None;
@@ -104,7 +104,8 @@ impl Volume {
         name: &[u8],
         thread_id: ThreadId,
     ) -> Result<Precondition> {
-        let (caller, location) = (self.kernel.get_process_id(thread_id), parent.locate_child(name));
+        let (caller, location) =
+            (self.kernel.identify_process(thread_id)?, parent.locate_child(name));
         let key = (caller, location.entry.clone());
         if !self.backup_renames.lock().contains(&key) {
             if !self.write_back.bases.lock().has_backup(caller, &location.entry) {

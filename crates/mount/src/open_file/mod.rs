@@ -27,7 +27,6 @@ use crate::open_file::read_run::RunTracker;
 use crate::session::write_back::WriteBack;
 use crate::session::{Change, EmptyOpen, FlushScope, Session};
 use crate::write::attribute_change::AttributeChange;
-use crate::write::retention::DescriptorKind;
 
 pub(crate) struct OpenFile {
     pub(crate) handle: FileHandle,
@@ -51,13 +50,6 @@ pub(crate) struct OpenFile {
 }
 
 impl OpenFile {
-    /// Records the `flags` of the `open` or the creation.
-    pub(crate) fn record_flags(&self, flags: OpenFlags) {
-        if has_flag(flags, OFlags::APPEND) {
-            self.session.set_descriptor_kind(self.handle, DescriptorKind::Appending);
-        }
-    }
-
     pub(crate) async fn apply_change(&self, caller: ThreadId, change: Change) -> Result<()> {
         let is_barrier =
             matches!(change, Change::Truncate(_) | Change::Rewrite | Change::Allocate { .. });

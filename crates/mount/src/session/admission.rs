@@ -251,8 +251,8 @@ impl State {
         oldest.unwrap_or((&self.base).into())
     }
 
-    /// In an outage, or once another client's lease has outlasted the busy timeout, pages are buffered without
-    /// a lease. They still commit only on top of the base.
+    /// In an outage, during a stop, or once another client's lease has outlasted the busy timeout, pages are
+    /// buffered without a lease. They still commit only on top of the base.
     fn admit_pages(
         &mut self,
         waiting: &WaitingChange,
@@ -280,7 +280,8 @@ impl State {
         }
         let can_buffer = self.exclusive_lease.is_some()
             || self.queue.is_positional()
-            || waiting.lease_error.is_some();
+            || waiting.lease_error.is_some()
+            || self.write_back.unmounting.is_cancelled();
         if can_buffer {
             return Ok(if self.needs_merge(merge) {
                 Admission::MergePages
@@ -297,8 +298,13 @@ impl State {
             let start = if *is_append { size } else { *offset };
             check_file_size(start.saturating_add(data.len() as u64))?;
         }
-        let (has_lease, inode) =
-            (self.exclusive_lease.is_some(), self.get_descriptor(handle)?.inode);
+        let writer = self.descriptors.get_mut(&handle).ok_or(Errno::EBADF)?;
+        let result = writer.record_writer(&*self.write_back.kernel, waiting.caller);
+        // No caller can repeat the write-back of pages.
+        if !matches!(change, Change::Pages { .. }) {
+            result?;
+        }
+        let (has_lease, inode) = (self.exclusive_lease.is_some(), writer.inode);
         let mut page_ranges = Vec::new();
         if let Change::Pages { offset, data, merge } = change {
             // No store extends a file, and Linux may not know of these truncations yet.
@@ -326,7 +332,6 @@ impl State {
         let descriptor = self.descriptors.get_mut(&handle).ok_or(Errno::EBADF)?;
         // The kernel updates only the size of the inode that is written.
         self.size_versions.retain(|inode, _| *inode == descriptor.inode);
-        descriptor.record_writer(&*self.write_back.kernel, waiting.caller);
         if has_lease && change.needs_lease() {
             // The other writer of a merged file needs the lease again.
             let is_merged = matches!(change, Change::Pages { merge: PageMerge::Complete(_), .. });
@@ -401,7 +406,11 @@ impl State {
             Change::Write(WriteRequest { offset, data, is_append, .. }) if has_lease => {
                 let start = if *is_append { size } else { *offset };
                 batch.pattern.add_write(start..start + data.len() as u64);
-                batch.pattern.feed_upload(&self.file, &batch.changes, MAX_REQUEST_BYTES as u64);
+                batch.pattern.feed_upload(
+                    (&self.file, &self.write_back),
+                    &batch.changes,
+                    MAX_REQUEST_BYTES as u64,
+                );
             }
             Change::Attributes(_) => {}
             Change::Truncate(0) | Change::Rewrite if starts_rewrite => {}
@@ -485,7 +494,7 @@ impl State {
         match result {
             Ok(spilled) => {
                 (batch.changes, batch.memory) = (Arc::new(spilled), None);
-                batch.pattern.feed_upload(&self.file, &batch.changes, 0);
+                batch.pattern.feed_upload((&self.file, &self.write_back), &batch.changes, 0);
             }
             Err(error) => {
                 let (path, directory) = (&self.path, self.write_back.recovery_directory.display());

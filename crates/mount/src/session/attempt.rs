@@ -6,12 +6,14 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::io::StreamReader;
 use truckee_client::{
     ContentId, Edit, Error, Expiry, File, FileStatus, PendingWrite, Result, StreamPosition,
     Version, WriteReceipt,
 };
+use truckee_directory::Attributes;
 
 use super::batch::{Batch, BatchKind};
 use super::job::run_disk_operation;
@@ -22,7 +24,7 @@ use super::upload::WritePattern;
 use super::write_back::WriteBack;
 use crate::inode::Node;
 use crate::lock::locked_files::{LockError, Renewal};
-use crate::write::attribute_change::AttributeChange;
+use crate::write::attribute_change::{AttributeChange, TimeChange};
 use crate::write::changes::{ChangeSet, Chunk};
 use crate::write::extended_attributes::ExtendedAttributeChanges;
 use crate::write::retention::ParentRetention;
@@ -63,6 +65,8 @@ pub(super) struct Attempt {
     attributes: AttributeChange,
     extended_attributes: ExtendedAttributeChanges,
     base_time: SystemTime,
+    /// The modification time in the last proposal, if that is not the one in `attributes`.
+    pub(super) commit_time: Arc<Mutex<Option<SystemTime>>>,
     pattern: WritePattern,
     retention: ParentRetention,
     continues_save: bool,
@@ -105,6 +109,7 @@ impl Attempt {
             attributes: batch.attributes,
             extended_attributes: batch.extended_attributes.clone(),
             base_time: state.base_time,
+            commit_time: Arc::default(),
             pattern,
             retention: batch.retention,
             continues_save: state.continues_save(batch),
@@ -132,13 +137,31 @@ impl Attempt {
         }
     }
 
+    /// Adds the batch's attributes to `edit`. Other clients see the writes of a rewrite only now, so those
+    /// get the current time.
+    fn add_attributes(&self, edit: Edit) -> Edit {
+        let (change, base_time) = (self.attributes, self.base_time);
+        let (BatchKind::Replacement, Some(TimeChange::Written(write_time))) =
+            (self.kind, change.modification_time)
+        else {
+            return change.extend_edit(edit, base_time);
+        };
+        let commit_time = self.commit_time.clone();
+        Attributes::update_in_edit(edit, move |attributes| {
+            change.update_attributes(attributes, base_time);
+            if attributes.modification_time == write_time {
+                let now = *commit_time.lock().insert(SystemTime::now());
+                (attributes.modification_time, attributes.change_time) = (now, now);
+            }
+        })
+    }
+
     /// Returns the edit, whose data is already on the servers if it is large.
-    async fn build_edit(&mut self) -> Result<Edit> {
+    async fn build_edit(&mut self, write_back: &WriteBack) -> Result<Edit> {
         if let Some(edit) = std::mem::take(&mut self.pattern).finish_upload(&self.changes).await {
-            return Ok(self.attributes.extend_edit(edit, self.base_time));
+            return Ok(self.add_attributes(edit));
         }
-        let (changes, edit) =
-            (&*self.changes, self.attributes.extend_edit(Edit::new(), self.base_time));
+        let (changes, edit) = (&*self.changes, self.add_attributes(Edit::new()));
         if self.kind == BatchKind::Attributes {
             return Ok(edit.ignore_leases().retry_on_conflict());
         }
@@ -148,7 +171,12 @@ impl Attempt {
             let edit = stream_data(changes).try_fold(edit.retry_on_conflict(), append_chunk);
             return edit.await.map_err(to_source_error);
         }
-        if changes.is_full() || changes.get_byte_count() >= MIN_STREAMED_BYTES {
+        let is_large = changes.is_full() || changes.get_byte_count() >= MIN_STREAMED_BYTES;
+        // In an outage each holder takes a timeout to fail, for which a stop has no time.
+        let acquire_permit =
+            || write_back.shutdown.run_until_cancelled(write_back.streamed_commits.acquire());
+        let _permit = if is_large { acquire_permit().await } else { None };
+        if is_large {
             if self.kind == BatchKind::Replacement {
                 let extents = stream_data(changes);
                 return self.file.stage_replacement(changes.get_size(), extents, edit).await;
@@ -204,7 +232,7 @@ impl Attempt {
             true => self.file.to_content_exclusive(&self.base),
             false => self.file.clone(),
         };
-        let edit = self.extended_attributes.clone().extend_edit(self.build_edit().await?);
+        let edit = self.extended_attributes.clone().extend_edit(self.build_edit(write_back).await?);
         let edit = if self.continues_save { edit.continue_save() } else { edit };
         let result = loop {
             let mut edit = self.retention.extend_edit(edit.clone());
@@ -226,9 +254,6 @@ impl Attempt {
             };
             match result {
                 Err(Error::Rejected { reason: INVALID_LOCK_REASON | Expiry::REASON }) => {}
-                Err(Error::DiskFull { .. }) if self.retention == ParentRetention::UnlessRefused => {
-                    self.retention = ParentRetention::UnlessFull;
-                }
                 result => break result,
             }
         };

@@ -184,7 +184,7 @@ impl State {
         if let Some(TimeChange::Written(time) | TimeChange::Explicit(time)) =
             batch.attributes.modification_time
         {
-            self.base_time = time;
+            self.base_time = attempt.commit_time.lock().unwrap_or(time);
         }
         if status.size > 0 {
             self.end_new_file(&batch.pids);

@@ -1,6 +1,6 @@
 //! One open file description, and the rule for when it is stale.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -20,7 +20,8 @@ use crate::write::retention::RetentionTracker;
 
 /// The separate ranges that a descriptor remembers. A further one is joined to its nearest neighbour.
 const MAX_RANGE_COUNT: usize = 4096;
-/// The writing threads that a descriptor remembers. Past that, every process counts as a writer.
+/// The writing processes and threads that a descriptor remembers. Past that many processes, every one counts
+/// as a writer.
 const MAX_WRITER_COUNT: usize = 1024;
 const MAX_CONCURRENT_COMPARISONS: usize = 32;
 
@@ -60,8 +61,10 @@ pub(crate) struct Descriptor {
     /// The thread and the process that opened it.
     pub(super) thread: ThreadId,
     pub(super) process: ProcessId,
-    /// The PID of each thread that has written it.
-    writer_pids: BTreeMap<u32, u32>,
+    /// The processes that have opened or written it.
+    writer_pids: BTreeSet<u32>,
+    /// Some threads of those, whose writes need no lookup of their process.
+    writer_thread_ids: BTreeSet<u32>,
     pub(super) can_read: bool,
     pub(super) can_write: bool,
     /// The contents on which its writes are based.
@@ -96,7 +99,7 @@ pub(crate) struct Descriptor {
     pub(super) retention: RetentionTracker,
     /// The last version that has its changes, other than appends without a lease.
     pub(super) saved_version: Option<Revision>,
-    /// Whether its `O_TRUNC` was committed alone on full servers. Its writes then fail at once, because a
+    /// Whether its truncation to 0 was committed alone on full servers. Its writes then fail at once, because a
     /// shell ignores the error of a redirection's last `close`.
     pub(super) lacks_space: bool,
     /// It is set until the first acknowledgement. Meanwhile any unseen growth refuses a change.
@@ -134,7 +137,8 @@ impl Descriptor {
             node,
             thread,
             process,
-            writer_pids: BTreeMap::from([(thread.0, process.pid)]),
+            writer_pids: [process.pid].into(),
+            writer_thread_ids: [thread.0].into(),
             can_read: access != OpenAccMode::O_WRONLY,
             can_write: access != OpenAccMode::O_RDONLY,
             base: view.get_status().into(),
@@ -178,21 +182,26 @@ impl Descriptor {
         self.can_write && self.mapped_base.is_some()
     }
 
-    pub(super) fn record_writer(&mut self, kernel: &dyn Kernel, thread: ThreadId) {
-        if self.writer_pids.len() < MAX_WRITER_COUNT {
-            self.writer_pids.entry(thread.0).or_insert_with(|| kernel.get_process_id(thread).pid);
+    pub(super) fn record_writer(&mut self, kernel: &dyn Kernel, thread: ThreadId) -> Result<()> {
+        if self.writer_pids.len() < MAX_WRITER_COUNT && !self.writer_thread_ids.contains(&thread.0)
+        {
+            self.writer_pids.insert(kernel.identify_process(thread)?.pid);
+            if self.writer_thread_ids.len() == MAX_WRITER_COUNT {
+                self.writer_thread_ids.clear();
+            }
+            self.writer_thread_ids.insert(thread.0);
         }
+        Ok(())
     }
 
     /// Iterates over the processes that are known to have opened or written it.
     pub(super) fn list_user_pids(&self) -> impl Iterator<Item = u32> {
-        self.writer_pids.values().copied()
+        self.writer_pids.iter().copied()
     }
 
     /// Returns whether process `pid` has opened or written it.
     pub(super) fn is_used_by(&self, pid: u32) -> bool {
-        self.writer_pids.len() == MAX_WRITER_COUNT
-            || self.writer_pids.values().any(|writer| *writer == pid)
+        self.writer_pids.len() == MAX_WRITER_COUNT || self.writer_pids.contains(&pid)
     }
 
     /// Moves the base to contents in which no other client has changed the used ranges.

@@ -41,7 +41,7 @@ impl Session {
         name: &[u8],
         value: Option<&[u8]>,
     ) -> Result<bool> {
-        let pid = self.write_back.kernel.get_process_id(caller).pid;
+        let pid = self.write_back.kernel.identify_process(caller)?.pid;
         let mut state = self.state.lock();
         let joins_rewrite = state.queue.find_rewrite().is_some_and(|batch| {
             batch.extended_attributes.0.contains_key(name)

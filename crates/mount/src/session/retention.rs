@@ -11,14 +11,14 @@ use super::batch::{Batch, BatchKind};
 use super::descriptor::Revision;
 use super::event::Change;
 use super::state::State;
-use crate::write::retention::{DescriptorKind, DestructiveChange, ParentRetention};
+use crate::write::retention::{DestructiveChange, ParentRetention};
 
 impl Change {
     /// Returns how it removes bytes from a file of `size` bytes, of which the first `inherited_size` may
     /// be those of its batch's parent.
     fn classify_destruction(&self, size: u64, inherited_size: u64) -> Option<DestructiveChange> {
         let start = match self {
-            Self::Truncate(0) => return (size > 0).then_some(DestructiveChange::TruncateToZero),
+            Self::Truncate(0) => return (size > 0).then_some(DestructiveChange::Shrink),
             Self::Truncate(new_size) => {
                 return (*new_size < inherited_size).then_some(DestructiveChange::Shrink);
             }
@@ -83,10 +83,6 @@ impl State {
 }
 
 impl Session {
-    pub(crate) fn set_descriptor_kind(&self, handle: FileHandle, kind: DescriptorKind) {
-        self.state.lock().descriptors.entry(handle).and_modify(|it| it.retention.kind = kind);
-    }
-
     /// Records in the file that a process was killed whose save through `handle` has `receipt`.
     pub(super) async fn record_failed_save(
         self: &Arc<Self>,

@@ -88,20 +88,34 @@ impl State {
         self.drop_batches(self.queue.batches.len() - 1, failure, reason);
     }
 
-    /// Drops a rewrite that process `pid` has taken part in through `handle`, unless the file was empty or
-    /// an `ftruncate` has begun it.
+    /// Drops a rewrite that process `pid` has taken part in through `handle`, unless an `ftruncate` has begun it.
     pub(super) fn drop_killed_rewrite(&mut self, handle: FileHandle, pid: u32) {
-        if self.queue.get_last_parent_size(self.base.size) > 0
-            && self.find_rewrite_state().is_some_and(|rewrite| rewrite.is_from_open)
+        if self.find_rewrite_state().is_some_and(|rewrite| rewrite.is_from_open)
             && self.is_rewritten_through(handle)
             && self.is_descriptor_used_by(handle, pid)
         {
             let reason =
                 format!("process {pid} was killed before it had finished the new contents");
-            self.drop_rewrite(Errno::EIO.into(), &reason);
-            // The file is whole, so a later rename of it loses nothing.
-            self.write_back.unreported_drops.remove_file(self.get_file_id());
+            self.discard_rewrite(&reason);
         }
+    }
+
+    /// Precedes the release of `handle`. Linux sends no flush before it if the `open` has failed after the
+    /// mount's reply, as it does for a killed caller. The truncation is then undone.
+    pub(super) fn drop_failed_truncation(&mut self, handle: FileHandle) {
+        if self.get_descriptor(handle).is_ok_and(|it| it.close_time.is_none())
+            && self.find_rewrite_state().is_some_and(|it| it.is_from_open && it.handle == handle)
+            && self.queue.find_rewrite().is_some_and(|batch| batch.writers.len() == 1)
+            && self.get_size() == 0
+        {
+            self.discard_rewrite("the `open` that has emptied it has failed");
+        }
+    }
+
+    /// Drops a rewrite whose program has gone. The file is whole, so a later rename of it loses nothing.
+    fn discard_rewrite(&mut self, reason: &str) {
+        self.drop_rewrite(Errno::EIO.into(), reason);
+        self.write_back.unreported_drops.remove_file(self.get_file_id());
     }
 
     /// Returns the processes that take part in an unfinished rewrite under a write lock on `file_id`.

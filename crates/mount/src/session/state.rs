@@ -322,6 +322,7 @@ impl State {
     }
 
     fn remove_descriptor(&mut self, handle: FileHandle) {
+        self.drop_failed_truncation(handle);
         self.end_rewrite(|batch| batch.rewrite.as_ref().is_some_and(|it| it.handle == handle));
         self.set_rewrite_reader(handle, false);
         let Some(Descriptor { inode, .. }) = self.descriptors.remove(&handle) else { return };

@@ -5,9 +5,11 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::time::timeout;
 use tokio_util::io::StreamReader;
 use tokio_util::task::AbortOnDropHandle;
 use truckee_client::{Edit, File, Result, StreamPosition};
@@ -15,10 +17,14 @@ use truckee_client::{Edit, File, Result, StreamPosition};
 use super::attempt::{MIN_STREAMED_BYTES, load_chunk};
 use super::batch::BatchKind;
 use super::state::State;
+use super::write_back::WriteBack;
 use crate::write::changes::ChangeSet;
 
 /// The start of a file is sent only with the commit, because many programs fill in a header last.
 const HEADER_BYTES: u64 = 256 << 10;
+
+/// An upload that gets no data for this long fails, and so frees its permit.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Whether a batch is known to be one series of consecutive writes.
 #[derive(Default)]
@@ -35,11 +41,18 @@ pub(super) struct Upload {
 }
 
 impl Upload {
-    fn start(file: File, changes: Arc<ChangeSet>, bytes: Range<u64>) -> Self {
+    fn start(
+        file: File,
+        changes: Arc<ChangeSet>,
+        bytes: Range<u64>,
+        permit: OwnedSemaphorePermit,
+    ) -> Self {
         let (source, receiver) = watch::channel((changes, bytes.end));
         let chunks =
             stream::try_unfold((receiver, bytes.start), |(mut receiver, offset)| async move {
-                let chunk = match receiver.wait_for(|(_, end)| *end > offset).await {
+                let chunk = match timeout(IDLE_TIMEOUT, receiver.wait_for(|(_, end)| *end > offset))
+                    .await?
+                {
                     Ok(source) => source.0.select_chunk(offset..source.1),
                     Err(_) => return Ok::<_, std::io::Error>(None),
                 };
@@ -48,8 +61,10 @@ impl Upload {
             });
         let (position, reader) =
             (StreamPosition::Offset(bytes.start), StreamReader::new(chunks.boxed()));
-        let task =
-            tokio::spawn(async move { file.stage_stream(position, reader, Edit::new()).await });
+        let task = tokio::spawn(async move {
+            let _permit = permit;
+            file.stage_stream(position, reader, Edit::new()).await
+        });
         Self { source, task: AbortOnDropHandle::new(task) }
     }
 }
@@ -70,7 +85,12 @@ impl WritePattern {
 
     /// Passes the batch's `changes` to its upload, which starts if it is worthwhile. While the upload
     /// shares them, a write copies their index, so it waits for `min_bytes` of new data.
-    pub(super) fn feed_upload(&mut self, file: &File, changes: &Arc<ChangeSet>, min_bytes: u64) {
+    pub(super) fn feed_upload(
+        &mut self,
+        (file, write_back): (&File, &WriteBack),
+        changes: &Arc<ChangeSet>,
+        min_bytes: u64,
+    ) {
         let Self::Consecutive(bytes, upload) = self else { return };
         let body = bytes.start.max(HEADER_BYTES)..bytes.end;
         match upload {
@@ -78,7 +98,8 @@ impl WritePattern {
                 upload.source.send_replace((changes.clone(), body.end));
             }
             None if body.start + MIN_STREAMED_BYTES as u64 <= body.end => {
-                *upload = Some(Upload::start(file.clone(), changes.clone(), body));
+                let permit = write_back.early_uploads.clone().try_acquire_owned().ok();
+                *upload = permit.map(|it| Upload::start(file.clone(), changes.clone(), body, it));
             }
             _ => {}
         }
@@ -112,7 +133,7 @@ impl State {
             && let Some(last) = batch.changes.list_chunks().last()
         {
             batch.pattern = WritePattern::Consecutive(start..last.range.end, None);
-            batch.pattern.feed_upload(&self.file, &batch.changes, 0);
+            batch.pattern.feed_upload((&self.file, &self.write_back), &batch.changes, 0);
         }
     }
 }

@@ -27,7 +27,7 @@ use crate::kernel::{Kernel, ProcessId};
 use crate::lock::locked_files::{ChangeScope, LockedFiles, Renewal, build_expiry, verify_locks};
 use crate::lock::waits::LockWaits;
 use crate::unsaved::unreported_drops::UnreportedDrops;
-use crate::unsaved::writer::create_directories;
+use crate::unsaved::writer::{create_directories, raise_descriptor};
 
 /// The uncommitted data of all files that is in memory, past which writes wait.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
@@ -36,6 +36,10 @@ const MIN_FREE_BYTES: usize = 64 << 20;
 /// The invalidations that run at once. Each blocks one of the runtime's 512 blocking threads until its
 /// dirty pages are buffered or refused, which may need another for the local disk.
 const MAX_INVALIDATION_COUNT: usize = 128;
+/// The uploads that run ahead of their commit. Each takes about 20 MiB, and one of the credential's uploads.
+const MAX_EARLY_UPLOAD_COUNT: usize = 8;
+/// The commits that stream their data at once, at the same cost.
+const MAX_STREAMED_COMMIT_COUNT: usize = 32;
 /// What the disk cache frees each time that the disk is full.
 const CACHE_EVICTION_BYTES: u64 = 64 << 20;
 /// How long a write waits through failed commits before it fails too.
@@ -62,6 +66,8 @@ pub(crate) struct WriteBack {
     /// Signals each failure that will be tried again.
     transient_failure: Notify,
     budget: Arc<Semaphore>,
+    pub(super) early_uploads: Arc<Semaphore>,
+    pub(super) streamed_commits: Semaphore,
 }
 
 impl WriteBack {
@@ -88,6 +94,8 @@ impl WriteBack {
             shutdown: CancellationToken::new(),
             transient_failure: Notify::new(),
             budget: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
+            early_uploads: Arc::new(Semaphore::new(MAX_EARLY_UPLOAD_COUNT)),
+            streamed_commits: Semaphore::new(MAX_STREAMED_COMMIT_COUNT),
         }
     }
 
@@ -149,7 +157,7 @@ impl WriteBack {
     /// Creates a file that has no name, so that it never outlives the mount. It blocks.
     pub(crate) fn create_spill_file(&self) -> io::Result<File> {
         create_directories(&self.recovery_directory)?;
-        tempfile::tempfile_in(&self.recovery_directory)
+        tempfile::tempfile_in(&self.recovery_directory).map(raise_descriptor)
     }
 
     /// Runs `write` to the recovery directory, and repeats it while the disk cache can free space. It blocks.

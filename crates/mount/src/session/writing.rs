@@ -274,7 +274,7 @@ impl Session {
         caller: ThreadId,
     ) -> Result<Option<FileHandle>> {
         self.verify_leases_for_write().await;
-        let process = self.write_back.kernel.get_process_id(caller);
+        let process = self.write_back.kernel.identify_process(caller)?;
         self.inspect_state(|state| {
             // The release of a closed descriptor may arrive after the process's next request.
             let writers = state.descriptors.iter().filter(|(_, descriptor)| {

@@ -11,6 +11,7 @@ use std::time::SystemTime;
 
 use rangemap::{RangeMap, RangeSet};
 use rustix::fs::{AtFlags, CWD, FallocateFlags, fallocate, linkat};
+use rustix::io::fcntl_dupfd_cloexec;
 use truckee_client::{ContentId, FileId, MAX_FILE_BYTES, Version};
 
 use crate::write::changes::ChangeSet;
@@ -32,6 +33,12 @@ pub(crate) fn create_directories(path: &Path) -> io::Result<()> {
         .skip(1)
         .take(missing_count)
         .try_for_each(|parent| File::open(parent)?.sync_all())
+}
+
+/// Returns `file` with a descriptor of at least 64. A probing thread closes its copies of the lower ones,
+/// which on NFS or FUSE waits for a flush.
+pub(crate) fn raise_descriptor(file: File) -> File {
+    fcntl_dupfd_cloexec(&file, 64).map_or(file, File::from)
 }
 
 /// The changes of one future version.
@@ -89,6 +96,7 @@ impl RecoveryFiles {
         let linked_file = spill_file.filter(|_| link.is_some());
         let (data, changes) =
             (link.map_or_else(|| create_file("data"), Ok)?, create_file("changes")?);
+        let [data, changes] = [data, changes].map(raise_descriptor);
         let RecoveryOrigin { path, file_id, version, content_id } = origin;
         let header = format!(
             "# file {file_id} with contents {content_id}\n# changes to version {version} of {path}\n"

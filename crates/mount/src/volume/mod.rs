@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use fuser::{Errno, FileHandle, INodeNo};
+use futures::future::join_all;
 use lru::LruCache;
 use parking_lot::Mutex;
 use truckee_directory::{Directories, Directory, escape_name};
@@ -171,9 +172,9 @@ impl Volume {
     /// Makes the kernel write back the dirty pages of shared mappings, and waits for those writes.
     pub(crate) async fn write_back_mappings(&self) {
         self.write_back.unmounting.cancel();
-        for writer in self.open_files.list_handles().iter().filter(|file| file.can_write) {
-            writer.session.invalidate_inodes([writer.node.number]).await;
-        }
+        let open_files = self.open_files.list_handles();
+        let writers = open_files.iter().filter(|file| file.can_write);
+        join_all(writers.map(|it| it.session.invalidate_inodes([it.node.number]))).await;
     }
 
     /// Returns whether the mount shows a snapshot, so that no name, attribute or byte ever changes.

@@ -11,10 +11,6 @@ pub(crate) enum ParentRetention {
     Never,
     /// If the parent has another client's change that this mount has not retained.
     AfterOtherClient,
-    /// Unless the batch leaves the file empty, and over f of its servers are nearly full.
-    UnlessFull,
-    /// Unless the batch leaves the file empty, and full servers have refused to retain the parent.
-    UnlessRefused,
     Always,
 }
 
@@ -23,12 +19,7 @@ impl ParentRetention {
         match self {
             Self::Never => edit.retain_parent(Retention::Never),
             Self::AfterOtherClient => edit.retain_parent(Retention::AfterOtherClient),
-            #[expect(
-                clippy::disallowed_methods,
-                reason = "`ftruncate` to 0 frees space on full servers"
-            )]
-            Self::UnlessFull => edit.retain_parent(Retention::Always).free_space_if_full(),
-            Self::UnlessRefused | Self::Always => edit.retain_parent(Retention::Always),
+            Self::Always => edit.retain_parent(Retention::Always),
         }
     }
 }
@@ -37,26 +28,13 @@ impl ParentRetention {
 #[derive(Clone, Copy)]
 pub(crate) enum DestructiveChange {
     Overwrite,
-    /// `O_TRUNC`, or a truncation to a size above 0.
+    /// `O_TRUNC`, or a truncation.
     Shrink,
-    /// `ftruncate` or `truncate` to 0.
-    TruncateToZero,
-}
-
-#[derive(Clone, Copy, Default)]
-pub(crate) enum DescriptorKind {
-    #[default]
-    Plain,
-    /// It was opened with `O_APPEND`. Emptying a log must free its space.
-    Appending,
-    /// It serves one `truncate` by path, as which an NFS server passes on `O_TRUNC`.
-    PathTruncation,
 }
 
 /// What the rule needs to know of one descriptor.
 #[derive(Default)]
 pub(crate) struct RetentionTracker {
-    pub(crate) kind: DescriptorKind,
     has_overwritten: bool,
 }
 
@@ -71,11 +49,6 @@ impl RetentionTracker {
                 }
             }
             DestructiveChange::Shrink => ParentRetention::Always,
-            DestructiveChange::TruncateToZero => match self.kind {
-                DescriptorKind::Plain => ParentRetention::UnlessFull,
-                DescriptorKind::Appending => ParentRetention::Never,
-                DescriptorKind::PathTruncation => ParentRetention::UnlessRefused,
-            },
         }
     }
 }

@@ -143,7 +143,7 @@ fn dropped_bytes_leave_the_page_cache_with_their_writer() {
 }
 
 #[test]
-fn file_can_be_emptied_while_full_disks_refuse_its_lease() {
+fn only_an_unretained_truncation_empties_a_file_whose_lease_full_disks_refuse() {
     for is_by_path in [false, true] {
         run_with_page_cache(async |mounts| {
             let (grid, stored) = (&mounts.fixture.grid, mounts.open_with_library("file").await);
@@ -161,8 +161,11 @@ fn file_can_be_emptied_while_full_disks_refuse_its_lease() {
             let number =
                 mounts.local.look_up_entry(INodeNo::ROOT, b"file", ThreadId(1)).await.unwrap().ino;
             let handle = (!is_by_path).then_some(file.handle);
-            mounts.local.set_attributes(number, request, handle, ThreadId(1)).await.unwrap();
-            assert_eq!(try_close(&file).await, Ok(()));
+            let result = mounts.local.set_attributes(number, request, handle, ThreadId(1)).await;
+            let result = result.map_err(|failure| failure.0).and(try_close(&file).await);
+            assert_eq!(result, Err(Errno::ENOSPC));
+            assert_eq!(mounts.read_remotely("file").await, [7; 4096][..]);
+            stored.commit(Edit::new().set_size(0).retry_on_conflict()).await.unwrap();
             assert_eq!(mounts.read_remotely("file").await, "");
         });
     }

@@ -129,3 +129,47 @@ fn another_processs_removal_of_a_numbered_backup_keeps_remote_appends() {
         assert!(append.is_err() || removal.is_err(), "the append has gone to the trash");
     });
 }
+
+/// A program that loads the file sends the same request as one whose buffer reads ahead of a header.
+#[test]
+#[should_panic(expected = "the save after a buffered read of the header has succeeded")]
+fn stale_save_after_a_buffered_read_of_the_header_is_refused() {
+    run_on_two_mounts(async |local, remote| {
+        remote.write_file("f", "head: base").await.unwrap();
+        local.read_file("f").await;
+        remote.write_file("f", "head: remote").await.unwrap();
+        assert!(local.read_file("f").await.starts_with(b"head"));
+        let result = local.write_file("f", "head: stale").await;
+        assert!(result.is_err(), "the save after a buffered read of the header has succeeded");
+    });
+}
+
+/// A program that checks its last `close` needs buffered writes.
+#[test]
+#[should_panic(expected = "only the ignored close has failed")]
+fn redirection_gets_the_error_of_servers_that_fill_meanwhile() {
+    run_with_page_cache(async |mounts| {
+        let output = mounts.open_file("file", O_WRONLY | O_TRUNC).await;
+        output.close_file().await;
+        mounts.fill_disks();
+        let data = mounts.fixture.grid.fork_generator().generate_bytes(1 << 20);
+        let result = output.write_bytes(0, data).await;
+        assert_eq!(crate::page_cache::try_close(&output).await, Err(Errno::ENOSPC));
+        assert!(result.is_err(), "only the ignored close has failed");
+    });
+}
+
+/// git needs the time that its `fstat` before the `close` has returned.
+#[test]
+#[should_panic(expected = "the edit is older than a build that has not seen it")]
+fn edit_in_place_has_the_time_of_its_commit() {
+    run_with_page_cache(async |mounts| {
+        let file = mounts.open_file("file", O_WRONLY).await;
+        file.write_bytes(0, "new").await.unwrap();
+        let build_time = std::time::SystemTime::now();
+        file.close_file().await;
+        let status = mounts.open_with_library("file").await.get_status().await.unwrap();
+        let time = truckee_directory::Attributes::from_metadata(&status.metadata).modification_time;
+        assert!(time > build_time, "the edit is older than a build that has not seen it");
+    });
+}

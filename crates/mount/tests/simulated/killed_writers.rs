@@ -161,3 +161,24 @@ fn killed_rewrite_discards_only_its_own_extended_attribute_changes() {
         assert_eq!(read_sum().await, b"old");
     });
 }
+
+#[test]
+fn open_that_fails_after_the_reply_keeps_the_old_contents() {
+    run_with_page_cache(async |mounts| {
+        let saver = Process::new(&mounts.local, 1);
+        let file = saver.open_file("file", O_WRONLY | O_TRUNC).await.unwrap();
+        mounts.local.release_file(file.handle).await;
+        sleep(3 * SECOND).await;
+        assert_eq!(mounts.read_remotely("file").await, "old");
+    });
+}
+
+#[test]
+fn killed_save_leaves_an_empty_file_empty() {
+    run_with_page_cache(async |mounts| {
+        mounts.create_file("frame", "").await;
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        assert_eq!(Process::new(&volume, 1).write_file("frame", "prefix").await, Err(Errno::EIO));
+        assert_eq!(mounts.read_remotely("frame").await, "");
+    });
+}

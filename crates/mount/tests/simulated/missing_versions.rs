@@ -1,6 +1,6 @@
 //! Expected failures, in which a user finds no retained version to restore.
 
-use libc::{O_APPEND, O_RDWR, O_WRONLY};
+use libc::O_RDWR;
 
 use crate::history::read_versions;
 use crate::page_cache::run_with_page_cache;
@@ -36,21 +36,6 @@ fn listed_versions_survive_a_scripts_header() {
         let remaining = read_versions(mounts, "f").await;
         let is_kept = listed.iter().all(|version| remaining.contains(version));
         assert!(is_kept, "the script's own save has evicted a listed version");
-    });
-}
-
-/// A logger empties its file with the same requests.
-#[test]
-#[should_panic(expected = "the save has retained nothing")]
-fn save_through_an_appending_descriptor_retains_the_old_contents() {
-    run_with_page_cache(async |mounts| {
-        let saver = Process::new(&mounts.local, 1);
-        let file = saver.open_file("file", O_WRONLY | O_APPEND).await.unwrap();
-        file.set_size(0).await.and(file.write_bytes(0, "new").await).unwrap();
-        file.close_file().await.unwrap();
-        let versions = read_versions(mounts, "file").await;
-        assert!(!versions.is_empty(), "the save has retained nothing");
-        assert_eq!(versions, ["old"]);
     });
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use fuser::{FallocateFlags, OpenFlags, WriteFlags};
-use libc::{O_APPEND, O_CREAT, O_RDWR, O_SYNC, O_TRUNC, O_WRONLY};
+use libc::{O_APPEND, O_RDWR, O_SYNC, O_TRUNC, O_WRONLY};
 use tokio::time::sleep;
 use truckee_client::Edit;
 use truckee_directory::{Attributes, FileKind, Precondition};
@@ -66,15 +66,13 @@ fn shrink_hole_and_mapped_store_retain_their_parents() {
 }
 
 #[test]
-fn logger_that_has_created_its_log_retains_nothing() {
+fn save_through_an_appending_descriptor_retains_the_old_contents() {
     run_with_page_cache(async |mounts| {
-        let logger = Process::new(&mounts.local, 1);
-        let log = logger.open_file("log", O_WRONLY | O_CREAT | O_APPEND).await.unwrap();
-        for _ in 0..2 {
-            log.write_bytes(0, "line").await.and(log.set_size(0).await).unwrap();
-        }
-        log.close_file().await.unwrap();
-        assert_eq!(read_versions(mounts, "log").await, Vec::<String>::new());
+        let saver = Process::new(&mounts.local, 1);
+        let file = saver.open_file("file", O_WRONLY | O_APPEND).await.unwrap();
+        file.set_size(0).await.and(file.write_bytes(0, "new").await).unwrap();
+        file.close_file().await.unwrap();
+        assert_eq!(read_versions(mounts, "file").await, ["old"]);
     });
 }
 

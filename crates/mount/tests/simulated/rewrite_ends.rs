@@ -285,7 +285,7 @@ fn refused_truncations_do_not_displace_an_earlier_version() {
 }
 
 #[test]
-fn ftruncate_empties_a_file_on_full_servers() {
+fn ftruncate_retains_the_old_contents_on_full_servers() {
     for caller in [ThreadId(1), ThreadId::UNMAPPED] {
         run_with_page_cache(async |mounts| {
             fill_disks(mounts);
@@ -293,7 +293,7 @@ fn ftruncate_empties_a_file_on_full_servers() {
             let file = process.open_file("file", O_WRONLY).await.unwrap();
             file.set_size(0).await.and(file.close_file().await).unwrap();
             assert_eq!(mounts.read_remotely("file").await, "");
-            assert_eq!(read_versions(mounts, "file").await, Vec::<String>::new());
+            assert_eq!(read_versions(mounts, "file").await, ["old"]);
         });
     }
 }
@@ -584,7 +584,7 @@ fn killed_appender_of_an_emptied_log_retains_no_further_version() {
 }
 
 #[test]
-fn synced_ftruncate_with_o_append_retains_nothing() {
+fn synced_ftruncate_with_o_append_retains_the_old_contents() {
     run_with_page_cache(async |mounts| {
         let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
         let log = Process::new(&volume, 1).open_file("file", O_WRONLY | O_APPEND).await.unwrap();
@@ -593,7 +593,7 @@ fn synced_ftruncate_with_o_append_retains_nothing() {
         log.write_bytes(0, "line").await.and(log.close_file().await).unwrap();
         sleep(SECOND).await;
         assert_eq!(mounts.read_remotely("file").await, "line");
-        assert_eq!(read_versions(mounts, "file").await, Vec::<String>::new());
+        assert_eq!(read_versions(mounts, "file").await, ["old"]);
     });
 }
 
@@ -634,5 +634,19 @@ fn new_mapping_of_a_descriptor_that_has_mapped_a_dropped_rewrite_reads_the_old_c
         let result = read_mapping().await;
         assert!(result != Err(Errno::ESTALE), "the new mapping raises SIGBUS");
         assert_eq!(result.unwrap(), "old");
+    });
+}
+
+#[test]
+fn rewrite_has_the_time_of_its_commit() {
+    run_with_page_cache(async |mounts| {
+        let file = mounts.open_file("file", O_WRONLY | O_TRUNC).await;
+        file.write_bytes(0, "new").await.unwrap();
+        assert_eq!(mounts.read_remotely("file").await, "old");
+        let build_time = std::time::SystemTime::now();
+        file.close_file().await;
+        let status = mounts.open_with_library("file").await.get_status().await.unwrap();
+        let attributes = truckee_directory::Attributes::from_metadata(&status.metadata);
+        assert!(attributes.modification_time > build_time);
     });
 }

@@ -79,3 +79,36 @@ fn overlapping_uploads_of_consecutive_batches_keep_every_byte() {
         });
     }
 }
+
+#[test]
+fn only_eight_rewrites_are_uploaded_ahead_and_idle_ones_give_way() {
+    const REWRITE_BYTES: usize = 16 << 20;
+    run_simulation(async {
+        let fixture = Fixture::start().await;
+        let (volume, network) = (fixture.start_volume().await, fixture.grid.get_network());
+        let data = fixture.grid.fork_generator().generate_bytes(REWRITE_BYTES);
+        let mut files = Vec::new();
+        for index in 0..10 {
+            let name = index.to_string();
+            let creator = Descriptor::create_file(&volume, &name, O_WRONLY | O_SYNC).await;
+            creator.write_bytes(0, "old").await.unwrap();
+            sleep(Duration::from_secs(if index == 9 { 61 } else { 0 })).await;
+            let file = Descriptor::open_file(&volume, &name, O_WRONLY | O_TRUNC).await;
+            let old_sent_bytes = network.count_sent_bytes();
+            for (offset, chunk) in (0..).step_by(WRITE_BYTES).zip(data.chunks(WRITE_BYTES)) {
+                file.write_bytes(offset, chunk.to_vec()).await.unwrap();
+            }
+            sleep(Duration::from_secs(2)).await;
+            let sent_bytes = network.count_sent_bytes() - old_sent_bytes;
+            assert_eq!(sent_bytes > 1 << 20, index != 8, "file {index}: sent_bytes={sent_bytes}");
+            files.push(file);
+        }
+        for index in [0, 8] {
+            files[index].close_file().await;
+            let reader = Descriptor::open_file(&volume, &index.to_string(), O_RDONLY).await;
+            assert!(
+                reader.read_bytes(REWRITE_BYTES as u64 - 9, 99).await == data[REWRITE_BYTES - 9..]
+            );
+        }
+    });
+}

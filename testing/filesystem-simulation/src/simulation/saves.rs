@@ -65,13 +65,14 @@ impl Saver {
     /// Returns whether `change` must retain a non-empty parent. No other change may.
     fn must_retain(&self, change: Change) -> bool {
         match change {
-            Change::Append | Change::TruncateLog => false,
+            Change::Append => false,
             Change::Overwrite => {
                 self.descriptor.is_none() || !self.has_overwritten || self.has_foreign_change
             }
             Change::Shrink
             | Change::TruncateToZero
             | Change::TruncateAndWrite
+            | Change::TruncateLog
             | Change::Rewrite => true,
         }
     }
