@@ -7,7 +7,7 @@
 **Cause.** Each call had its own idea of what to commit. The unlock skipped a rewrite if any descriptor had ever written outside a lock, and ignored other files. The rename ignored mappings, and that of a directory its open files.
 
 **Fix.** `publish_changes` writes mappings back and commits. The end of a write lock runs it, while the lock still holds, for each file that the holder, an ancestor or a descendant has changed.
-A rewrite records the write locks under which it began, and the end of one of those ends it. A lock that ends because its process exits or is killed ends no rewrite of another file: Linux may close the lock file first.
+It ends no rewrite of another file ([239](239-unlock-commits-half-written-rewrite.md)), and skips the mappings of ancestors ([241](241-unlock-fails-for-unrelated-mapping.md)).
 
 **Options.** Committing all files of the mount would make each SQLite transaction wait for any bulk copy. The first version also committed mapped files with locks of their own, which made `many_releases_do_not_block_the_write_back` quadratic: 1,200 unlocks each committed 200 files.
 Ending every rewrite of the holder would publish half of a save whenever a library takes an unrelated lock.

@@ -17,3 +17,5 @@ Three cases still reach only the recovery directory and the log: the other machi
 **Cost.** A merge reads the range from two versions, and moves the mapping to the latest one.
 
 **Test.** `closed_mappings.rs`.
+
+[240](240-merged-mapping-stores-unwritten-value.md) has replaced the merge of bytes with one of whole pages.

@@ -129,10 +129,6 @@ impl LockedFiles {
         self.0.lock().remove(&file_id);
     }
 
-    pub(crate) fn list_write_locked_ids(&self) -> Vec<FileId> {
-        self.0.lock().values().filter(|file| file.has_write_lock).map(|file| file.file_id).collect()
-    }
-
     /// Returns the files whose locks may protect `scope`.
     pub(crate) fn select_files(&self, scope: ChangeScope) -> Vec<Arc<LockedFile>> {
         self.0.lock().values().filter(|file| file.may_protect(scope)).cloned().collect()

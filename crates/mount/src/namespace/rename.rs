@@ -13,6 +13,7 @@ use crate::inode::contents::Contents;
 use crate::inode::directory_link::{is_directory_link, parse_target_name};
 use crate::inode::{Location, Node};
 use crate::kernel::{ProcessId, ThreadId};
+use crate::session::FlushScope;
 use crate::session::name_check::is_rotation_suffix;
 use crate::volume::Volume;
 use crate::write::attribute_change::AttributeChange;
@@ -85,13 +86,15 @@ impl Volume {
     }
 
     /// Commits the open files below the directory `directory_id`, which `caller` is about to rename.
+    /// It ends no rewrite, which may be half written.
     async fn flush_files_below(&self, directory_id: FileId, caller: ProcessId) -> Result<()> {
         let mut writers = self.open_files.list_handles();
         writers.retain(|file| {
             let list_ancestors = || self.list_ancestors(&file.node.get_location());
             file.can_write && list_ancestors().iter().any(|it| it.get_file_id() == directory_id)
         });
-        let flushes = writers.iter().map(|file| file.session.flush_for_rename(caller.pid));
+        let flushes =
+            writers.iter().map(|file| file.session.flush_for_rename(caller.pid, FlushScope::Ready));
         join_all(flushes).await.into_iter().collect()
     }
 

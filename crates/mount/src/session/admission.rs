@@ -393,13 +393,8 @@ impl State {
             self.write_back.unreported_drops.remove_file(self.file.get_capability().get_file_id());
             batch.begin_rewrite(handle, !matches!(change, Change::Truncate(0)));
         }
-        if let Some(RewriteState { locked_file_ids, .. }) = &mut batch.rewrite {
-            if starts_rewrite {
-                locked_file_ids.extend(self.write_back.locked_files.list_write_locked_ids());
-            }
-            if self.locks.needs_lease(LeaseMode::Exclusive) {
-                locked_file_ids.insert(self.file.get_capability().get_file_id());
-            }
+        if let Some(RewriteState { is_under_lock, .. }) = &mut batch.rewrite {
+            *is_under_lock |= self.locks.needs_lease(LeaseMode::Exclusive);
         }
         match change {
             // Without the lease, an append may still move.

@@ -92,8 +92,6 @@ pub(crate) struct Descriptor {
     pub(super) has_locked: bool,
     /// The size that its opener's thread was last told for its inode, and when.
     pub(super) shown_size: Option<(u64, Instant)>,
-    /// Whether its last `close` was a system call of a running process, while the file had a lock.
-    pub(super) is_closed_by_call: bool,
     /// A process that was killed during a rewrite, while it had a lock through this descriptor.
     pub(super) killed_holder_pid: Option<u32>,
     pub(super) retention: RetentionTracker,
@@ -155,7 +153,6 @@ impl Descriptor {
             holds_lease: false,
             has_locked: false,
             shown_size: None,
-            is_closed_by_call: false,
             killed_holder_pid: None,
             retention: RetentionTracker::default(),
             saved_version: None,

@@ -156,10 +156,26 @@ impl Session {
         state.report_drop(failure).and(state.report_writer_failure(handle)).and(result)
     }
 
-    /// Commits the changes that a rename by process `pid` acknowledges. It fails for as long as that
+    /// Commits the changes that an unlock of another file acknowledges. It fails if a write-back is refused.
+    pub(super) async fn flush_for_unlock(self: &Arc<Self>) -> Result<()> {
+        let count = self.inspect_state(|state| state.drops.count);
+        let result = self.publish_changes(FlushScope::Ready).await;
+        let Some(failure) = self.inspect_state(|state| state.drops.find_failure(Some(count)))
+        else {
+            return result;
+        };
+        self.wait_for_unsaved_data().await;
+        Err(failure)
+    }
+
+    /// Commits the changes in `scope`, for a rename by process `pid`. It fails for as long as that
     /// process has a descriptor whose writes were dropped.
-    pub(crate) async fn flush_for_rename(self: &Arc<Self>, pid: u32) -> Result<()> {
-        let result = self.publish_changes(FlushScope::Process(pid)).await;
+    pub(crate) async fn flush_for_rename(
+        self: &Arc<Self>,
+        pid: u32,
+        scope: FlushScope,
+    ) -> Result<()> {
+        let result = self.publish_changes(scope).await;
         self.wait_for_unsaved_data().await;
         self.inspect_state(|state| {
             // The release of a closed descriptor may arrive after the process's next request.

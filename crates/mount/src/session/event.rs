@@ -105,7 +105,6 @@ pub(super) enum Event {
     Close {
         handle: FileHandle,
         process: Option<ProcessId>,
-        is_call: bool,
     },
     Release(FileHandle),
     OpenEmpty(FileHandle, EmptyOpen),

@@ -14,7 +14,7 @@ use super::event::Event;
 use super::state::State;
 use super::{FlushScope, Session};
 use crate::errno::Result;
-use crate::kernel::{CloseCause, ProcessId, ThreadId};
+use crate::kernel::{ProcessId, ThreadId};
 use crate::lock::contention::{RELEASE_DELAY, acquire_with_blocking};
 use crate::lock::table::{HeldLock, LockKind, LockRemoval, LockRequest, MAX_LOCK_COUNT};
 
@@ -104,14 +104,14 @@ impl Session {
         interrupt: &CancellationToken,
     ) -> Result<()> {
         if request.lock_type == LockType::Unlock {
-            return self.unlock_range(handle, request, true).await;
+            return self.unlock_range(handle, request).await;
         }
         let held = self.inspect_state(|state| state.locks.find_owner_lock(&request));
         // As in Linux, an upgrade of a `flock` removes the lock first, so two upgrades cannot deadlock.
         if (request.kind, request.lock_type) == (LockKind::Flock, LockType::Write)
             && held.is_some_and(|lock| lock.lock_type == LockType::Read)
         {
-            self.remove_locks(LockRemoval::Range(request), false).await?;
+            self.remove_locks(LockRemoval::Range(request)).await?;
         }
         let downgraded = self.inspect_state(|state| {
             let mut locks = state.locks.list_own_locks(&request).into_iter();
@@ -123,7 +123,7 @@ impl Session {
         if let Some(held) = downgraded {
             let reported_count = self.inspect_state(|state| state.drops.get_owner_count(&held));
             self.write_back_mappings().await;
-            let result = Box::pin(self.publish_protected_files(&[(handle, held.pid)], true)).await;
+            let result = Box::pin(self.publish_protected_files(&[(handle, held.pid)])).await;
             let result = result.and(self.commit_holder_changes(handle, held).await);
             self.acknowledge_unlock((handle, held), reported_count, result).await?;
         }
@@ -135,7 +135,7 @@ impl Session {
         if let Some(size) = shown_size.filter(|_| !waits && held.is_none())
             && self.inspect_state(|state| state.is_size_outdated(handle, size))
         {
-            _ = self.remove_locks(LockRemoval::Range(request), false).await;
+            _ = self.remove_locks(LockRemoval::Range(request)).await;
             return Err(Errno::EAGAIN.into());
         }
         // The new lock may have replaced a stronger one.
@@ -146,7 +146,7 @@ impl Session {
             && let Err(failure) =
                 self.refresh_holder(handle, request.pid, waits.then_some(interrupt)).await
         {
-            _ = self.remove_locks(LockRemoval::Range(request), false).await;
+            _ = self.remove_locks(LockRemoval::Range(request)).await;
             return Err(failure);
         }
         if request.lock_type == LockType::Write {
@@ -165,18 +165,16 @@ impl Session {
     }
 
     /// Removes the range of `request` from its owner's locks, and acknowledges the holder's changes.
-    /// `is_call` is as for [`Self::remove_locks`].
     async fn unlock_range(
         self: &Arc<Self>,
         handle: FileHandle,
         request: LockRequest,
-        is_call: bool,
     ) -> Result<()> {
         let (held, reported_count) = self.inspect_state(|state| {
             (state.locks.find_owner_lock(&request), state.drops.get_owner_count(&request))
         });
         let Some(held) = held else { return Ok(()) };
-        let mut result = self.remove_locks(LockRemoval::Range(request), is_call).await;
+        let mut result = self.remove_locks(LockRemoval::Range(request)).await;
         if result.is_ok() {
             result = self.commit_holder_changes(handle, held).await;
         }
@@ -310,9 +308,8 @@ impl Session {
     }
 
     /// Carries out `removal`. Each holder's stores are buffered while it still has its lock, so no
-    /// order of unlocks releases the lease before them. `is_call` is whether a running process has asked for
-    /// it. Otherwise the holder may have been killed during a rewrite of another file.
-    async fn remove_locks(self: &Arc<Self>, removal: LockRemoval, is_call: bool) -> Result<()> {
+    /// order of unlocks releases the lease before them.
+    async fn remove_locks(self: &Arc<Self>, removal: LockRemoval) -> Result<()> {
         if self.inspect_state(|state| state.locks.plan_removal(removal).is_empty()) {
             return Ok(());
         }
@@ -328,7 +325,7 @@ impl Session {
         self.write_back_mappings().await;
         let _unlock_guard = self.unlock_mutex.lock().await;
         let protected_result = match has_write_lock {
-            true => Box::pin(self.publish_protected_files(&holders, is_call)).await,
+            true => Box::pin(self.publish_protected_files(&holders)).await,
             false => Ok(()),
         };
         let is_last = self.send_request(|reply| Event::Unlock(removal, reply)).await;
@@ -365,9 +362,7 @@ impl Session {
             result = self.acknowledge_close((handle, caller), pid).await;
         }
         let request = LockRequest::for_whole_file(LockKind::Posix, owner, LockType::Unlock, 0);
-        let is_call = self.inspect_state(State::has_locks)
-            && self.write_back.kernel.find_close_cause(caller) == CloseCause::Call;
-        result = result.and(self.unlock_range(handle, request, is_call).await);
+        result = result.and(self.unlock_range(handle, request).await);
         let process = process.or(opener);
         // The release that may follow removes the descriptor's other locks, and no caller waits for it.
         if let Some(closer) = process
@@ -377,9 +372,9 @@ impl Session {
             })
         {
             let holders = [(handle, closer.pid)];
-            result = result.and(Box::pin(self.publish_protected_files(&holders, false)).await);
+            result = result.and(Box::pin(self.publish_protected_files(&holders)).await);
         }
-        self.send_event(Event::Close { handle, process, is_call });
+        self.send_event(Event::Close { handle, process });
         result
     }
 
@@ -387,10 +382,7 @@ impl Session {
     pub(crate) async fn release_descriptor(self: &Arc<Self>, handle: FileHandle) {
         // The kernel sends no request to unlock an open file description that it releases.
         // No caller waits for the result, and a failed commit is logged.
-        let is_call = self.inspect_state(|state| {
-            state.get_descriptor(handle).is_ok_and(|it| it.is_closed_by_call)
-        });
-        _ = self.remove_locks(LockRemoval::Descriptor(handle), is_call).await;
+        _ = self.remove_locks(LockRemoval::Descriptor(handle)).await;
         self.send_event(Event::Release(handle));
         self.release_unused_leases().await;
     }

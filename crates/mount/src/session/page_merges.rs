@@ -1,7 +1,7 @@
-//! Merges the stores into a stale mapping with other clients' edits, once its opener has closed the descriptor.
+//! Merges the stores into a stale mapping with other clients' edits of other pages, once its opener has closed the descriptor.
 //!
-//! No call could report their refusal. Linux sends whole pages, so the stored bytes are those that differ from
-//! the *origin* of the page: its contents when it was read, or last written back.
+//! Linux sends whole pages, in which a store of an unchanged byte cannot be seen. So a page is accepted only if the
+//! latest version still has its *origin*: its contents when it was read, or last written back.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,7 +24,7 @@ const MAX_MERGE_COUNT: usize = 16;
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum PageMerge {
     Pending,
-    /// The data has their changes up to this version.
+    /// They have left the range unchanged up to this version.
     Complete(Version),
     Failed,
 }
@@ -107,7 +107,7 @@ impl State {
         matches!(reader.map(Prefetcher::get_source), Some(ReadSource::Pinned(pin)) if !self.is_rewritten(pin.get_status()))
     }
 
-    /// Moves the pages of `inode` to the latest version, since a later page read must have the merged bytes.
+    /// Moves the pages of `inode` to the latest version, since a later page read must have the written bytes.
     /// Returns `None` if `bytes` cannot be merged.
     fn begin_merge(&mut self, inode: INodeNo, bytes: Range<u64>) -> Option<StaleRanges> {
         if self.has_stale_pages(inode) {
@@ -146,23 +146,15 @@ impl State {
     }
 }
 
-/// Replaces each byte of `page` that is unchanged since `origin` with that of `latest`. Both count as zeros
-/// past their end. Returns `None` if `page` and `latest` have changed one byte to different values.
-fn merge_bytes(page: &mut [u8], origin: &[u8], latest: &[u8]) -> Option<()> {
-    for (index, byte) in page.iter_mut().enumerate() {
-        let [old_byte, latest_byte] =
-            [origin, latest].map(|it| it.get(index).copied().unwrap_or(0));
-        if *byte == old_byte {
-            *byte = latest_byte;
-        } else if latest_byte != old_byte && latest_byte != *byte {
-            return None;
-        }
-    }
-    Some(())
+/// Returns whether `origin` and `latest` are equal, if both count as zeros past their end.
+fn has_equal_bytes(origin: &[u8], latest: &[u8]) -> bool {
+    let length = origin.len().min(latest.len());
+    origin[..length] == latest[..length]
+        && origin[length..].iter().chain(&latest[length..]).all(|byte| *byte == 0)
 }
 
 impl Session {
-    /// Returns `data`, a write-back of `inode` at `offset`, with the other clients' changes.
+    /// Returns the change for `data`, a write-back of `inode` at `offset`, unless another client has changed that range.
     async fn merge_pages(
         self: &Arc<Self>,
         inode: INodeNo,
@@ -175,7 +167,6 @@ impl Session {
         })?;
         let latest_reader =
             Prefetcher::new(ReadSource::Latest(self.get_file()), self.get_prefetch_budget());
-        let mut merged = data.to_vec();
         for (bytes, origin) in stale_ranges {
             let to_indexes =
                 |start: u64| (bytes.start - start) as usize..(bytes.end - start) as usize;
@@ -186,9 +177,11 @@ impl Session {
                 OriginSource::WriteBack { offset, data } => data.slice(to_indexes(*offset)),
             };
             let (_, latest, _) = self.read_range(&latest_reader, bytes.clone()).await.ok()?;
-            merge_bytes(&mut merged[to_indexes(offset)], &origin, &latest)?;
+            if !has_equal_bytes(&origin, &latest) {
+                return None;
+            }
         }
-        Some(Change::Pages { offset, data: merged.into(), merge: PageMerge::Complete(version) })
+        Some(Change::Pages { offset, data: data.clone(), merge: PageMerge::Complete(version) })
     }
 
     /// Buffers the dirty pages `data` at `offset`, which Linux writes back through `handle`.

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use fuser::{Errno, FileHandle};
-use truckee_client::FileId;
 
 use super::Session;
 use super::batch::Batch;
@@ -26,8 +25,8 @@ pub(super) struct RewriteState {
     is_from_open: bool,
     /// The writable descriptors that have read the new contents, and that a drop makes stale.
     readers: BTreeSet<FileHandle>,
-    /// The files that were locked for writing at its start, and its own if it was changed under that lock.
-    pub(super) locked_file_ids: BTreeSet<FileId>,
+    /// Whether it was begun or changed under a write lock on its file.
+    pub(super) is_under_lock: bool,
 }
 
 impl Batch {
@@ -37,7 +36,7 @@ impl Batch {
             handle,
             is_from_open,
             readers: BTreeSet::new(),
-            locked_file_ids: BTreeSet::new(),
+            is_under_lock: false,
         });
         rewrite.is_from_open = is_from_open || (rewrite.is_from_open && rewrite.handle == handle);
         (rewrite.handle, self.kind) = (handle, BatchKind::Replacement);
@@ -118,15 +117,6 @@ impl State {
         self.write_back.unreported_drops.remove_file(self.get_file_id());
     }
 
-    /// Returns the processes that take part in an unfinished rewrite under a write lock on `file_id`.
-    pub(super) fn list_rewriters_under_lock(&self, file_id: FileId) -> Vec<u32> {
-        if !self.find_rewrite_state().is_some_and(|it| it.locked_file_ids.contains(&file_id)) {
-            return Vec::new();
-        }
-        let writers = self.descriptors.iter().filter(|it| self.is_rewritten_through(*it.0));
-        writers.flat_map(|(_, writer)| writer.list_user_pids()).collect()
-    }
-
     /// Returns what the unlock of `holders` commits, each the descriptor and the PID of a lock. That includes
     /// a rewrite under the lock only if a holder takes part in it, or a descendant of one that was not killed.
     pub(super) fn choose_unlock_scope(&self, holders: &[(FileHandle, u32)]) -> FlushScope {
@@ -134,7 +124,7 @@ impl State {
             let has_unlocked_writer = self.descriptors.values().any(|writer| writer.holds_lease);
             return if has_unlocked_writer { FlushScope::Ready } else { FlushScope::All };
         };
-        if self.list_rewriters_under_lock(self.get_file_id()).is_empty() {
+        if !self.find_rewrite_state().is_some_and(|it| it.is_under_lock) {
             return FlushScope::Ready;
         }
         let kernel = &*self.write_back.kernel;

@@ -212,9 +212,8 @@ impl State {
                     reader.record_read(bytes, view, is_current);
                 }
             }
-            Event::Close { handle, process, is_call } => {
+            Event::Close { handle, process } => {
                 self.descriptors.entry(handle).and_modify(|descriptor| {
-                    descriptor.is_closed_by_call = is_call;
                     descriptor.close_time = Some(Instant::now());
                     descriptor.is_closed_by_opener |= process == Some(descriptor.process);
                 });

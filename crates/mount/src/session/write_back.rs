@@ -221,7 +221,7 @@ impl WriteBack {
     /// Commits the changes to `file_id` that a rename by process `pid` acknowledges.
     pub(crate) async fn flush_for_rename(&self, file_id: FileId, pid: u32) -> Result<()> {
         if let Some(session) = self.find_session(file_id) {
-            session.flush_for_rename(pid).await?;
+            session.flush_for_rename(pid, FlushScope::Process(pid)).await?;
         }
         match self.unreported_drops.remove_file(file_id) {
             None => Ok(()),

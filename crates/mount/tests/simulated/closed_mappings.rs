@@ -17,6 +17,11 @@ async fn store_page<'a>(mounts: &'a TwoMounts, page: &'static str) -> Descriptor
     file
 }
 
+/// Returns the bytes of `file` from its second page on.
+async fn read_second_page(mounts: &TwoMounts) -> bytes::Bytes {
+    Descriptor::open_file(&mounts.remote, "file", O_RDONLY).await.read_bytes(4096, 4096).await
+}
+
 /// Serves `munmap`, and returns the stored contents once all commits have ended.
 async fn unmap_file(mounts: &TwoMounts, file: Descriptor<'_>) -> bytes::Bytes {
     mounts.pages.write_back().await;
@@ -26,11 +31,11 @@ async fn unmap_file(mounts: &TwoMounts, file: Descriptor<'_>) -> bytes::Bytes {
 }
 
 #[test]
-fn store_is_merged_with_a_remote_write_of_other_bytes() {
+fn store_is_merged_with_a_remote_write_of_another_page() {
     for next_call in ["none", "stat", "open", "lock"] {
         run_with_page_cache(async |mounts| {
             let file = store_page(mounts, "Nld").await;
-            mounts.write_remotely("file", 2, "R").await;
+            mounts.write_remotely("file", 4096, "R").await;
             let process = Process::new(&mounts.local, 1);
             if next_call != "none" {
                 let flags = if next_call == "stat" { O_RDONLY } else { O_RDWR };
@@ -40,7 +45,8 @@ fn store_is_merged_with_a_remote_write_of_other_bytes() {
                 }
                 other_file.close_file().await.unwrap();
             }
-            assert_eq!(unmap_file(mounts, file).await, "NlR", "{next_call}");
+            assert_eq!(unmap_file(mounts, file).await.slice(..3), "Nld", "{next_call}");
+            assert_eq!(read_second_page(mounts).await, "R", "{next_call}");
             assert!(mounts.list_recovery_directories().is_empty());
         });
     }
@@ -54,7 +60,8 @@ fn store_keeps_a_remote_append_to_its_page() {
         let appender = Process::new(&mounts.remote, 2);
         appender.write_at("file", O_WRONLY | O_APPEND, 0, "R").await.unwrap();
         mounts.local.look_up_entry(fuser::INodeNo::ROOT, b"file", ThreadId(1)).await.unwrap();
-        assert_eq!(unmap_file(mounts, file).await, "NldR");
+        assert_eq!(unmap_file(mounts, file).await, "oldR");
+        assert_eq!(mounts.list_recovery_directories().len(), 1);
     });
 }
 
@@ -64,7 +71,7 @@ fn store_that_undoes_a_merged_one_is_committed() {
         let file = mounts.open_file("file", O_RDWR).await;
         file.close_file().await;
         mounts.local.read_pages(file.handle, 0, 4096, ThreadId(1)).await.unwrap();
-        mounts.write_remotely("file", 1, "R").await;
+        mounts.write_remotely("file", 4096, "R").await;
         // The invalidation that the first write-back starts finds the page dirty again.
         let guard = mounts.pages.invalidation_lock.lock().await;
         for page in ["Nld", "olX"] {
@@ -73,7 +80,8 @@ fn store_that_undoes_a_merged_one_is_committed() {
             mounts.local.write_file(file.handle, 0, page.into(), flags, caller).await.unwrap();
         }
         drop(guard);
-        assert_eq!(unmap_file(mounts, file).await, "oRX");
+        assert_eq!(unmap_file(mounts, file).await.slice(..3), "olX");
+        assert_eq!(read_second_page(mounts).await, "R");
     });
 }
 
@@ -81,11 +89,26 @@ fn store_that_undoes_a_merged_one_is_committed() {
 fn store_after_a_merge_replaces_the_remote_bytes_that_it_has_seen() {
     run_with_page_cache(async |mounts| {
         let file = store_page(mounts, "Nld").await;
-        mounts.write_remotely("file", 2, "R").await;
+        mounts.write_remotely("file", 4096, "R").await;
         mounts.pages.write_back().await;
-        mounts.pages.store_bytes(&file, 0, "Nld").await;
-        assert_eq!(unmap_file(mounts, file).await, "Nld");
+        mounts.local.read_pages(file.handle, 4096, 4096, ThreadId(1)).await.unwrap();
+        mounts.pages.store_bytes(&file, 4096, "N").await;
+        assert_eq!(unmap_file(mounts, file).await.slice(..3), "Nld");
+        assert_eq!(read_second_page(mounts).await, "N");
     });
+}
+
+/// The changed bytes may be parts of one number, and equal changes may be two increments.
+#[test]
+fn store_is_refused_after_a_remote_write_of_its_page() {
+    for (page, remote_page) in [("Nld", "oRd"), ("Nld", "Nld"), ("old", "Rld")] {
+        run_with_page_cache(async |mounts| {
+            let file = store_page(mounts, page).await;
+            mounts.write_remotely("file", 0, remote_page).await;
+            assert_eq!(unmap_file(mounts, file).await, remote_page);
+            assert_eq!(mounts.list_recovery_directories().len(), 1, "{page}, {remote_page}");
+        });
+    }
 }
 
 #[test]
@@ -126,11 +149,11 @@ fn store_is_committed_after_a_remote_writer_that_outlasts_the_busy_timeout() {
         let writer = Descriptor::open_file(&mounts.remote, "file", O_RDWR).await;
         writer.set_lock(1, LockType::Write).await.unwrap();
         unmap_file(mounts, file).await;
-        writer.write_bytes(2, "R").await.unwrap();
+        writer.write_bytes(4096, "R").await.unwrap();
         writer.set_lock(1, LockType::Unlock).await.unwrap();
         sleep(3 * SECOND).await;
         let directories = mounts.list_recovery_directories();
         assert!(directories.is_empty(), "the store is in the recovery directory");
-        assert_eq!(mounts.read_remotely("file").await, "NlR");
+        assert_eq!(mounts.read_remotely("file").await.slice(..3), "Nld");
     });
 }

@@ -42,6 +42,8 @@ pub struct PageCache {
     pub inode_lock: Arc<tokio::sync::Mutex<()>>,
     /// Whether `lock_inode` fails as if it could not start its thread.
     pub is_at_thread_limit: AtomicBool,
+    /// The parent of each process that has one.
+    pub parent_pids: Mutex<BTreeMap<u32, u32>>,
 }
 
 impl PageCache {
@@ -94,6 +96,10 @@ impl Kernel for PageCache {
             drop(invalidation_lock.lock().await);
             Ok(())
         })
+    }
+
+    fn get_parent_pid(&self, pid: u32) -> Option<u32> {
+        self.parent_pids.lock().get(&pid).copied()
     }
 
     fn get_process_id(&self, ThreadId(pid): ThreadId) -> ProcessId {

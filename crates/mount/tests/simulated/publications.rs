@@ -1,8 +1,10 @@
 //! An unlock or a rename returns only once the changes that it publishes are committed.
 
+use std::sync::atomic::Ordering;
+
 use fuser::LockType::{Read, Unlock, Write};
-use fuser::{INodeNo, OpenFlags, Owner};
-use libc::{O_CREAT, O_RDWR, O_TRUNC, O_WRONLY};
+use fuser::{Errno, INodeNo, OpenFlags, Owner};
+use libc::{O_CREAT, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
 use truckee_mount::LockKind::{Flock, Posix};
 use truckee_mount::{Creation, ThreadId};
 
@@ -31,14 +33,13 @@ fn unlock_commits_the_rewrite_of_a_holder_that_has_also_written_outside_a_lock()
 
 #[test]
 fn end_of_a_write_lock_commits_the_other_files_of_its_holder() {
-    for change in ["write", "store", "rewrite"] {
+    for change in ["write", "store"] {
         for end in ["unlock", "downgrade", "close", "release"] {
             run_with_page_cache(async |mounts| {
                 let lock_file = open_lock_file(mounts).await;
                 let owner = (if end == "close" { Posix } else { Flock }, 0);
                 set_lock(&lock_file, owner, Write).await.unwrap();
-                let flags = if change == "rewrite" { O_RDWR | O_TRUNC } else { O_RDWR };
-                let file = mounts.open_file("file", flags).await;
+                let file = mounts.open_file("file", O_RDWR).await;
                 match change {
                     "store" => mounts.pages.store_bytes(&file, 0, "new").await,
                     _ => file.write_bytes(0, "new").await.unwrap(),
@@ -79,6 +80,102 @@ fn unlock_leaves_a_rewrite_of_another_file_that_its_lock_does_not_protect() {
 }
 
 #[test]
+fn unlock_leaves_a_rewrite_that_began_under_the_lock_of_another_process() {
+    for is_child in [false, true] {
+        run_with_page_cache(async |mounts| {
+            let lock_file = open_lock_file(mounts).await;
+            mounts.pages.parent_pids.lock().extend(is_child.then_some((2, 1)));
+            set_lock(&lock_file, (Flock, 1), Write).await.unwrap();
+            let writer = Process::new(&mounts.local, 2);
+            let file = writer.open_file("file", O_WRONLY | O_TRUNC).await.unwrap();
+            set_lock(&lock_file, (Flock, 1), Unlock).await.unwrap();
+            file.write_bytes(0, "part").await.unwrap();
+            let writer_lock = writer.open_file("lock", O_RDWR).await.unwrap();
+            writer_lock.lock_file().await;
+            writer_lock.unlock_file().await;
+            assert_eq!(mounts.read_remotely("file").await, "old", "{is_child}");
+            file.close_file().await.unwrap();
+            assert_eq!(mounts.read_remotely("file").await, "part", "{is_child}");
+        });
+    }
+}
+
+/// A known bug: the mount cannot tell a complete rewrite from a half-written one before its `close` or `fsync`.
+#[test]
+#[should_panic(expected = "the next holder reads the old contents")]
+fn unlock_commits_the_open_rewrite_that_its_lock_protects() {
+    run_with_page_cache(async |mounts| {
+        let lock_file = open_lock_file(mounts).await;
+        set_lock(&lock_file, (Flock, 1), Write).await.unwrap();
+        let file = mounts.open_file("file", O_RDWR | O_TRUNC).await;
+        file.write_bytes(0, "new").await.unwrap();
+        set_lock(&lock_file, (Flock, 1), Unlock).await.unwrap();
+        let contents = mounts.read_remotely("file").await;
+        assert_eq!(contents, "new", "the next holder reads the old contents");
+    });
+}
+
+#[test]
+fn unlock_reports_a_refused_store_into_another_file() {
+    run_with_page_cache(async |mounts| {
+        let lock_file = open_lock_file(mounts).await;
+        set_lock(&lock_file, (Flock, 1), Write).await.unwrap();
+        let file = mounts.open_file("file", O_RDWR).await;
+        mounts.pages.store_bytes(&file, 0, "new").await;
+        mounts.write_remotely("file", 0, "R").await;
+        assert_eq!(set_lock(&lock_file, (Flock, 1), Unlock).await, Err(Errno::ESTALE));
+        assert_eq!(mounts.list_recovery_directories().len(), 1);
+    });
+}
+
+/// Returns the result of an unlock by process `pid`, which is 1 or its child. Process 1 has earlier stored into a
+/// mapping of a file that another machine has locked.
+async fn unlock_beside_mapping(mounts: &TwoMounts, pid: u32) -> Result<(), Errno> {
+    mounts.pages.parent_pids.lock().insert(2, 1);
+    mounts.create_file("lock", "").await;
+    let reader = Descriptor::open_file(&mounts.remote, "file", O_RDONLY).await;
+    reader.set_lock(1, Read).await.unwrap();
+    let file = mounts.open_file("file", O_RDWR).await;
+    mounts.pages.store_bytes(&file, 0, "new").await;
+    let lock_file = Process::new(&mounts.local, pid).open_file("lock", O_RDWR).await.unwrap();
+    lock_file.lock_file().await;
+    let owner = fuser::LockOwner(lock_file.handle.0);
+    let request = truckee_mount::LockRequest::for_whole_file(Flock, owner, Unlock, pid);
+    let result = mounts.local.set_lock(lock_file.handle, request, true, Default::default()).await;
+    result.map_err(|failure| failure.0)
+}
+
+#[test]
+fn unlock_ignores_the_mappings_of_an_ancestor() {
+    run_with_page_cache(async |mounts| assert_eq!(unlock_beside_mapping(mounts, 2).await, Ok(())));
+}
+
+/// A known bug: the mount cannot tell which of the holder's mappings a lock protects.
+#[test]
+#[should_panic(expected = "the unlock has failed")]
+fn unlock_ignores_a_store_from_before_its_lock() {
+    run_with_page_cache(async |mounts| {
+        assert_eq!(unlock_beside_mapping(mounts, 1).await, Ok(()), "the unlock has failed");
+    });
+}
+
+/// A known bug: only an invalidation makes Linux write back the dirty pages of a mapping.
+#[test]
+#[should_panic(expected = "the unlock has dropped clean pages")]
+fn unlock_keeps_the_clean_pages_of_another_mapping() {
+    run_with_page_cache(async |mounts| {
+        let lock_file = open_lock_file(mounts).await;
+        set_lock(&lock_file, (Posix, 1), Write).await.unwrap();
+        let file = mounts.open_file("file", O_RDWR).await;
+        mounts.local.read_pages(file.handle, 0, 4096, ThreadId(1)).await.unwrap();
+        let get_count = || mounts.pages.invalidation_count.load(Ordering::Relaxed);
+        let old_count = get_count();
+        set_lock(&lock_file, (Posix, 1), Unlock).await.unwrap();
+        assert_eq!(get_count(), old_count, "the unlock has dropped clean pages");
+    });
+}
+
+#[test]
 fn rename_commits_stores_into_a_mapping() {
     run_with_page_cache(async |mounts| {
         let file = mounts.open_file("file", O_RDWR).await;
@@ -89,7 +186,7 @@ fn rename_commits_stores_into_a_mapping() {
 }
 
 #[test]
-fn rename_of_a_directory_commits_the_files_below_it() {
+fn rename_of_a_directory_commits_the_files_below_it_but_ends_no_rewrite() {
     run_with_page_cache(async |mounts| {
         let (process, caller) = (Process::new(&mounts.local, 1), ThreadId(1));
         process.create_directory("draft").await.unwrap();
@@ -103,5 +200,16 @@ fn rename_of_a_directory_commits_the_files_below_it() {
         let parent = mounts.remote.look_up_entry(INodeNo::ROOT, b"result", caller).await.unwrap();
         let frame = mounts.remote.look_up_entry(parent.ino, b"frame", caller).await.unwrap();
         assert_eq!(frame.size, 3);
+
+        let flags = (OpenFlags(O_WRONLY | O_TRUNC), flags.1);
+        process.rename_file("result", "draft").await.unwrap();
+        let parent = mounts.local.look_up_entry(INodeNo::ROOT, b"draft", caller).await.unwrap();
+        let local_frame = mounts.local.look_up_entry(parent.ino, b"frame", caller).await.unwrap();
+        let handle = mounts.local.open_file(local_frame.ino, flags.0, caller).await.unwrap();
+        mounts.local.write_file(handle, 0, "N".into(), flags, caller).await.unwrap();
+        process.rename_file("draft", "final").await.unwrap();
+        let parent = mounts.remote.look_up_entry(INodeNo::ROOT, b"final", caller).await.unwrap();
+        let frame = mounts.remote.look_up_entry(parent.ino, b"frame", caller).await.unwrap();
+        assert_eq!(frame.size, 3, "the rename has committed an unfinished rewrite");
     });
 }

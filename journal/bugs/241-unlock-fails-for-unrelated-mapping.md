@@ -1,0 +1,16 @@
+# An unlock fails because of an unrelated mapping (partly fixed)
+
+**Found by.** A model tester of the mount's latest fixes. Rank 2, a regression of [132](132-unlock-and-rename-precede-commit.md).
+
+**Symptom.** A process or its parent had a dirty mapping of a file that another machine had locked. Each unlock of another file took 10 s and failed with `EBUSY`. SQLite reported an I/O error for a committed row.
+
+**Cause.** The end of a write lock writes back the mappings of its holder's relatives, and reports their failures.
+
+**Fix.** It no longer writes back an ancestor's mappings. The opener of the lock's descriptor counts as a holder, so `flock(1)` still covers its shell.
+
+**What remains.** The mappings of the holder and its descendants, and an ancestor's pages that Linux has already sent, still fail the unlock.
+Skipping mappings at a byte-range unlock would give the next holder of such a lock old data without an error.
+
+**Cost.** A lock that a child opens and takes for its parent does not cover the parent's mappings.
+
+**Test.** `publications.rs`: `unlock_ignores_the_mappings_of_an_ancestor`, and the expected failure `unlock_ignores_a_store_from_before_its_lock`.
