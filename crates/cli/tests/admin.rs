@@ -406,6 +406,7 @@ fn second_revocation_of_a_reissued_name_needs_the_key() {
 #[test]
 fn unopenable_file_needs_its_servers_until_a_second_revocation_restores_it() {
     let (grid, target) = start_grid_with_unopenable_file();
+    run_admin(&grid, &["recover"]).expect_failure(1, "1 files have a revoked signer");
     run_admin(&grid, &["credential", "revoke", "manager"]).expect_failure(0, "Restored 1 files");
     grid.assert_contents(&target, b"data");
 }
