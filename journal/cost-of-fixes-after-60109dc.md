@@ -1,0 +1,80 @@
+# What the fixes from 60109dc to c9516b1 cost
+
+Release builds of 60109dc and c9516b1 alternated three times, the old one first and without a warm-up run, on a virtual machine with 32 AMD EPYC vCPUs,
+128 GiB of memory and ext4. It ran nothing else, but its host had other tenants. No command failed and no run is omitted. The commits after c9516b1 were not measured.
+
+**The host disturbed the builds unequally.** The vCPUs waited for 17 to 27 s in every run of c9516b1, and for 3 s or less in two runs of 60109dc.
+The lone read, for which no bug's record states a cost in this load, has a p50 ratio of 1.17. So a ratio of about 1.2 may be noise, and the larger ratios may be overstated.
+
+## Method
+
+Each run started a new `truckee local up --servers 12`, and ran these loads in order. Small files have 1 KiB. A command's time includes its start and its connections.
+
+| Load | Method |
+|---|---|
+| Lone edit and read | `truckee bench --duration 4s --files 1 --file-size 16MiB --sizes 4k/1 --offset-skew 0 --cache-size 0`, with `--read-percent` 0 and 100 |
+| Mount | Default options. `ls -l` lists files that `sync` has uploaded. A creation is an open, a write and a close. `flock` is exclusive and uncontended, on one open file. SQLite inserts one row in each transaction, with `synchronous=full` |
+| `sync` | One local directory to the grid: new, then with every file rewritten to 1,100 bytes, then unchanged |
+| `truckee rm` | One command for each of 30 files, then `rm -r` of their directory with the other 100 |
+| Studio mix | `truckee bench --duration 6s --files 8 --file-size 16MiB --depth 16`, a closed loop |
+| Snapshot | The grid's first snapshot, then `get` of two files that have not changed since, with all servers up |
+
+## Figures
+
+| Figure | 60109dc | c9516b1 | Ratio of the medians | Median against the range of 60109dc |
+|---|---|---|---|---|
+| Lone 4 KiB edit, /s | 778, 749, 743 | 554, 630, 609 | 0.81 | below |
+| - p50, ms | 1.23, 1.26, 1.25 | 1.58, 1.41, 1.46 | 1.17 | above |
+| - p99, ms | 2.65, 2.78, 3.07 | 4.74, 4.22, 5.18 | 1.71 | above |
+| Lone 4 KiB read, /s | 3876, 3575, 4219 | 3126, 3360, 3010 | 0.81 | below |
+| - p50, ms | 0.24, 0.27, 0.23 | 0.27, 0.28, 0.30 | 1.17 | above |
+| - p99, ms | 0.43, 0.48, 0.38 | 1.17, 0.76, 0.85 | 1.98 | above |
+| Studio mix 8 x 16, reads/s | 17496, 11542, 18194 | 14368, 13277, 14042 | 0.80 | inside |
+| - writes/s | 4393, 2942, 4574 | 3596, 3398, 3488 | 0.79 | inside |
+| - read p50, ms | 1.00, 1.89, 1.04 | 1.02, 1.50, 1.41 | 1.36 | inside |
+| - read p99, ms | 6.59, 16.00, 6.01 | 6.27, 11.52, 7.17 | 1.09 | inside |
+| - write p50, ms | 21.76, 28.16, 19.97 | 25.60, 24.57, 25.86 | 1.18 | inside |
+| - write p99, ms | 57.85, 86.02, 64.51 | 102.40, 80.89, 70.66 | 1.25 | inside |
+| Mount, first `ls -l` of 500 files, ms | 855, 940, 910 | 900, 928, 1268 | 1.02 | inside |
+| Mount, second `ls -l`, ms | 551, 610, 588 | 584, 611, 691 | 1.04 | above |
+| Mount, create a file (median of 200), ms | 10.36, 9.07, 8.41 | 8.81, 9.05, 10.12 | 1.00 | inside |
+| Mount, `rm` of those 200, ms | 607, 581, 575 | 645, 696, 814 | 1.20 | above |
+| Mount, `flock` (median of 200), ms | 1.375, 1.650, 1.490 | 1.527, 1.881, 1.956 | 1.26 | above |
+| Mount, unlock (median of 200), ms | 1.113, 1.286, 1.144 | 1.206, 1.489, 1.524 | 1.30 | above |
+| Mount, SQLite commit, rollback journal (median of 50), ms | 24.1, 27.9, 24.9 | 28.1, 35.6, 37.4 | 1.43 | above |
+| Mount, SQLite commit, WAL (median of 50), ms | 7.47, 8.19, 7.77 | 17.54, 10.74, 12.16 | 1.56 | above |
+| `sync` of 600 new files, ms | 300, 301, 292 | 577, 370, 361 | 1.23 | above |
+| `sync` of 600 changed files, ms | 232, 262, 250 | 671, 324, 385 | 1.54 | above |
+| `sync` of 600 unchanged files, ms | 51.3, 70.1, 60.7 | 139.5, 64.2, 71.8 | 1.18 | above |
+| `truckee rm` of a file (median of 30), ms | 25.1, 28.3, 26.6 | 45.3, 28.6, 31.4 | 1.18 | above |
+| `truckee rm -r` of 100 files, ms | 33.2, 47.0, 35.1 | 98.4, 36.1, 42.7 | 1.22 | inside |
+| `snapshot create`, ms | 3123, 3124, 3128 | 3132, 3129, 3137 | 1.00 | above |
+| `get --snapshot`, 4 KiB (median of 15), ms | 23.3, 23.8, 60.1 | 23.4, 21.0, 24.9 | 0.98 | inside |
+| `get`, 4 KiB (median of 15), ms | 22.1, 22.9, 23.4 | 21.1, 20.3, 23.0 | 0.92 | below |
+| `get --snapshot`, 64 MiB (median of 3), ms | 111, 129, 131 | 123, 105, 139 | 0.95 | inside |
+| `get`, 64 MiB (median of 3), ms | 117, 125, 123 | 126, 109, 122 | 0.99 | inside |
+| Whole run, wall time, s | 35.5, 37.1, 36.1 | 38.9, 37.4, 39.1 | 1.08 | above |
+| Whole run, CPU, s | 170, 155, 171 | 169, 164, 174 | 0.99 | inside |
+| Whole run, vCPU wait for the host, s | 2.3, 43.5, 3.0 | 16.7, 27.3, 19.7 | 6.57 | inside |
+
+## Causes
+
+In these loads, every run of c9516b1 is slower than every run of 60109dc. All fixes were measured together and none was traced, so **each cause is a guess**,
+from the cost that the bug's record states.
+
+| Load | Ratio | Guessed cause |
+|---|---|---|
+| SQLite commit, WAL | 1.56 | The renewal before each further lock, of [bug 118](bugs/118-stopped-clock-grants-held-lock.md), and the commit at an unlock, of [bug 132](bugs/132-unlock-and-rename-precede-commit.md) |
+| SQLite commit, rollback journal | 1.43 | Bug 118, and the fence of [bug 119](bugs/119-late-change-under-next-holder.md), which also renews the lease for the journal's removal |
+| `sync` of changed files | 1.54 | Two directory versions and about four more round trips for each update, of [bug 166](bugs/166-moved-file-is-changed.md) |
+| `sync` of new files | 1.23 | The flush of each new source file, of [bug 167](bugs/167-sync-stores-wrong-bytes.md), and the further listing of [bug 159](bugs/159-sync-destroys-its-source-and-aliases.md); or noise |
+| `rm` on a mount | 1.20 | The reading of the servers' clocks after each removal, of [bug 117](bugs/117-client-clock-or-pause-ends-retention.md); or noise |
+| `truckee rm` of a file | 1.18 | The same |
+| Lone edit | 1.17 at p50, 1.71 at p99 | Probably noise, because the lone read changed alike. A real cost is not excluded |
+| Lone read | 1.17 at p50, 1.98 at p99 | Probably noise |
+| `snapshot create` | 1.00 (8 ms) | The catalog's further rounds, of [bug 113](bugs/113-repeated-create-protects-nothing.md) or [bug 114](bugs/114-new-and-old-disks-vote-on-the-catalog.md); or noise |
+
+- A model tester saw 16 s against 3 s for a `sync` of 600 changed files, on unlike builds. Here it took 0.39 s against 0.25 s, and 0.67 s at worst.
+- The ranges of `flock` and the unlock overlap, although their medians are about 1.3 times as high. Those of the mix, `ls -l`, creation and `get` overlap too.
+- The mix's rates in 60109dc span a factor of 1.6, so their ratio of 0.80 neither shows nor excludes a cost.
+- All servers were on one machine. A further round trip costs more on a real network.
