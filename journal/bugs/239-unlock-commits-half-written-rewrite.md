@@ -14,3 +14,6 @@ A launcher's unlock committed its child's empty output, and the rename of a dire
 **Cost.** A holder that rewrites a file, and unlocks a lock file before `close` or `fsync`, leaves the next holder the old contents. That part of 132 is open again, as the expected failure `unlock_commits_the_open_rewrite_that_its_lock_protects`.
 
 **Test.** `publications.rs`: `unlock_leaves_a_rewrite_that_began_under_the_lock_of_another_process` and `rename_of_a_directory_commits_the_files_below_it_but_ends_no_rewrite`.
+
+**In the suite:** `mount_rules_hold_for_large_asynchronous_and_cached_reads` failed in 2 of 9 runs before this fix, with an empty and a half-written file. Its saver and its updater are threads of one process on one mount,
+which is this bug's trigger.

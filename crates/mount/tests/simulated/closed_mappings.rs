@@ -157,3 +157,14 @@ fn store_is_committed_after_a_remote_writer_that_outlasts_the_busy_timeout() {
         assert_eq!(mounts.read_remotely("file").await.slice(..3), "Nld");
     });
 }
+
+/// Bug 133: the mount cannot tell which bytes of a page were stored, so it refuses the page.
+#[test]
+#[should_panic(expected = "the store is dropped")]
+fn store_is_committed_beside_a_remote_write_to_other_bytes_of_its_page() {
+    run_with_page_cache(async |mounts| {
+        let file = store_page(mounts, "Nld").await;
+        mounts.write_remotely("file", 2, "R").await;
+        assert_eq!(unmap_file(mounts, file).await, "NlR", "the store is dropped");
+    });
+}

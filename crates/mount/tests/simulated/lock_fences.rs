@@ -1,5 +1,6 @@
 //! What an earlier holder of a lock has left unfinished never applies after the next holder's read.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::LockType::{Read, Unlock, Write};
@@ -14,7 +15,7 @@ use truckee_testkit::{GridOptions, Node, run_simulation};
 
 use crate::page_cache::SECOND;
 use crate::process::Process;
-use crate::support::{Descriptor, Fixture, ROUND_TRIP};
+use crate::support::{Descriptor, EmptyKernel, Fixture, ROUND_TRIP};
 
 /// A grid of ten servers with the files `lock` and `file`, and two mounts.
 struct Scenario {
@@ -272,5 +273,52 @@ fn break_without_a_write_quorum_is_indeterminate() {
         (0..4).for_each(|server| scenario.fixture.grid.kill_server(server));
         let result = file.break_locks().await;
         assert!(matches!(result, Err(Error::BreakIncomplete(_))), "{result:?}");
+    });
+}
+
+/// Lets a holder of the lock die after an acknowledged write, so that nothing is unfinished.
+async fn kill_idle_holder(scenario: &Scenario) {
+    let _lock_file = lock_file(&scenario.first).await;
+    let file = Descriptor::open_file(&scenario.first, "file", O_RDWR).await;
+    file.write_bytes(0, "new").await.and(file.sync_file().await).unwrap();
+    sleep(SECOND).await;
+    scenario.fixture.grid.get_network().isolate_nodes(&[scenario.first_node]);
+    sleep(30 * SECOND).await;
+}
+
+/// Bug 248: the fence needs a write quorum, even if no change is unfinished.
+#[test]
+#[should_panic(expected = "a lookup under a shared lock fails")]
+fn shared_lock_leaves_other_files_readable_without_two_of_five_racks() {
+    run_simulation(async {
+        let scenario = Scenario::start(5).await;
+        let Scenario { fixture, second, .. } = &scenario;
+        kill_idle_holder(&scenario).await;
+        [0, 1, 5, 6].into_iter().for_each(|server| fixture.grid.kill_server(server));
+        assert!(has_entry(second, "file").await);
+        let lock = Descriptor::open_file(second, "lock", O_RDONLY).await;
+        lock.set_lock(1, Read).await.unwrap();
+        sleep(5 * SECOND).await;
+        let result = second.look_up_entry(INodeNo::ROOT, b"file", ThreadId(1)).await;
+        assert!(result.is_ok(), "a lookup under a shared lock fails");
+    });
+}
+
+/// Bug 249: each later client fences again, a read-only mount too.
+#[test]
+#[should_panic(expected = "a read-only mount has committed a version")]
+fn read_only_mount_commits_nothing_after_a_holder_has_died() {
+    run_simulation(async {
+        let scenario = Scenario::start(10).await;
+        kill_idle_holder(&scenario).await;
+        let version = scenario.fetch_file_version().await;
+        let reader = (scenario.fixture)
+            .start_configured_volume(Arc::new(EmptyKernel), |options| options.is_read_only = true)
+            .await;
+        let lock = Descriptor::open_file(&reader, "lock", O_RDONLY).await;
+        lock.set_lock(1, Read).await.unwrap();
+        assert_eq!(Process::new(&reader, 1).read_file("file").await, "new");
+        let new_version = scenario.fetch_file_version().await;
+        assert_eq!(new_version, version, "a read-only mount has committed a version");
     });
 }

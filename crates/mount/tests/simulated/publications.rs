@@ -213,3 +213,28 @@ fn rename_of_a_directory_commits_the_files_below_it_but_ends_no_rewrite() {
         assert_eq!(frame.size, 3, "the rename has committed an unfinished rewrite");
     });
 }
+
+#[test]
+fn rewrite_under_a_lock_file_is_committed_whole_at_its_own_close() {
+    for end in ["unlock", "downgrade", "close", "release"] {
+        run_with_page_cache(async |mounts| {
+            let lock_file = open_lock_file(mounts).await;
+            let owner = (if end == "close" { Posix } else { Flock }, 0);
+            set_lock(&lock_file, owner, Write).await.unwrap();
+            let writer = Process::new(&mounts.local, 1);
+            let file = writer.open_file("file", O_WRONLY | O_TRUNC).await.unwrap();
+            file.write_bytes(0, "n").await.unwrap();
+            match end {
+                "unlock" => set_lock(&lock_file, owner, Unlock).await.unwrap(),
+                "downgrade" => set_lock(&lock_file, owner, Read).await.unwrap(),
+                _ => lock_file.close_file().await,
+            }
+            if end == "release" {
+                lock_file.release_file().await;
+            }
+            assert_eq!(mounts.read_remotely("file").await, "old", "{end}");
+            file.write_bytes(1, "ew").await.and(file.close_file().await).unwrap();
+            assert_eq!(mounts.read_remotely("file").await, "new", "{end}");
+        });
+    }
+}

@@ -190,3 +190,27 @@ fn read_error_during_a_checkpoint_leaves_no_zeros() {
         });
     }
 }
+
+/// Bug 247: a share may free superseded records early only once it can record that.
+#[test]
+#[should_panic(expected = "the share is behind at feature_level=0")]
+fn nearly_full_share_catches_up_at_every_feature_level() {
+    for feature_level in [1, 0] {
+        run_simulation(async {
+            let grid = start_grid(10, 0);
+            grid.update_roster(|roster| roster.feature_level = feature_level);
+            let (file, mut expected) = create_filled_file(&grid, 24 * MIB).await;
+            sleep(SETTLING_TIME).await;
+            grid.kill_server(0);
+            let disk = grid.get_disk(0);
+            disk.set_capacity(disk.get_allocated_bytes() + 7 * MIB);
+            write_random_bytes(&grid, &file, &mut expected, 0, 24 * MIB).await;
+            grid.start_server(0);
+            sleep(4 * SETTLING_TIME).await;
+            file.check().await.unwrap();
+            sleep(4 * SETTLING_TIME).await;
+            let is_healthy = file.check().await.unwrap().is_healthy();
+            assert!(is_healthy, "the share is behind at feature_level={feature_level}");
+        });
+    }
+}

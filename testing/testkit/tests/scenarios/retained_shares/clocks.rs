@@ -76,3 +76,23 @@ fn versions_are_readable_on_two_of_four_racks() {
         assert_eq!(reader.read(0, 9).await.unwrap(), "first");
     });
 }
+
+/// Bug 246: the proposal expires with its stamp, and the writer takes its own empty version for a rival's.
+#[test]
+#[should_panic(expected = "a lone writer gets a conflict")]
+fn slow_conditional_save_with_a_short_retention_succeeds() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let ((created, _), client) =
+            (create_filled_file(&grid, 8 * KIB).await, grid.create_client());
+        client.set_version_retention(Duration::from_hours(1));
+        let file = client.open_file(created.get_capability()).await.unwrap();
+        let version = file.get_status().await.unwrap().version;
+        grid.get_network().set_link_rate(client.process.get_node(), Some(1_000_000));
+        let edit = Edit::new().write(0, vec![1; 200 << 10]).retain_parent(Retention::Always);
+        match file.commit(edit.if_version(version)).await {
+            Err(truckee_client::Error::Conflict { .. }) => panic!("a lone writer gets a conflict"),
+            result => _ = result.unwrap(),
+        }
+    });
+}
