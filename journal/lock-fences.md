@@ -17,7 +17,7 @@ The next holder decides the open version itself, as [the protocol](../docs/lease
 | A flag or a count | | A count. With a flag, one crash would make each later SQLite transaction commit to each file that its mount reads |
 | Where to fence | In the mount's read paths; below all of them in the client | The client, so that directories, decision records and Python need no code of their own |
 | Forwarded directory changes | The committer rejects plans from before a fence; the holder commits them itself | The latter. It needs no new state in the directory |
-| A holder without the key | A shared lease on each file that it reads | Not built. A mount cannot tell which reads a lock protects, so it would block the writers of every file and directory that it reads |
+| A holder without the key | A shared lease on each file that it reads; one that excludes no client | [The latter](bugs/248-shared-lock-blocks-reads-without-two-racks.md). A mount cannot tell which reads a lock protects, so the former would block the writers of every file and directory that it reads |
 
 A transaction's decision is a protected change like any other. A holder that meets an undecided intent fences the decision record, so the coordinator must propose again, and its renewal fails.
 

@@ -14,7 +14,7 @@
 **A wrong first version.** Every attempt expired. With a short period and silent liars each took over 3 s, and seed 2000000699 committed empty versions for ever. Only the first attempt expires now.
 
 **Cost.** One round trip without a disk write after each removal or replacement. A period can be short by a thousandth, 3 s at least and 10 minutes at most.
-After a pause, or a step of the servers' clocks, a write that retains commits an empty version first, so a conditional one gets a conflict. A file whose change time is far ahead stays in the trash until then.
+After a pause, or a step of the servers' clocks, a write that retains commits an empty version first. A file whose change time is far ahead stays in the trash until then.
 
 **Left.** A remover that was paused for the whole period loses it if it dies, or another client purges, in the two round trips after its commit.
 A write to a removed file from a machine whose clocks have stood still has that machine's old time, until its writer takes a ballot.

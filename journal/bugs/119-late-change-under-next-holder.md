@@ -10,10 +10,11 @@
 
 **Options.** A token that servers compare stops only late arrivals. Recovering classic proposals on the servers does not help in an outage.
 
-**Open.** A holder without the write capability cannot fence: `unfinished_write_does_not_apply_under_a_holder_without_the_write_capability` is an expected failure.
+A holder without the write capability takes a [version fence](248-shared-lock-blocks-reads-without-two-racks.md), which `unfinished_write_does_not_apply_under_a_holder_without_the_write_capability` shows.
+It has no key with which to decide the version, so the change can still apply once no such holder has a lock.
 
 **Cost.** One renewal for each retry, and one more for a rename, a removal or a change in Python. A lease's first protected change is one durable write on the lock file's servers.
 One inspection for each lease under which another file is read. Renames and removals under a lock are not forwarded. After a holder's death, each client commits one empty version to each
-file that it reads under that lock, and needs a write quorum for it. An unlock with an undecided change leaves the lease to expire.
+file that it reads under that lock, if it can. An unlock with an undecided change leaves the lease to expire.
 
 **Tests.** `lock_fences` in the mount's simulation, whose controls show the late change without a lock, and `fence_stops_a_proposal_that_arrives_before_its_expiry`.

@@ -1,11 +1,12 @@
-# A read-only mount commits empty versions
+# A read-only mount committed empty versions
 
-**Found by:** a model tester of merged fixes. The fix of bug 119 caused it. **Open;** no fix has been tried yet.
+**Found by:** a model tester of merged fixes. The fix of bug 119 caused it.
 
 **Symptom:** After one killed holder, each new `--read-only` mount that took the lock committed a version to each file that it read. Another client's `write --if-version` then exited with 3.
 
-**Cause:** That of [bug 248](248-shared-lock-blocks-reads-without-two-racks.md). The fence asks only whether the client has the write key.
+**Cause:** That of [bug 248](248-shared-lock-blocks-reads-without-two-racks.md). The fence asked only whether the client has the write key.
 
-**Next to try:** The same fix. Exempting read-only mounts would give them the late changes of bug 119 again.
+**Fix:** A read-only mount takes version fences, with the cost that bug 248 records. Exempting it would have given it the late changes of bug 119 again.
+A writable mount still commits one empty version to each file, since only that keeps a change unapplied after its unlock.
 
-**Expected failure:** `read_only_mount_commits_nothing_after_a_holder_has_died` in `crates/mount/tests/simulated/lock_fences.rs`.
+**Tests:** `read_only_mount_commits_nothing_after_a_holder_has_died` and `version_fence_refuses_no_lease_and_no_conditional_write`.

@@ -101,6 +101,31 @@ pub(crate) struct SharedFile {
     pub(crate) asks_spare_share: Arc<AtomicBool>,
 }
 
+impl SharedFile {
+    /// Returns the state of another client of the file, which only holds a version fence up to `last_version`.
+    pub(crate) fn to_version_fence_holder(&self, last_version: crate::Version) -> Self {
+        Self {
+            remote: self.remote.clone(),
+            timeout: self.timeout,
+            observer: self.observer.clone(),
+            writer: OnceLock::new(),
+            forces_classic_proposals: Arc::default(),
+            creates_scratch_file: Arc::default(),
+            identity: Arc::new(self.identity.to_version_fence_holder(last_version)),
+            history: self.history.clone(),
+            version_settings: self.version_settings.clone(),
+            lease_slot: Arc::default(),
+            lock_fence: LockFenceState::new(Arc::default()),
+            snapshot: None,
+            uses_read_leases: false,
+            cache: self.cache.clone(),
+            tiers: self.tiers.clone(),
+            edit_activity: Mutex::default(),
+            asks_spare_share: self.asks_spare_share.clone(),
+        }
+    }
+}
+
 impl Client {
     /// Builds a client from the configuration file at `path`, or else the one that
     /// `TRUCKEE_CONFIG` names, or else the one in the user's configuration directory.

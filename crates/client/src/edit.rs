@@ -94,6 +94,7 @@ pub struct Edit {
     pub(crate) metadata: Option<MetadataUpdate>,
     pub(crate) extended_attributes: Option<ExtendedAttributeUpdate>,
     pub(crate) base_version: Option<Version>,
+    pub(crate) requires_direct_successor: bool,
     pub(crate) expiry: Option<Expiry>,
     pub(crate) retries_conflicts: bool,
     pub(crate) deletes_file: bool,
@@ -170,7 +171,20 @@ impl Edit {
         self
     }
 
-    /// Makes the edit the direct successor of `version`, or fails with [`Error::Conflict`].
+    /// The reason in the [`Error::Rejected`] of an edit from [`Self::require_direct_successor`]. That edit is
+    /// never applied.
+    pub const EMPTY_VERSION_REASON: &str =
+        "the writer had to commit an empty version in place of the change";
+
+    /// Like [`Self::if_version`], but if the writer has to commit the next version as an empty one, the edit
+    /// fails with [`Self::EMPTY_VERSION_REASON`].
+    pub fn require_direct_successor(mut self, version: Version) -> Self {
+        self.requires_direct_successor = true;
+        self.if_version(version)
+    }
+
+    /// Makes the edit follow `version`, or fails with [`Error::Conflict`]. Only empty versions with which the
+    /// writer has replaced a refused proposal of this edit can lie between the two.
     pub fn if_version(mut self, version: Version) -> Self {
         self.base_version = Some(version);
         self

@@ -24,7 +24,7 @@ impl Directory {
         &self,
         parent_names: &[Vec<u8>],
         entry: &Entry,
-        edit: Edit,
+        mut edit: Edit,
     ) -> Result<WriteReceipt> {
         if !entry.is_writable() {
             return Err(ClientError::PermissionDenied { required: "write" }.into());
@@ -39,6 +39,14 @@ impl Directory {
                 self.commit_under_lock(parent_names, entry, &file, edit.clone(), lost_duration);
             match Box::pin(attempt).await {
                 Err(Error::Client(ClientError::Conflict { .. })) if may_retry => has_lost = true,
+                // That version has ended the transaction, so the edit needs a new one.
+                Err(Error::Client(ClientError::Rejected {
+                    reason: Edit::EMPTY_VERSION_REASON,
+                })) => {
+                    if let Some(base) = edit.get_base_version() {
+                        edit = edit.if_version(base.get_next());
+                    }
+                }
                 result => return result,
             }
             backoff.wait_for_retry().await?;
@@ -86,7 +94,7 @@ impl Directory {
         let keys = keys.ok_or_else(|| Error::EntryChanged(entry.name.clone()))?;
         let commit = async {
             self.check_path(parent_names).await?;
-            Ok(self.directories.commit_edit(file, edit.if_version(base)).await?)
+            Ok(self.directories.commit_edit(file, edit.require_direct_successor(base)).await?)
         };
         let result: Result<_> = commit.await;
         // An indeterminate edit may still commit, so its lock stays.

@@ -151,12 +151,15 @@ impl File {
                     sleep(MAX_POLL_INTERVAL).await;
                     FenceEvent::Resumed
                 }
-                FenceStep::RecordSharedUse(ballot) => {
+                FenceStep::RecordSharedUse(ballot)
+                    if !self.shared.identity.holds_version_fence() =>
+                {
                     let client_id = self.shared.identity.get_client_id();
                     let record = LeaseRequest::RecordSharedUse { client_id, ballot };
                     FenceEvent::Replies(request.run_round(record, Duration::ZERO).await?)
                 }
-                FenceStep::Succeed => {
+                // A version fence ends no exclusive lease.
+                FenceStep::RecordSharedUse(_) | FenceStep::Succeed => {
                     let terms = LeaseTerms { fence_version: root.version, ..terms };
                     return Ok(Acquisition {
                         root,
@@ -170,7 +173,8 @@ impl File {
     }
 
     /// Tries to give the version after `parent` a root, and returns the latest root. A holder of the key
-    /// finishes the proposal of `holders` or replaces it. Any other asks them to recover it.
+    /// finishes the proposal of `holders` or replaces it. Any other asks them to recover it, and so does a
+    /// version fence.
     async fn close_open_version(
         &self,
         placement: &Placement,
@@ -178,7 +182,10 @@ impl File {
         has_write_quorum: bool,
         parent: Arc<SignedRoot>,
     ) -> Result<Arc<SignedRoot>> {
-        if self.get_write_key().is_ok() && has_write_quorum {
+        if self.get_write_key().is_ok()
+            && has_write_quorum
+            && !self.shared.identity.holds_version_fence()
+        {
             let edit = Edit::new().if_version(parent.version).ignore_leases();
             let writer = self.get_writer()?;
             // Whatever its outcome, the next round shows whether the lease is safe.

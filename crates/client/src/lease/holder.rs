@@ -51,6 +51,8 @@ pub(crate) struct ClientIdentity {
     pub(super) leased_content: Mutex<Option<ContentId>>,
     /// The generation of the latest lease, and its fence version.
     fence: Mutex<(u64, Version)>,
+    /// The last fenced version, if this identity only holds a version fence.
+    last_fenced_version: Option<Version>,
 }
 
 fn truncate_host_name(host: &str) -> String {
@@ -72,7 +74,18 @@ impl ClientIdentity {
             next_generation: AtomicU64::new(1),
             leased_content: Mutex::default(),
             fence: Mutex::new((0, LeaseClaim::NO_FENCE)),
+            last_fenced_version: None,
         }
+    }
+
+    /// Returns a new identity whose leases are version fences that end at `last_version`.
+    pub(crate) fn to_version_fence_holder(&self, last_version: Version) -> Self {
+        let identity = Self::generate(self.pool.clone(), &self.entropy, self.host_name.clone());
+        Self { last_fenced_version: Some(last_version), ..identity }
+    }
+
+    pub(super) fn holds_version_fence(&self) -> bool {
+        self.last_fenced_version.is_some()
     }
 
     /// Records that this client proposes a write on top of `parent` under its own ballot.
@@ -108,10 +121,13 @@ impl ClientIdentity {
     pub(super) fn allocate_generation(&self) -> u64 {
         let mut client_id = self.client_id.lock();
         let now = self.pool.get_boot_time();
-        if now > client_id.1 + LEASE_LIFETIME {
+        if now > client_id.1 + LEASE_LIFETIME || self.holds_version_fence() {
             *client_id = (generate_client_id(&self.entropy), now);
         }
-        self.next_generation.fetch_add(1, Ordering::Relaxed)
+        match self.last_fenced_version {
+            Some(version) => version.0,
+            None => self.next_generation.fetch_add(1, Ordering::Relaxed),
+        }
     }
 
     /// Builds a claim that belongs to no session.

@@ -3,6 +3,7 @@
 //! A holder proposes version v + 1 of a protected file only after a renewal that began once it knew v. So an
 //! empty version that a later holder commits is at least v + 1, and decides that proposal. The later holder
 //! needs this *fence* only if the lock file's shares count a protecting lease that was never released.
+//! If it cannot commit, it takes a version fence instead.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,14 +13,17 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
-use truckee_format::ShareIndex;
+use truckee_format::{ShareIndex, Version};
 use truckee_protocol::machine::Timer;
-use truckee_protocol::{Epoch, FileRequest, LeaseMode, MembershipState, Reply};
-use truckee_quorum::{Event, LatestRead, Round, Unavailable};
+use truckee_protocol::{
+    Epoch, FileRequest, LeaseMode, MembershipState, Reply, ShareReport, SignedPlacement,
+};
+use truckee_quorum::{Event, LatestRead, RemoteFile, Round, Unavailable};
 use truckee_transport::Lane;
 
 use super::join_task;
 use super::session::SessionDriver;
+use super::version_fence::HeldVersionFence;
 use crate::client::SharedFile;
 use crate::{Edit, Error, File, Lease, Result};
 
@@ -30,6 +34,8 @@ const FENCE_FEATURE_LEVEL: u32 = 1;
 pub(super) struct HeldLock {
     driver: Arc<SessionDriver>,
     mode: LeaseMode,
+    /// Whether a fence for this lock may commit a version.
+    allows_commits: bool,
     /// The generation for which each other file needs a fence, or 0.
     required_generation: OnceCell<u64>,
 }
@@ -57,16 +63,73 @@ pub(crate) struct LockFenceState {
     /// The registry's generation at the start of the file's last successful fence.
     fenced_generation: AtomicU64,
     fence_mutex: tokio::sync::Mutex<()>,
+    pub(super) version_fence: Mutex<Weak<HeldVersionFence>>,
 }
 
 impl LockFenceState {
     pub(crate) fn new(registry: Arc<LockRegistry>) -> Self {
-        let (unreleased, fenced_generation, fence_mutex) = Default::default();
-        Self { registry, unreleased, fenced_generation, fence_mutex }
+        let (unreleased, fenced_generation, fence_mutex, version_fence) = Default::default();
+        Self { registry, unreleased, fenced_generation, fence_mutex, version_fence }
     }
 
     fn get_fenced_generation(&self) -> u64 {
-        self.fenced_generation.load(Ordering::SeqCst)
+        let fence = self.version_fence.lock().upgrade().filter(|fence| fence.lease.is_valid());
+        self.fenced_generation.load(Ordering::SeqCst).max(fence.map_or(0, |fence| fence.generation))
+    }
+
+    /// Records that no change from before `generation` can still apply.
+    pub(super) fn record_fence(&self, generation: u64) {
+        self.fenced_generation.fetch_max(generation, Ordering::SeqCst);
+    }
+
+    pub(super) fn has_locks(&self) -> bool {
+        self.registry.locks.lock().iter().any(|lock| lock.strong_count() > 0)
+    }
+}
+
+/// A round that collects the reports of one placement's voters.
+pub(super) struct Inspection<'a> {
+    remote: &'a RemoteFile,
+    round: Round,
+}
+
+/// The file has a newer placement than that of an [`Inspection`].
+pub(super) struct PlacementChanged;
+
+impl<'a> Inspection<'a> {
+    pub(super) fn start(shared: &'a SharedFile, deadline: Instant) -> Self {
+        let mut round = Round::new(&shared.remote, Lane::Interactive, deadline);
+        round.send_to_shares(round.get_placement().get_all_shares(), &FileRequest::Inspect);
+        Self { remote: &shared.remote, round }
+    }
+
+    pub(super) fn get_placement(&self) -> Arc<SignedPlacement> {
+        self.round.get_placement()
+    }
+
+    /// Returns the next report, or `None` at `timer` or at the end of the round.
+    pub(super) async fn receive_report(
+        &mut self,
+        timer: Option<Instant>,
+    ) -> Result<Option<(ShareIndex, Box<ShareReport>)>, PlacementChanged> {
+        let placement = self.get_placement();
+        loop {
+            match self.round.receive_event(timer).await {
+                Event::Reply(index, Reply::Share(report))
+                    if report.membership_state == MembershipState::Voting
+                        && report.placement.epoch == placement.epoch
+                        && report.has_voted_in(&placement, index) =>
+                {
+                    return Ok(Some((index, report)));
+                }
+                Event::Reply(_, Reply::Share(report)) => {
+                    self.remote.adopt_placement(&report.placement);
+                }
+                Event::Reply(..) | Event::Failed(..) => {}
+                Event::Moved => return Err(PlacementChanged),
+                Event::Timer | Event::Ended => return Ok(None),
+            }
+        }
     }
 }
 
@@ -78,14 +141,13 @@ impl HeldLock {
     /// Returns whether R shares report the counts in `known`, which it updates. An honest one of so many has
     /// recorded each earlier protecting lease.
     async fn confirm_counts(&self, known: &mut BTreeMap<(Epoch, ShareIndex), u64>) -> bool {
-        let SharedFile { remote, identity, timeout, .. } = self.driver.get_shared_file();
+        let shared @ SharedFile { remote, identity, timeout, .. } = self.driver.get_shared_file();
         let deadline = Instant::now() + *timeout;
         'placement: loop {
-            let mut round = Round::new(remote, Lane::Interactive, deadline);
-            let placement = round.get_placement();
+            let mut inspection = Inspection::start(shared, deadline);
+            let placement = inspection.get_placement();
             let read_quorum = usize::from(placement.quorums.read);
             known.retain(|(epoch, _), _| *epoch == placement.epoch);
-            round.send_to_shares(placement.get_all_shares(), &FileRequest::Inspect);
             let (mut is_unchanged, mut timer) = (BTreeMap::new(), None);
             while is_unchanged.values().filter(|it| **it).count() < read_quorum {
                 if is_unchanged.len() == placement.members.len() {
@@ -94,26 +156,16 @@ impl HeldLock {
                     let hedge_delay = remote.estimate_hedge_delay(&placement);
                     timer = Some(Instant::now() + Timer::Straggler.get_duration(hedge_delay, 0));
                 }
-                match round.receive_event(timer).await {
-                    Event::Reply(index, Reply::Share(report))
-                        if report.membership_state == MembershipState::Voting
-                            && report.placement.epoch == placement.epoch
-                            && report.has_voted_in(&placement, index) =>
-                    {
-                        let count = report
-                            .leases
-                            .find_unreleased_count(identity.get_client_id(), self.mode);
-                        let known_count = known.entry((placement.epoch, index)).or_default();
-                        is_unchanged.entry(index).or_insert(count == Some(*known_count));
-                        *known_count = count.unwrap_or(*known_count);
-                    }
-                    Event::Reply(_, Reply::Share(report)) => {
-                        remote.adopt_placement(&report.placement);
-                    }
-                    Event::Reply(..) | Event::Failed(..) => {}
-                    Event::Moved => continue 'placement,
-                    Event::Timer | Event::Ended => return false,
-                }
+                let (index, report) = match inspection.receive_report(timer).await {
+                    Ok(Some(reply)) => reply,
+                    Ok(None) => return false,
+                    Err(PlacementChanged) => continue 'placement,
+                };
+                let count =
+                    report.leases.find_unreleased_count(identity.get_client_id(), self.mode);
+                let known_count = known.entry((placement.epoch, index)).or_default();
+                is_unchanged.entry(index).or_insert(count == Some(*known_count));
+                *known_count = count.unwrap_or(*known_count);
             }
             return true;
         }
@@ -137,16 +189,31 @@ impl HeldLock {
 
 impl Lease {
     /// States that the lease stands for a lock, which may protect any other file. While it lasts, the client's
-    /// reads with a write capability first decide every change that an earlier holder has left unfinished.
+    /// reads first fence every change that an earlier holder has left unfinished.
     ///
     /// That takes one round trip beside the first such read. If an earlier holder has changed another file
-    /// and has not released its lease, each file also gets an empty version, once.
+    /// and has not released its lease, each file also gets an empty version, once. Without its write capability
+    /// or a write quorum, the client instead holds a lease on it that excludes no other client.
     pub fn protect_reads(&self) {
+        self.register_lock(true)
+    }
+
+    /// Like [`Self::protect_reads`], and no fence commits a version.
+    pub fn protect_reads_without_commits(&self) {
+        self.register_lock(false)
+    }
+
+    fn register_lock(&self, allows_commits: bool) {
         let driver = &self.guard.driver;
         if supports_lock_fences(driver.get_shared_file()) {
             self.held_lock.get_or_init(|| {
                 let (mode, required_generation) = (self.get_mode(), OnceCell::new());
-                let lock = Arc::new(HeldLock { driver: driver.clone(), mode, required_generation });
+                let lock = Arc::new(HeldLock {
+                    driver: driver.clone(),
+                    mode,
+                    allows_commits,
+                    required_generation,
+                });
                 let mut locks = driver.get_shared_file().lock_fence.registry.locks.lock();
                 locks.retain(|other| other.strong_count() > 0);
                 locks.push(Arc::downgrade(&lock));
@@ -163,7 +230,7 @@ impl File {
             lock.required_generation.get().is_none_or(|it| *it > fenced_generation)
                 && !std::ptr::eq(lock.driver.get_shared_file(), &*self.shared)
                 && !lock.driver.is_lost()
-                && self.get_write_key().is_ok()
+                && self.shared.snapshot.is_none()
         };
         let locks = self.shared.lock_fence.registry.locks.lock();
         locks.iter().filter_map(Weak::upgrade).filter(is_unfenced).collect()
@@ -173,7 +240,7 @@ impl File {
         !self.list_unfenced_locks(self.shared.lock_fence.get_fenced_generation()).is_empty()
     }
 
-    /// Runs the freshness round `read`. If one of the client's locks requires a fence, it commits that and
+    /// Runs the freshness round `read`. If one of the client's locks requires a fence, it sets that and
     /// reads again.
     pub(crate) async fn read_after_fence<F: Future<Output = Result<LatestRead, Unavailable>>>(
         &self,
@@ -189,29 +256,49 @@ impl File {
         let (latest, generations) = futures::future::join(Box::pin(read()), generations).await;
         let (latest, generation) = (latest?, generations.into_iter().max().unwrap_or(0));
         // A fence must not become the first version of a file, and no version follows a deletion.
-        if generation <= fenced_generation || latest.root.as_ref().is_none_or(|root| root.deleted) {
+        let Some(root) =
+            latest.root.as_ref().filter(|it| generation > fenced_generation && !it.deleted)
+        else {
             return Ok(latest);
-        }
+        };
+        let allows_commits = locks.iter().any(|lock| lock.allows_commits);
         // The task outlives a cancelled read, whose successor would otherwise commit a second version.
-        join_task(self.spawn_task(self.clone().commit_fence(generation))).await?;
+        join_task(self.spawn_task(self.clone().set_fence(
+            generation,
+            root.version,
+            allows_commits,
+        )))
+        .await?;
         Ok(Box::pin(read()).await?)
     }
 
-    async fn commit_fence(self, required_generation: u64) -> Result<()> {
-        let state = &self.shared.lock_fence;
+    /// `read_version` is the result of a read that began after the locks of `required_generation` were acquired.
+    async fn set_fence(
+        self,
+        required_generation: u64,
+        read_version: Version,
+        allows_commits: bool,
+    ) -> Result<()> {
+        let (state, remote) = (&self.shared.lock_fence, &self.shared.remote);
         let _fence_guard = state.fence_mutex.lock().await;
         if state.get_fenced_generation() >= required_generation {
             return Ok(());
         }
-        let generation = state.registry.generation.load(Ordering::SeqCst);
-        let edit = Edit::new().ignore_leases().use_reserve().retry_on_conflict();
-        match self.get_writer()?.commit_edit(edit, None).await {
-            Ok(_) | Err(Error::Deleted) => {}
-            // The caller only reads, and the version changes nothing.
-            Err(Error::Indeterminate { cause, .. }) => return Err(cause.into()),
-            Err(error) => return Err(error),
+        let placement = remote.get_placement();
+        if allows_commits
+            && placement.quorums.is_write_quorum(remote.get_reachable_shares(&placement))
+            && let Ok(writer) = self.get_writer()
+        {
+            let generation = state.registry.generation.load(Ordering::SeqCst);
+            let edit = Edit::new().ignore_leases().use_reserve().retry_on_conflict();
+            if let Ok(_) | Err(Error::Deleted) = writer.commit_edit(edit, None).await {
+                state.record_fence(generation);
+                return Ok(());
+            }
         }
-        state.fenced_generation.store(generation, Ordering::SeqCst);
-        Ok(())
+        match self.acquire_version_fence(read_version, required_generation).await {
+            Err(Error::Deleted) => Ok(()),
+            result => result,
+        }
     }
 }

@@ -3,8 +3,8 @@
 //! `holder` names the clients that servers report, `session` renews and releases one client's lease,
 //! `waiting` queues for one, and `requests` runs the rounds. An exclusive lease is acquired by the
 //! writer's promise round, and `fence` acquires a shared one. `cached` is
-//! the interface to cache leases, and `protecting` and `lock_fence` order the changes and the reads of
-//! other files under a lock.
+//! the interface to cache leases, and `protecting`, `lock_fence` and `version_fence` order the changes and the
+//! reads of other files under a lock.
 
 mod cached;
 mod fence;
@@ -13,6 +13,7 @@ mod lock_fence;
 mod protecting;
 mod requests;
 mod session;
+mod version_fence;
 mod waiting;
 
 use std::sync::{Arc, OnceLock};

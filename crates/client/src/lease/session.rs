@@ -11,10 +11,11 @@ use tokio::task::{AbortHandle, JoinHandle};
 use tokio::time::{Instant, sleep, timeout};
 use truckee_format::{FileId, SigningKey, Version};
 use truckee_protocol::machine::lease::{
-    LeaseAction, LeaseEvent, LeaseRound, LeaseSession, LeaseTerms,
+    LeaseAction, LeaseEvent, LeaseRound, LeaseSession, LeaseTerms, RenewalVerdict,
 };
 use truckee_protocol::{
-    BootTime, LEASE_LIFETIME, LeaseClaim, LeaseMode, LeaseRequest, LockedRanges, get_root_version,
+    BootTime, LEASE_LIFETIME, LeaseClaim, LeaseMode, LeaseRequest, LeaseRevision, LockedRanges,
+    get_root_version,
 };
 use truckee_quorum::RemoteFile;
 
@@ -132,8 +133,11 @@ impl SessionDriver {
     }
 
     pub(super) fn build_claim(&self, terms: &LeaseTerms, ticket: u64) -> Result<Arc<LeaseClaim>> {
-        let (generation, revision, ranges) =
+        let (generation, mut revision, ranges) =
             (self.generation, terms.revision, terms.ranges.clone());
+        if self.shared.identity.holds_version_fence() {
+            revision.range_serial |= LeaseRevision::VERSION_FENCE_BIT;
+        }
         let claim = self.shared.identity.build_claim(terms.mode, ticket)?;
         let fence_version = terms.fence_version;
         Ok(Arc::new(LeaseClaim { generation, revision, ranges, fence_version, ..claim }))
@@ -258,8 +262,11 @@ impl SessionDriver {
             return Ok(());
         };
         let (request, key) = (self.build_renewal(&terms)?, self.get_key());
-        let judge_reply =
-            |reply: &_| self.state.lock().machine.judge_renewal_reply(reply, self.get_time());
+        let judge_reply = |reply: &_| match self.shared.identity.holds_version_fence() {
+            // Other clients may use the file beside a version fence.
+            true => RenewalVerdict::Unused,
+            false => self.state.lock().machine.judge_renewal_reply(reply, self.get_time()),
+        };
         let outcome =
             run_judged_round(&self.shared, request, key.as_ref(), Duration::ZERO, judge_reply)
                 .await;

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use truckee_format::{MAX_CHANGE_COUNT, SignedRoot, Stamp, Version};
-use truckee_protocol::machine::writer::{AdmissionError, Event, LeasePolicy, Write, WriterHost};
+use truckee_protocol::machine::writer::{AdmissionError, Event, LeasePolicy, Write};
 use truckee_protocol::{ClientId, get_root_version};
 use truckee_quorum::Unavailable;
 use truckee_transport::Direction;
@@ -293,19 +293,28 @@ impl<'a> Batch<'a> {
             self.context.identity.record_own_write(ContentId::from_root(&head));
         }
         let decision = self.driver.decide_version(write.clone(), records, precondition).await;
+        let (expiry, placement) = (&self.driver.host.expiry, self.context.remote.get_placement());
         let is_late = decision.as_ref().is_ok_and(|root| root.write_id != pending.write_id)
-            && self.driver.host.is_write_expired();
+            && expiry.is_expired(&placement, self.context.get_boot_time());
+        let is_fenced = expiry.has_met_version_fence(&placement);
         self.driver.host.expiry.finish_write(is_late);
         let root = decision.map_err(to_indeterminate)?;
         permit.record_completion();
         if root.write_id != pending.write_id {
             let commit = Box::pin(self.driver.wait_until_committed(Some(&root)));
             commit.await.map_err(to_indeterminate)?;
+            let is_own_empty_version =
+                self.driver.host.empty_bodies.iter().any(|body| body.write_id == root.write_id);
             if is_late {
                 self.reject_expiring_edits();
+            }
+            if is_own_empty_version && (is_late || is_fenced) && head.is_some() {
+                self.advance_base_version(root.version);
+            }
+            if is_late || self.edits.is_empty() {
                 return Ok(());
             }
-            if self.driver.host.empty_bodies.iter().any(|body| body.write_id == root.write_id) {
+            if is_own_empty_version {
                 return Box::pin(self.handle_own_empty_version(&write)).await;
             }
             return Box::pin(self.handle_loss(root.version, &write)).await;
@@ -332,6 +341,17 @@ impl<'a> Batch<'a> {
     fn reject_expiring_edits(&mut self) {
         let expiring = self.edits.extract_if(.., |queued| queued.edit.expiry.is_some());
         expiring.for_each(|queued| queued.send_error(Expiry::ERROR));
+    }
+
+    /// Makes the conditional edits follow `version`, with which this writer has only replaced their proposal.
+    fn advance_base_version(&mut self, version: Version) {
+        let refused = self.edits.extract_if(.., |queued| queued.edit.requires_direct_successor);
+        refused.for_each(|queued| {
+            queued.send_error(Error::Rejected { reason: Edit::EMPTY_VERSION_REASON })
+        });
+        for queued in &mut self.edits {
+            queued.edit.base_version = queued.edit.base_version.and(Some(version));
+        }
     }
 
     /// Follows the empty version with which this writer has replaced `write`. The full disks that caused

@@ -255,6 +255,12 @@ impl Exchange {
                     host.expiry.record_refusal(index, &server);
                     Event::Refused(index, refusal)
                 }
+                Refusal::Leased(ref claim) | Refusal::LeaseUnproven(ref claim)
+                    if claim.is_version_fence() =>
+                {
+                    host.expiry.fencing_shares.insert(index);
+                    Event::Refused(index, refusal)
+                }
                 refusal => Event::Refused(index, refusal),
             },
             Failure::Refused(_) => self.reject_reply(index),

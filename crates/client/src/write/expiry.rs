@@ -85,6 +85,8 @@ pub(super) struct ExpiryState {
     stamp_offset_ms: Option<i128>,
     /// The shares that have refused the running write as expired.
     refusing_shares: ShareSet,
+    /// The shares that have refused it for a version fence.
+    pub(super) fencing_shares: ShareSet,
     /// A lower bound of each server's lead over the boot clock. The first reading stays, because a
     /// later one would hide that a hypervisor has stopped that clock.
     offsets_ms: BTreeMap<ServerId, i128>,
@@ -137,11 +139,13 @@ impl ExpiryState {
             self.stamp_expiry_time.take().filter(|_| retains_parent && !self.was_last_write_late);
         let time = time.into_iter().chain(stamp_expiry_time).min();
         (self.time, self.refusing_shares) = (time, ShareSet::default());
+        self.fencing_shares = ShareSet::default();
     }
 
     /// `is_late` says that the write has lost its version after its expiry.
     pub(super) fn finish_write(&mut self, is_late: bool) {
         (self.time, self.was_last_write_late) = (None, is_late);
+        self.fencing_shares = ShareSet::default();
         if !self.refusing_shares.is_empty() && is_late {
             self.offsets_ms.clear();
         }
@@ -153,6 +157,11 @@ impl ExpiryState {
             time <= now
                 || self.refusing_shares.count_shares() > placement.encoding.tolerated_liars()
         })
+    }
+
+    /// Returns whether an honest share has a version fence, which only an empty version passes.
+    pub(super) fn has_met_version_fence(&self, placement: &Placement) -> bool {
+        self.fencing_shares.count_shares() > placement.encoding.tolerated_liars()
     }
 
     /// Returns the expiry by the clock of `server`, or by the median clock if that has no reading.

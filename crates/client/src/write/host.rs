@@ -222,7 +222,9 @@ impl WriterHost for Host {
     }
 
     fn is_write_expired(&self) -> bool {
-        self.expiry.is_expired(&self.get_placement(), self.context.get_boot_time())
+        let placement = self.get_placement();
+        self.expiry.is_expired(&placement, self.context.get_boot_time())
+            || self.expiry.has_met_version_fence(&placement)
     }
 
     fn get_counter_step(&self) -> u64 {

@@ -241,7 +241,7 @@ impl PageStore {
         is_fresh: bool,
     ) -> Result<bool> {
         // Space is freed by changing directories, so that must work on a full grid.
-        let mut edit = Edit::new().if_version(snapshot.get_version()).use_reserve();
+        let mut edit = Edit::new().require_direct_successor(snapshot.get_version()).use_reserve();
         for (index, page) in &plan.changed_pages {
             edit = edit.write(get_page_offset(*index), page.encode());
         }
@@ -254,6 +254,7 @@ impl PageStore {
         let is_applied = match self.file.commit(edit).await {
             Ok(_) => true,
             Err(ClientError::Conflict { .. } | ClientError::Contended { .. }) => false,
+            Err(ClientError::Rejected { reason: Edit::EMPTY_VERSION_REASON }) => false,
             // The next plan rejects the expired changes, even if this machine's clock had stopped.
             Err(ClientError::Rejected { reason: Expiry::REASON }) => {
                 Box::pin(self.refresh_clock()).await?;

@@ -120,8 +120,12 @@ pub(crate) fn build_expiry(files: &[Arc<LockedFile>]) -> Option<Expiry> {
 pub(crate) struct LockedFiles(Mutex<BTreeMap<FileId, Arc<LockedFile>>>);
 
 impl LockedFiles {
-    pub(crate) fn insert_file(&self, file: LockedFile) {
-        file.lease.as_ref().inspect(|lease| lease.protect_reads());
+    pub(crate) fn insert_file(&self, file: LockedFile, is_read_only: bool) {
+        match &file.lease {
+            Some(lease) if is_read_only => lease.protect_reads_without_commits(),
+            Some(lease) => lease.protect_reads(),
+            None => {}
+        }
         self.0.lock().insert(file.file_id, Arc::new(file));
     }
 

@@ -74,14 +74,15 @@ impl State {
             let opener = self.descriptors.get(&held.handle).map(|opened| opened.process.pid);
             opener.into_iter().chain([held.lock.pid])
         });
-        table.insert_file(LockedFile {
+        let file = LockedFile {
             file_id,
             path: self.path.clone(),
             lease: lease.clone().filter(|_| !self.are_locks_lost),
             holder_pid: held.lock.pid,
             has_write_lock: held.lock.lock_type == LockType::Write,
             pids: pids.collect(),
-        });
+        };
+        table.insert_file(file, self.write_back.is_read_only);
     }
 
     /// Returns whether the file is one that no other holder of a lock has used: this session has created

@@ -55,6 +55,7 @@ pub(crate) struct WriteBack {
     pub(crate) inode_queues: InodeQueues,
     pub(crate) lock_waits: LockWaits,
     pub(crate) locked_files: LockedFiles,
+    pub(crate) is_read_only: bool,
     pub(crate) entry_changes: EntryChanges,
     pub(super) invalidations: Semaphore,
     pub(crate) recovery_directory: PathBuf,
@@ -75,6 +76,7 @@ impl WriteBack {
         recovery_directory: PathBuf,
         directories: Directories,
         kernel: Arc<dyn Kernel>,
+        is_read_only: bool,
     ) -> Self {
         Self {
             sessions: Mutex::default(),
@@ -86,6 +88,7 @@ impl WriteBack {
             lock_waits: LockWaits::default(),
             entry_changes: EntryChanges::default(),
             locked_files: LockedFiles::default(),
+            is_read_only,
             invalidations: Semaphore::new(MAX_INVALIDATION_COUNT),
             recovery_directory,
             unreported_drops: UnreportedDrops::new(),

@@ -137,8 +137,12 @@ impl Volume {
         let snapshot_root = (directories.get_client().get_snapshot())
             .map(|_| Arc::new(VersionNode::Snapshot(SnapshotNode::from_root(root.clone()))));
         nodes.register_lookup(NodeKey::from_root(&root), root.into(), &location.into(), false);
-        let write_back =
-            WriteBack::new(options.recovery_directory.clone(), directories.clone(), kernel.clone());
+        let write_back = WriteBack::new(
+            options.recovery_directory.clone(),
+            directories.clone(),
+            kernel.clone(),
+            options.is_read_only,
+        );
         Self {
             directories,
             nodes: Mutex::new(nodes),

@@ -124,7 +124,6 @@ fn unfinished_write_does_not_apply_under_a_later_holder() {
 }
 
 #[test]
-#[should_panic(expected = "the file has changed under a reader's lock")]
 fn unfinished_write_does_not_apply_under_a_holder_without_the_write_capability() {
     run_simulation(async {
         let mut scenario = Scenario::start(5).await;
@@ -286,9 +285,7 @@ async fn kill_idle_holder(scenario: &Scenario) {
     sleep(30 * SECOND).await;
 }
 
-/// Bug 248: the fence needs a write quorum, even if no change is unfinished.
 #[test]
-#[should_panic(expected = "a lookup under a shared lock fails")]
 fn shared_lock_leaves_other_files_readable_without_two_of_five_racks() {
     run_simulation(async {
         let scenario = Scenario::start(5).await;
@@ -304,9 +301,7 @@ fn shared_lock_leaves_other_files_readable_without_two_of_five_racks() {
     });
 }
 
-/// Bug 249: each later client fences again, a read-only mount too.
 #[test]
-#[should_panic(expected = "a read-only mount has committed a version")]
 fn read_only_mount_commits_nothing_after_a_holder_has_died() {
     run_simulation(async {
         let scenario = Scenario::start(10).await;

@@ -12,6 +12,7 @@ mod refusals;
 mod rivals;
 mod table;
 mod unreleased;
+mod version_fence;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +26,7 @@ pub use self::record::{LeaseRecord, MAX_RECORDED_LEASES, RecordedBreak, Recorded
 pub use self::refusals::LeaseRefusals;
 pub use self::rivals::{DisplacedBallots, KnownRivals};
 pub use self::table::{LeaseCaller, LeaseTable, MAX_FILE_LEASES, MIN_READER_EXCLUSION};
+pub use self::version_fence::FENCED_VERSION_COUNT;
 use crate::{Refusal, SignedCredential};
 
 /// How long a lease excludes other clients after a server last heard from its holder.
@@ -105,7 +107,8 @@ pub enum LeaseMode {
 pub struct LeaseRevision {
     /// Rises with each acquisition and downgrade.
     pub mode_serial: u64,
-    /// Rises with each change of the locked ranges, and with [`Self::PROTECTION_BIT`].
+    /// Rises with each change of the locked ranges, and with [`Self::PROTECTION_BIT`]. It also has
+    /// [`Self::VERSION_FENCE_BIT`].
     pub range_serial: u64,
 }
 
@@ -173,7 +176,9 @@ impl LeaseClaim {
     }
 
     fn excludes_client(&self, client_id: ClientId, mode: LeaseMode) -> bool {
-        self.client_id != client_id && self.mode.max(mode) == LeaseMode::Exclusive
+        self.client_id != client_id
+            && self.mode.max(mode) == LeaseMode::Exclusive
+            && !self.is_version_fence()
     }
 }
 

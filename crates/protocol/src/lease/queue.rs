@@ -106,6 +106,6 @@ impl WaitQueues {
             .take_while(|it| {
                 (it.claim.ticket, it.claim.client_id) < (claim.ticket, claim.client_id)
             })
-            .filter(|waiter| waiter.claim.excludes_client(claim.client_id, claim.mode))
+            .filter(|waiter| waiter.claim.conflicts_with(claim))
     }
 }

@@ -31,7 +31,8 @@ impl RecordedLease {
     pub(crate) fn normalize_claim(claim: &LeaseClaim) -> Arc<LeaseClaim> {
         Arc::new(LeaseClaim {
             revision: LeaseRevision {
-                range_serial: claim.revision.range_serial & LeaseRevision::PROTECTION_BIT,
+                range_serial: claim.revision.range_serial
+                    & (LeaseRevision::PROTECTION_BIT | LeaseRevision::VERSION_FENCE_BIT),
                 ..claim.revision
             },
             ranges: LockedRanges::default(),
@@ -106,12 +107,21 @@ fn select_credible(mut values: Vec<u32>, liar_count: usize) -> u32 {
 impl LeaseRecord {
     /// Names the first of `leases`, with precedence for proven ones and for writers.
     pub(super) fn new(mut leases: Vec<RecordedLease>, last_break: Option<RecordedBreak>) -> Self {
-        leases.sort_by_key(|lease| (!lease.is_proven, !lease.is_writer, lease.claim.client_id));
+        leases.sort_by_key(|lease| {
+            (
+                !lease.is_proven,
+                lease.claim.is_version_fence(),
+                !lease.is_writer,
+                lease.claim.client_id,
+            )
+        });
         let mut rest = leases.split_off(leases.len().min(MAX_RECORDED_LEASES)).into_iter();
         if let Some(mut summary) = rest.next() {
             rest.for_each(|lease| summary.merge_lease(&lease));
             // No holder has this identifier, so no renewal or release ends the entry.
-            Arc::make_mut(&mut summary.claim).client_id = ClientId::LEASE_EXEMPT;
+            let claim = Arc::make_mut(&mut summary.claim);
+            claim.client_id = ClientId::LEASE_EXEMPT;
+            claim.revision.range_serial &= !LeaseRevision::VERSION_FENCE_BIT;
             leases.push(RecordedLease { is_proven: false, ..summary });
         }
         Self { leases, last_break }

@@ -114,7 +114,17 @@ impl LeaseTable {
     /// renewal calls this, so it copies no further claim.
     fn summarize_grants(&self, file_id: FileId, now: Duration) -> Vec<RecordedLease> {
         let mut grants = Vec::from_iter(self.list_active_grants(file_id, now).enumerate().map(
-            |(index, grant)| ((!grant.caller.is_writer, grant.claim.client_id, index), grant),
+            |(index, grant)| {
+                (
+                    (
+                        grant.claim.is_version_fence(),
+                        !grant.caller.is_writer,
+                        grant.claim.client_id,
+                        index,
+                    ),
+                    grant,
+                )
+            },
         ));
         let entry_count = grants.len().min(MAX_RECORDED_LEASES + 1);
         if grants.len() > entry_count {
@@ -202,7 +212,9 @@ impl LeaseTable {
             self.check_own_grant(file_id, caller, claim)?;
             return Err(Refusal::Leased(blocker));
         }
-        self.check_inherited_leases(file_id, claim.client_id, claim.mode, now)?;
+        if !claim.is_version_fence() {
+            self.check_inherited_leases(file_id, claim.client_id, claim.mode, now)?;
+        }
         // An upgrade keeps the shared lease's fence, since it may fail.
         let known_version =
             if claim.mode == LeaseMode::Shared { known_version } else { Version(0) };
@@ -243,7 +255,9 @@ impl LeaseTable {
         // valid one. It stays recorded, and still excludes acquisitions and writes.
         let is_known = is_active || inherited.is_some() || (was_valid && caller.is_writer);
         let rival = self.inherited.find_conflict(file_id, claim.client_id, claim.mode, now);
-        if let Some(rival) = rival.filter(|it| it.is_proven && !is_known) {
+        if let Some(rival) =
+            rival.filter(|it| it.is_proven && !is_known && it.claim.conflicts_with(claim))
+        {
             return Err(Refusal::Leased(rival.claim));
         }
         let fence_version =
@@ -261,7 +275,9 @@ impl LeaseTable {
         self.sweep_expired(now);
         let is_recorded = self.check_own_grant(file_id, caller, claim)?;
         self.check_break(file_id, caller, now)?;
-        self.admit_client(file_id, claim.client_id, claim.mode, now)?;
+        if !claim.is_version_fence() {
+            self.admit_client(file_id, claim.client_id, claim.mode, now)?;
+        }
         if !is_recorded {
             self.check_limits(file_id, caller)?;
             self.remove_grants(file_id, |grant| grant.is_held_by(&caller.key, claim.client_id));
@@ -422,7 +438,10 @@ impl LeaseTable {
     pub fn answer_listing(&self, file_id: FileId, now: Duration) -> Result<Reply, Refusal> {
         let claims = self.list_leases(file_id, now);
         let listed_mode = claims.iter().map(|claim| claim.mode).max();
-        match self.inherited.list_leases(file_id, now).find(|it| Some(it.claim.mode) > listed_mode)
+        match self
+            .inherited
+            .list_leases(file_id, now)
+            .find(|it| Some(it.claim.mode) > listed_mode && !it.claim.is_version_fence())
         {
             Some(lease) => Err(Refusal::LeaseUnproven(lease.claim)),
             None => Ok(Reply::Leases(claims)),
@@ -470,6 +489,7 @@ impl LeaseTable {
         let (body, client_id) = (&proposal.body, ClientId::from_ballot(&proposal.ballot));
         let is_fenced = |claim: &LeaseClaim, fence_version| {
             body.version > fence_version
+                && claim.covers_version(body.version)
                 && (claim.client_id != client_id || client_id == ClientId::LEASE_EXEMPT)
         };
         if let Some(grant) = self.list_active_grants(body.file_id, now).find(|grant| {
@@ -491,7 +511,8 @@ impl LeaseTable {
         self.files.get(&file_id).into_iter().flatten().filter(move |grant| grant.is_active(now))
     }
 
-    /// Returns the claims of the unexpired leases, each with whether its holder has the file's key.
+    /// Returns the claims of the unexpired leases other than version fences, each with whether its holder has
+    /// the file's key.
     fn list_proven_claims(
         &self,
         file_id: FileId,
@@ -501,6 +522,7 @@ impl LeaseTable {
         let inherited = self.inherited.list_leases(file_id, now).filter(|lease| lease.is_proven);
         (grants.map(|grant| (grant.claim.clone(), grant.caller.is_writer)))
             .chain(inherited.map(|lease| (lease.claim, lease.is_writer)))
+            .filter(|(claim, _)| !claim.is_version_fence())
     }
 
     fn has_lease(
@@ -550,7 +572,7 @@ impl LeaseTable {
         now: Duration,
     ) -> Option<Arc<LeaseClaim>> {
         let mut claims = self.list_active_grants(file_id, now).map(|grant| &grant.claim);
-        let holder = claims.find(|other| other.excludes_client(claim.client_id, claim.mode));
+        let holder = claims.find(|other| other.conflicts_with(claim));
         let waiter = || {
             let waiter = self.queues.list_predecessors(file_id, claim, now).next()?;
             let is_holder = self.has_lease(file_id, claim.client_id, LeaseMode::Shared, now);

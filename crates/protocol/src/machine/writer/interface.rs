@@ -50,7 +50,8 @@ pub trait WriterHost {
         false
     }
 
-    /// Returns whether shares refuse the operation's write as expired, unless a takeover repeats it.
+    /// Returns whether shares refuse the operation's write as expired, unless a takeover repeats it, or for a
+    /// version fence.
     fn is_write_expired(&self) -> bool {
         false
     }

@@ -5,6 +5,7 @@ mod fences;
 mod liars;
 mod records;
 mod unreleased;
+mod version_fences;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -77,9 +77,8 @@ fn versions_are_readable_on_two_of_four_racks() {
     });
 }
 
-/// Bug 246: the proposal expires with its stamp, and the writer takes its own empty version for a rival's.
+/// The proposal expires with its stamp, so the writer commits an empty version first.
 #[test]
-#[should_panic(expected = "a lone writer gets a conflict")]
 fn slow_conditional_save_with_a_short_retention_succeeds() {
     run_simulation(async {
         let grid = start_grid(10, 0);
