@@ -153,6 +153,16 @@ impl RollbackDetector {
         if state.is_trusted { recorded.min(SyncState::Restarted) } else { recorded }
     }
 
+    /// Returns whether state that was last synced in `synced_boot_id` may be old, even if the operator
+    /// trusts the disk.
+    pub(crate) fn is_suspected(&self, synced_boot_id: u128) -> bool {
+        let state = self.state.lock();
+        match state.file.history.get_share_state(synced_boot_id) {
+            SyncState::Synced => false,
+            recorded => !state.has_asked_witnesses || recorded > SyncState::Restarted,
+        }
+    }
+
     /// Returns the state under which such a share counts in a sync. `tolerated_liars` of the
     /// witnesses may withhold a lost position.
     pub(crate) fn get_sync_state(&self, synced_boot_id: u128, tolerated_liars: usize) -> SyncState {

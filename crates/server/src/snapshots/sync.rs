@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use truckee_protocol::{CatalogRegister, CatalogRequest, Refusal, Reply, Request, SyncState};
+use truckee_protocol::{CatalogRegister, CatalogRequest, Refusal, Reply, Request};
 use truckee_quorum::{Failure, GridRound};
 use truckee_store::{Disk, StoreError};
 
@@ -65,11 +65,13 @@ impl Server {
     fn get_voter_state(&self) -> VoterState {
         let (detector, last_sync) =
             (&self.rollback_detector, *self.snapshots.sync.last_sync.lock());
-        match detector.get_sync_state(last_sync.boot_id, 0) {
-            _ if detector.get_store_status() != StoreStatus::Established => VoterState::Suspected,
-            SyncState::Copied | SyncState::RolledBack => VoterState::Suspected,
-            _ if last_sync.has_synced => VoterState::Synced,
-            _ => VoterState::New,
+        // The operator's trust does not count: a second catalog with one serial would raise no alarm.
+        let is_suspected = detector.is_suspected(last_sync.boot_id)
+            || detector.get_store_status() != StoreStatus::Established;
+        match (is_suspected, last_sync.has_synced) {
+            (true, _) => VoterState::Suspected,
+            (false, true) => VoterState::Synced,
+            (false, false) => VoterState::New,
         }
     }
 

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use truckee_client::Error;
+use truckee_format::{Hash, encode_to_vec, hash_record};
 use truckee_manager::SnapshotError;
+use truckee_protocol::{BootHistory, ServerState};
+use truckee_store::Disk;
 use truckee_testkit::{DiskSnapshot, SimulatedGrid, run_simulation};
 
 use super::support::*;
@@ -83,25 +86,56 @@ fn first_snapshot_needs_no_server_of_two_racks() {
     });
 }
 
+/// Records in the boot history of the stopped `server` that its disk is a copy. A real server infers that from
+/// the creation times of its files, which a simulated disk lacks.
+fn mark_disk_as_copy(grid: &SimulatedGrid, server: usize) {
+    const PATH: &str = "boot-history";
+    let file = grid.get_disk(server).open_file(PATH).unwrap();
+    let mut bytes = vec![0; file.get_length().unwrap() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    let (_, mut state): (Hash, (u8, BootHistory, Option<u128>)) =
+        borsh::from_slice(&bytes).unwrap();
+    state.1.record_copy();
+    let content = encode_to_vec(&state);
+    file.write_at(0, &[&hash_record(PATH, &content).0[..], &content].concat()).unwrap();
+    file.sync_data().unwrap();
+}
+
+/// Seven trusted servers are on backups that lack the snapshot "before", and its other holders are stopped.
+async fn start_grid_with_trusted_backups() -> SimulatedGrid {
+    let grid = start_grid(10, 0);
+    create_snapshot(&grid, "oldest").await;
+    let restored_servers = [0, 1, 2, 3, 4, 5, 6];
+    let backups = restored_servers.map(|it| (it, grid.get_disk(it).take_snapshot()));
+    create_snapshot(&grid, "before").await;
+    (7..10).for_each(|server| grid.kill_server(server));
+    restore_snapshots(&grid, &backups);
+    restored_servers.into_iter().for_each(|server| mark_disk_as_copy(&grid, server));
+    restored_servers.into_iter().for_each(|server| grid.start_server(server));
+    sleep(Duration::from_secs(2)).await;
+    trust_disks(&grid, &restored_servers).await;
+    grid
+}
+
 #[test]
-#[should_panic(expected = "an acknowledged snapshot is missing")]
-fn snapshots_of_both_sides_survive_the_trust_in_old_disks() {
+fn trusted_old_disks_decide_no_catalog_without_its_holders() {
     run_simulation(async {
-        let grid = start_grid(10, 0);
-        create_snapshot(&grid, "oldest").await;
-        let restored_servers = [0, 1, 2, 3, 4, 5, 6];
-        let backups = restored_servers.map(|it| (it, grid.get_disk(it).take_snapshot()));
-        create_snapshot(&grid, "before").await;
-        (7..10).for_each(|server| grid.kill_server(server));
-        restore_snapshots(&grid, &backups);
-        restored_servers.into_iter().for_each(|server| grid.start_server(server));
-        sleep(Duration::from_secs(2)).await;
-        trust_disks(&grid, &restored_servers).await;
-        let is_created = create_manager(&grid).0.create_snapshot("after").await.is_ok();
+        let grid = start_grid_with_trusted_backups().await;
+        assert_catalog_unavailable(&grid).await;
         grid.start_stopped_servers();
         create_snapshot(&grid, "newest").await;
-        let names = list_snapshot_names(&grid).await;
-        let expected_count = 3 + usize::from(is_created);
-        assert_eq!(names.len(), expected_count, "an acknowledged snapshot is missing: {names:?}");
+        assert_eq!(list_snapshot_names(&grid).await, ["oldest", "before", "newest"]);
+    });
+}
+
+#[test]
+fn trusted_old_disks_decide_the_catalog_once_its_holders_are_marked_lost() {
+    run_simulation(async {
+        let grid = start_grid_with_trusted_backups().await;
+        grid.update_roster(|roster| {
+            roster.servers[7..].iter_mut().for_each(|entry| entry.state = ServerState::Lost)
+        });
+        create_snapshot(&grid, "newest").await;
+        assert_eq!(list_snapshot_names(&grid).await, ["oldest", "newest"]);
     });
 }
