@@ -49,6 +49,9 @@ pub struct GridStatus {
     pub files: FileCounts,
     /// The snapshots.
     pub snapshots: SnapshotSummary,
+    /// Whether the signer of the snapshot catalog is revoked, so that new clients cannot write.
+    #[serde(default)]
+    pub has_revoked_catalog: bool,
     /// The files with two histories, up to eight from each server.
     pub forked_files: Vec<ForkedFile>,
     /// The roster's servers.
@@ -243,6 +246,10 @@ impl GridStatus {
                 "No: {} deleted files could lose their last version, which a rename may need.",
                 self.files.deleted_lost_after_two_racks
             )
+        } else if self.has_revoked_catalog {
+            "No: all data would survive, but new clients cannot write, because the signer of the \
+             snapshot catalog is revoked. Run a manager, or repeat `admin credential revoke`."
+                .into()
         } else if unwritable > 0 {
             format!(
                 "No: all data would survive, but {unwritable} of {total} files are not writable now."
@@ -336,6 +343,7 @@ impl Manager {
         let rate = up_records
             .map(|record| record.health.rebuilt_bytes_per_second)
             .fold(0, u64::saturating_add);
+        let has_revoked_catalog = self.needs_catalog_renewal();
         let is_repairing = files.unrepaired_bytes > 0 && rate >= MIN_REPAIR_BYTES_PER_SECOND;
         GridStatus {
             capacity_bytes: statuses
@@ -347,6 +355,7 @@ impl Manager {
             remaining_repair_seconds: is_repairing.then(|| files.unrepaired_bytes.div_ceil(rate)),
             can_lose_two_racks: data_survives_two_racks
                 && forked_files.is_empty()
+                && !has_revoked_catalog
                 && files.deleted_unrepairable_after_two_racks + files.versions.unrecoverable == 0
                 && files.unwritable_after_two_racks + files.unopenable == 0,
             may_have_unlisted_files,
@@ -357,6 +366,7 @@ impl Manager {
             is_outdated: false,
             roster_serial: roster.serial,
             snapshots: SnapshotSummary::from_catalog(&self.pool.get_catalog_cell().get_catalog()),
+            has_revoked_catalog,
             files,
             forked_files,
             servers: roster.servers.iter().map(summarize_server).collect(),

@@ -141,10 +141,15 @@ impl Manager {
     /// Signs the catalog again if the roster has revoked its signer. New clients cannot write until then.
     /// The servers must have answered an earlier request of this process.
     pub async fn renew_catalog(&self) -> Result<(), SnapshotError> {
-        let cell = self.pool.get_catalog_cell();
-        if self.has_revoked_catalog() || cell.get_revoked_serial() > cell.get_serial() {
+        if self.needs_catalog_renewal() {
             self.maintain_catalog(|_| Ok(None)).await?;
         }
         Ok(())
+    }
+
+    /// Returns whether the roster has revoked the signer of the newest catalog that a server has sent.
+    pub(crate) fn needs_catalog_renewal(&self) -> bool {
+        let cell = self.pool.get_catalog_cell();
+        self.has_revoked_catalog() || cell.get_revoked_serial() > cell.get_serial()
     }
 }

@@ -116,6 +116,25 @@ fn catalog_of_a_revoked_manager_is_unavailable_and_not_empty() {
 }
 
 #[test]
+fn status_answers_no_while_the_catalog_of_a_revoked_manager_blocks_writes() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, _) = create_filled_file(&grid, 8 * KIB).await;
+        let (signer, signer_client) = create_manager(&grid);
+        signer.create_snapshot("before").await.unwrap();
+        grid.update_roster(|roster| roster.revoked_keys.push(signer_client.credential.key));
+        let (manager, _client) = create_manager(&grid);
+        let status = manager.survey_grid().await;
+        let answer = status.describe_answer();
+        assert!(!status.can_lose_two_racks && answer.contains("is revoked"), "{answer}");
+        manager.renew_catalog().await.unwrap();
+        reopen_file(&grid, &file).await.write(0, "after").await.unwrap();
+        wait_for_publication().await;
+        assert!(create_manager(&grid).0.survey_grid().await.can_lose_two_racks);
+    });
+}
+
+#[test]
 fn catalog_that_is_signed_again_before_a_revocation_stays_readable() {
     run_simulation(async {
         let grid = start_grid(10, 0);
