@@ -1,14 +1,17 @@
 //! Transactions as snapshots show them.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use truckee_client::Capability;
 use truckee_directory::Precondition::Any;
 use truckee_directory::{Directories, Directory};
-use truckee_protocol::Role;
-use truckee_testkit::run_simulation;
+use truckee_protocol::{FileRequest, Request, Role};
+use truckee_testkit::{GridOptions, run_simulation};
+use truckee_transport::{Caller, Handler, Outcome};
 
 use crate::faults::run_until_crash;
 use crate::support::*;
@@ -112,4 +115,63 @@ fn snapshot_lacks_a_paused_rename_that_commits_after_it() {
         }
         assert_both_outcomes(outcomes);
     });
+}
+
+/// Returns whether the snapshot lacks `source/old`, or `None` if too few servers answer.
+async fn find_rename(fixture: &Fixture, project: &Capability) -> Option<bool> {
+    let client = fixture.grid.create_client_with_role(Role::HistoryClient);
+    let directories = Directories::new((*client).clone(), Default::default());
+    let project = directories.open_snapshot(SNAPSHOT_NAME).await.ok()?.open_root(project).await;
+    let project = project.ok()?;
+    let source = project.open_directory(&project.get_entry(b"source").await.ok()?).await.ok()?;
+    Some(source.find_entry(b"old").await.ok()?.is_none())
+}
+
+/// Makes each of `servers` ignore every proposal after its first `proposal_count`.
+fn drop_later_proposals(fixture: &Fixture, servers: &[usize], proposal_count: usize) {
+    for server in servers {
+        let received_count = AtomicUsize::new(0);
+        let intercept = move |handler: &dyn Handler, caller: &Caller, request| match request {
+            Request::File(_, FileRequest::Propose { .. })
+                if received_count.fetch_add(1, Ordering::Relaxed) >= proposal_count =>
+            {
+                Outcome::Pending(Box::pin(std::future::pending()))
+            }
+            request => handler.handle_request(caller, request),
+        };
+        fixture.grid.set_interceptor(*server, Some(Arc::new(intercept)));
+    }
+}
+
+#[test]
+fn snapshot_keeps_its_answer_on_a_rename_whose_decision_reached_only_stopped_racks() {
+    // Two of six racks have the first four servers.
+    let (holders, other_servers) = ([0, 6, 1, 7], [2, 3, 4, 5, 8, 9]);
+    let mut outcomes = BTreeSet::new();
+    for proposal_count in 0..8 {
+        let is_renamed = run_simulation(async {
+            let options = GridOptions { rack_count: 6, server_count: 10, ..Default::default() };
+            let fixture = Fixture::from_options(options).await;
+            let project = create_project(&fixture, "project").await;
+            let read_capability = project.get_capability().to_read().unwrap();
+            let (client, renamer) =
+                fixture.open_capability(project.get_capability(), Duration::ZERO).await;
+            list_names(&renamer).await;
+            drop_later_proposals(&fixture, &other_servers, proposal_count);
+            let _ = timeout(Duration::from_millis(900), rename_file(renamer)).await;
+            client.process.kill_process();
+            other_servers.iter().for_each(|server| fixture.grid.set_interceptor(*server, None));
+            fixture.grid.create_manager().0.create_snapshot(SNAPSHOT_NAME).await.unwrap();
+            holders.iter().for_each(|server| fixture.grid.kill_server(*server));
+            let first_answer = find_rename(&fixture, &read_capability).await;
+            fixture.grid.start_stopped_servers();
+            sleep(Duration::from_secs(30)).await;
+            let is_renamed = has_rename(&fixture, project.get_capability()).await;
+            assert!(first_answer.is_none_or(|it| it == is_renamed), "the snapshot has changed");
+            assert_eq!(find_rename(&fixture, &read_capability).await, Some(is_renamed));
+            is_renamed
+        });
+        outcomes.insert(is_renamed);
+    }
+    assert_both_outcomes(outcomes);
 }
