@@ -324,7 +324,7 @@ fn build_retention_scenario(seed: u64) -> Scenario {
     ];
     let scenario = builders[generator.random_range(0..builders.len())](seed);
     let share_count = scenario.racks.len();
-    let clock_count = [0, 1, share_count / 2, share_count][generator.random_range(0..4)];
+    let clock_count = [0, 0, 1, share_count / 2, share_count][generator.random_range(0..5)];
     Scenario {
         retains_versions: true,
         expired_clock_servers: draw_servers(&mut generator, share_count, clock_count),
