@@ -10,4 +10,4 @@
 
 **Cost.** That of bug 112.
 
-**Tests.** Those of bug 112. Both of the tester's scripts pass; no test of the repository repeats them on a rename.
+**Tests.** `snapshot_keeps_its_answer_on_a_rename_whose_decision_reached_only_stopped_racks`, and those of bug 112.
