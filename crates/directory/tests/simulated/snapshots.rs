@@ -148,8 +148,8 @@ fn snapshot_keeps_its_answer_on_a_rename_whose_decision_reached_only_stopped_rac
     // Two of six racks have the first four servers.
     let (holders, other_servers) = ([0, 6, 1, 7], [2, 3, 4, 5, 8, 9]);
     let mut outcomes = BTreeSet::new();
-    for proposal_count in 0..8 {
-        let is_renamed = run_simulation(async {
+    for proposal_count in 0.. {
+        let (has_finished, is_renamed) = run_simulation(async {
             let options = GridOptions { rack_count: 6, server_count: 10, ..Default::default() };
             let fixture = Fixture::from_options(options).await;
             let project = create_project(&fixture, "project").await;
@@ -158,7 +158,8 @@ fn snapshot_keeps_its_answer_on_a_rename_whose_decision_reached_only_stopped_rac
                 fixture.open_capability(project.get_capability(), Duration::ZERO).await;
             list_names(&renamer).await;
             drop_later_proposals(&fixture, &other_servers, proposal_count);
-            let _ = timeout(Duration::from_millis(900), rename_file(renamer)).await;
+            let has_finished =
+                timeout(Duration::from_millis(900), rename_file(renamer)).await.is_ok();
             client.process.kill_process();
             other_servers.iter().for_each(|server| fixture.grid.set_interceptor(*server, None));
             fixture.grid.create_manager().0.create_snapshot(SNAPSHOT_NAME).await.unwrap();
@@ -166,11 +167,14 @@ fn snapshot_keeps_its_answer_on_a_rename_whose_decision_reached_only_stopped_rac
             let first_answer = find_rename(&fixture, &read_capability).await;
             fixture.grid.start_stopped_servers();
             sleep(Duration::from_secs(30)).await;
-            let is_renamed = has_rename(&fixture, project.get_capability()).await;
+            let is_renamed = has_rename(&fixture, &read_capability).await;
             assert!(first_answer.is_none_or(|it| it == is_renamed), "the snapshot has changed");
-            assert_eq!(find_rename(&fixture, &read_capability).await, Some(is_renamed));
-            is_renamed
+            assert_eq!(has_rename(&fixture, project.get_capability()).await, is_renamed);
+            (has_finished, is_renamed)
         });
+        if has_finished {
+            break;
+        }
         outcomes.insert(is_renamed);
     }
     assert_both_outcomes(outcomes);
