@@ -16,7 +16,7 @@ use truckee_client::{
 use truckee_format::{ReadKey, encode_to_vec};
 
 use crate::entry::{Sealer, StoredEntry};
-use crate::{Directory, FileKind, NewEntry, Result};
+use crate::{Directories, Directory, FileKind, NewEntry, Result};
 
 /// How long a writer waits for an undecided transaction before it aborts it.
 pub(crate) const DECISION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -160,15 +160,21 @@ impl Decision {
         }
     }
 
-    /// Waits up to `timeout` for the outcome, and then aborts the transaction.
-    pub(crate) async fn force_outcome(&self, timeout: Duration) -> ClientResult<Outcome> {
+    /// Waits up to `timeout` for the outcome, unless the transaction has expired, and then aborts it.
+    pub(crate) async fn force_outcome(
+        &self,
+        directories: &Directories,
+        timeout: Duration,
+    ) -> ClientResult<Outcome> {
         let (deadline, mut interval) = (Instant::now() + timeout, MIN_POLL_INTERVAL);
         loop {
             // A decided record may have too few shares for a proposal, so even a zero `timeout` reads.
             if let Some(outcome) = self.read_outcome().await? {
                 return Ok(outcome);
             }
-            if Instant::now() >= deadline {
+            if Instant::now() >= deadline
+                || directories.is_transaction_expired(self.id, &self.file).await
+            {
                 break;
             }
             sleep(interval).await;

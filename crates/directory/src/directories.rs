@@ -165,6 +165,10 @@ impl Directories {
         FileHold { directories: self.clone(), file_id }
     }
 
+    pub(crate) fn get_feature_level(&self) -> u32 {
+        self.0.client.get_pool().get_roster().feature_level
+    }
+
     pub(crate) fn get_clock(&self) -> &GridClock {
         &self.0.clock
     }

@@ -255,9 +255,8 @@ impl Displacement {
         let remover = self.directory.directories.describe_client();
         let mut trashed =
             TrashedEntry::new(self.trash_id, entry.clone(), remover, self.removal_time_ms);
-        let roster = self.directory.directories.get_client().get_pool().get_roster();
-        trashed.directory_version =
-            (roster.feature_level >= 1).then(|| tree.get_planning_version());
+        trashed.directory_version = (self.directory.directories.get_feature_level() >= 1)
+            .then(|| tree.get_planning_version());
         tree.put_trashed_entry(&trashed, &self.sealer)?;
         *self.trashed.lock() = Some(entry);
         Ok(())

@@ -81,7 +81,7 @@ impl Directory {
                 return Err(ClientError::Conflict { base, current }.into());
             }
         }
-        let id = self.get_entropy().generate_u128();
+        let id = self.generate_transaction_id().await?;
         let decision =
             Decision { id, file: file.clone(), base_version: Some(base), commit_key: None };
         let (name, file_id) = (entry.name.clone(), entry.file_id);

@@ -45,7 +45,7 @@ pub fn find_rename_id(status: &FileStatus) -> Option<RenameId> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct RenameId(TransactionId);
 
-/// The low bits of a [`RenameId`], which are random. The higher ones are its label.
+/// The low bits of a [`RenameId`], which are a time and random bits. The higher ones are its label.
 const RANDOM_BIT_COUNT: u32 = 64;
 /// The low bits of a label, which are a hash of the source. The higher ones are a version.
 const SOURCE_BIT_COUNT: u32 = 24;
@@ -305,7 +305,7 @@ impl Directories {
         let force_outcome = async {
             let file = self.get_client().open_file(&capability).await?;
             Decision { id, file, base_version: None, commit_key: None }
-                .force_outcome(DECISION_TIMEOUT)
+                .force_outcome(self, DECISION_TIMEOUT)
                 .await
         };
         // The caller's own edit has not left this process.

@@ -58,6 +58,7 @@ mod store;
 mod subtree_state;
 mod sync_tag;
 mod transaction;
+mod transaction_id;
 mod trash;
 mod trash_search;
 mod tree;

@@ -106,6 +106,6 @@ impl Directory {
         let capability = Capability::Write(WriteKey::from_secret(record_secret));
         let file = self.directories.get_client().open_file(&capability).await?;
         let decision = Decision { id: 0, file, base_version: None, commit_key: None };
-        Ok(decision.force_outcome(Duration::ZERO).await?.is_committed())
+        Ok(decision.force_outcome(&self.directories, Duration::ZERO).await?.is_committed())
     }
 }

@@ -164,7 +164,7 @@ impl Directory {
     ) -> Result<Outcome> {
         let settle = async {
             let outcome = match stored.open_decision(self).await? {
-                Some(decision) => decision.force_outcome(timeout).await?,
+                Some(decision) => decision.force_outcome(&self.directories, timeout).await?,
                 None => Outcome::Aborted,
             };
             self.apply_intents([key].into(), stored.id, outcome).await.map(|()| outcome)

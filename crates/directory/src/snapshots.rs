@@ -36,7 +36,7 @@ impl Directory {
         if self.is_writable()
             && let Some(decision) = stored.open_decision_with(self, live_client).await?
         {
-            match decision.force_outcome(DECISION_TIMEOUT).await {
+            match decision.force_outcome(&self.directories, DECISION_TIMEOUT).await {
                 Err(error) if !error.is_transient() => return Err(error.into()),
                 _ => {}
             }

@@ -20,6 +20,7 @@ use crate::creation::PendingFile;
 use crate::decision::{CommitKey, Decision, Outcome};
 use crate::file_intent::{add_rename_label, apply_file_intent, derive_record_key};
 use crate::pending_change::UndecidedChange;
+use crate::transaction_id::set_start_time;
 use crate::tree::{Tree, TreeResult};
 use crate::{BulkOperation, Directory, Error, Result};
 
@@ -175,9 +176,9 @@ impl Transaction {
         let operation = self.home.directories.get_bulk_operation();
         let label = (self.content_check.as_ref().map(|check| check.label))
             .or(operation.filter(|_| self.file_step.is_some()).map(BulkOperation::to_label));
-        let mut ids = BTreeMap::new();
+        let (mut ids, time_ms) = (BTreeMap::new(), self.home.fetch_time_ms().await?);
         let mut generate_key = || {
-            let id = entropy.generate_u128();
+            let id = set_start_time(entropy.generate_u128(), time_ms);
             let id = label.map_or(id, |label| add_rename_label(id, label));
             let key = file_key
                 .map_or_else(|| WriteKey::generate(entropy), |key| derive_record_key(key, id));

@@ -278,3 +278,28 @@ fn a_removal_that_crashes_at_any_point_is_settled_before_a_lease_expires() {
         assert_both_outcomes(outcomes);
     });
 }
+
+/// As after a killed `cp -r`, many names have an undecided transaction each.
+#[test]
+fn settled_listing_waits_for_no_expired_transaction() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let source = create_directory(&fixture.root, "source").await;
+        let names = Vec::from_iter((0..20).map(|index| format!("frame-{index}")));
+        join_all(names.iter().map(|name| create_file(&source, name))).await;
+        let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+        let parent = open_path(&root, "source").await;
+        let network = fixture.grid.get_network();
+        network.set_extra_delay(client.process.get_node(), Duration::from_millis(100));
+        client.process.spawn_task(async move {
+            let names = names.iter().map(String::as_bytes);
+            join_all(names.map(|name| parent.rename_entry(name, &root, name, Any))).await;
+        });
+        while !source.has_intents(b"", 20).await.unwrap() {}
+        client.process.kill_process();
+        sleep(Duration::from_secs(12)).await;
+        let listing = timeout(Duration::from_secs(3), source.list_owned_files()).await;
+        listing.expect("the listing has waited for a decision timeout").unwrap();
+        assert!(!source.has_intents(b"", 20).await.unwrap());
+    });
+}

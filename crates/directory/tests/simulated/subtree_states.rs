@@ -89,9 +89,8 @@ fn short_purges_finish_checking_a_large_removed_tree() {
     });
 }
 
-/// Bug 178: each purge waits 3 s for the dead remover's transaction, and has no more than that.
+/// A purge has 3 s, so it must not wait that long for the dead remover's transaction.
 #[test]
-#[should_panic(expected = "the removed tree is open")]
 fn short_purges_close_a_tree_whose_removal_crashes_at_any_point() {
     run_simulation(async {
         for write_count in (0..).step_by(15) {
