@@ -4,7 +4,7 @@ use crate::backoff::Backoff;
 use crate::displacement::{Displacement, Purpose};
 use crate::page::DirectoryState;
 use crate::tree::{Tree, TreeResult};
-use crate::{Directory, Entry, Error, NewEntry, Precondition, Result};
+use crate::{Directory, Entry, Error, NewEntry, Precondition, Result, TreePreconditions};
 
 impl Directory {
     /// Stores `entry` under `name`. A replaced entry goes to the trash.
@@ -74,7 +74,7 @@ impl Directory {
         name: &[u8],
         precondition: Precondition,
     ) -> Result<Option<Entry>> {
-        self.remove_entry(name, precondition, Purpose::RemoveFile).await
+        self.remove_entry(Displacement::new(self, name, precondition, Purpose::RemoveFile)?).await
     }
 
     /// Removes an empty subdirectory, or a link to any directory. Returns the entry if it was the
@@ -89,24 +89,37 @@ impl Directory {
         name: &[u8],
         precondition: Precondition,
     ) -> Result<Option<Entry>> {
-        self.remove_entry(name, precondition, Purpose::RemoveEmptyDirectory).await
+        self.remove_entry(Displacement::new(
+            self,
+            name,
+            precondition,
+            Purpose::RemoveEmptyDirectory,
+        )?)
+        .await
     }
 
     /// Removes an entry of any type. An owned subdirectory goes to the trash with all its contents.
     pub async fn remove_tree(&self, name: &[u8], precondition: Precondition) -> Result<()> {
-        if let Some(entry) = self.remove_entry(name, precondition, Purpose::RemoveTree).await? {
+        self.remove_tree_if(name, precondition, None).await
+    }
+
+    /// Like [`Directory::remove_tree`]. In a bulk command from feature level 1 on, it fails with
+    /// [`Error::EntryChanged`] at an entry below `name` that `descendants` lacks or does not accept.
+    pub async fn remove_tree_if(
+        &self,
+        name: &[u8],
+        precondition: Precondition,
+        descendants: Option<TreePreconditions>,
+    ) -> Result<()> {
+        let mut displacement = Displacement::new(self, name, precondition, Purpose::RemoveTree)?;
+        displacement.descendants = descendants.map(Into::into);
+        if let Some(entry) = self.remove_entry(displacement).await? {
             self.propagate_state(&entry, DirectoryState::Removed).await;
         }
         Ok(())
     }
 
-    async fn remove_entry(
-        &self,
-        name: &[u8],
-        precondition: Precondition,
-        purpose: Purpose,
-    ) -> Result<Option<Entry>> {
-        let mut displacement = Displacement::new(self, name, precondition, purpose)?;
+    async fn remove_entry(&self, mut displacement: Displacement) -> Result<Option<Entry>> {
         let mut backoff = Backoff::new(self.get_entropy());
         loop {
             let target = displacement.find_target().await?;

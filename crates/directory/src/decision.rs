@@ -13,9 +13,10 @@ use tokio::time::{Instant, sleep};
 use truckee_client::{
     Client, Edit, Error as ClientError, Expiry, File, Result as ClientResult, Version,
 };
-use truckee_format::{ReadKey, encode_to_vec};
+use truckee_format::{ReadKey, WriteKey, encode_to_vec};
 
 use crate::entry::{Sealer, StoredEntry};
+use crate::transaction_id::is_same_except_time;
 use crate::{Directories, Directory, FileKind, NewEntry, Result};
 
 /// How long a writer waits for an undecided transaction before it aborts it.
@@ -25,13 +26,35 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// With a [`CommitKey`], the final metadata of a committed record. Any other means aborted.
 const COMMITTED: [u8; 9] = *b"committed";
 
+/// Follows the transaction's ID in the write secret of a public record.
+const PUBLIC_RECORD_TAG: [u8; 16] = *b"tk-public-record";
+
 pub(crate) type TransactionId = u128;
+
+/// Returns the key of the *public* record of the transaction `id`, which many files can name with that ID alone.
+///
+/// Their readers can therefore abort the transaction. Only its coordinator can commit it, because that
+/// takes the key of which the ID is a hash.
+pub(crate) fn derive_public_record_key(id: TransactionId) -> WriteKey {
+    let secret = [id.to_le_bytes(), PUBLIC_RECORD_TAG];
+    WriteKey::from_secret(secret.as_flattened().try_into().expect("both halves have 16 bytes"))
+}
+
+/// Returns the ID of a transaction whose record has `secret`, provided that this record is public.
+pub(crate) fn extract_public_id(secret: &[u8; 32]) -> TransactionId {
+    u128::from_le_bytes(*secret.first_chunk().expect("a secret has over 16 bytes"))
+}
 
 /// The secret that seals the new entries in the intents of one transaction.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct CommitKey(pub(crate) [u8; 32]);
 
 impl CommitKey {
+    /// Returns the ID, without its time, of a transaction with a public record.
+    pub(crate) fn derive_public_id(self) -> TransactionId {
+        extract_public_id(&blake3::derive_key("truckee/2/public-transaction", &self.0))
+    }
+
     pub(crate) fn to_read_key(self) -> ReadKey {
         ReadKey::from_secret(self.0)
     }
@@ -120,12 +143,30 @@ impl Decision {
         Ok(StoredDecision { id: self.id, link, base_version: self.base_version })
     }
 
+    pub(crate) fn has_public_record(&self) -> bool {
+        self.file.get_capability().get_file_id() == derive_public_record_key(self.id).get_file_id()
+    }
+
+    fn parse_outcome(&self, metadata: Vec<u8>) -> Outcome {
+        match Outcome::from_metadata(metadata) {
+            Outcome::Committed(key)
+                if !is_same_except_time(key.derive_public_id(), self.id)
+                    && self.has_public_record() =>
+            {
+                Outcome::Aborted
+            }
+            outcome => outcome,
+        }
+    }
+
     /// Returns `None` while the transaction is undecided.
     pub(crate) async fn read_outcome(&self) -> ClientResult<Option<Outcome>> {
         let result = match self.base_version {
-            None => {
-                self.file.get_final_metadata().await.map(|value| value.map(Outcome::from_metadata))
-            }
+            None => self
+                .file
+                .get_final_metadata()
+                .await
+                .map(|value| value.map(|it| self.parse_outcome(it))),
             Some(base) => (self.file.get_status().await)
                 .map(|status| (status.version > base).then_some(Outcome::Aborted)),
         };

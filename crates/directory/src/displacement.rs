@@ -13,6 +13,7 @@ use crate::page::DirectoryState;
 use crate::transaction::{Attempt, FileStep, Transaction};
 use crate::trash::{TrashId, TrashedEntry};
 use crate::tree::{Tree, TreeResult};
+use crate::tree_removal::{TreePreconditions, TreeStep};
 use crate::{Directory, Entry, Error, FileKind, Result, validate_name};
 
 /// What a name must refer to, for a change to replace or remove it.
@@ -82,6 +83,32 @@ pub(crate) async fn fetch_status_for_plan(
     }
 }
 
+impl FileStep {
+    /// Returns the step that marks the file of `target` in `parent`, if its status satisfies `precondition`.
+    pub(crate) async fn plan_displacement(
+        parent: &Directory,
+        target: &Entry,
+        precondition: Precondition,
+    ) -> Result<Self> {
+        let (name, mut expected_version) = (target.name.clone(), None);
+        let mut file = parent.open_file(target).await?;
+        if precondition.needs_status() {
+            let is_expected = |status: &FileStatus| precondition.accepts_status(status);
+            let status = fetch_status_for_plan(&file, target, is_expected).await?;
+            if !precondition.accepts_status(&status) {
+                return Err(Error::EntryChanged(name));
+            }
+            match precondition {
+                Precondition::Contents(..) if target.kind != FileKind::Directory => {
+                    file = file.to_content_exclusive(&status);
+                }
+                _ => expected_version = Some(status.version),
+            }
+        }
+        Ok(Self { file, name, expected_version, is_replaced: true })
+    }
+}
+
 /// Why a name is freed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
@@ -100,6 +127,7 @@ pub(crate) struct Displacement {
     pub(crate) name: Vec<u8>,
     precondition: Precondition,
     pub(crate) purpose: Purpose,
+    pub(crate) descendants: Option<Arc<TreePreconditions>>,
     removal_time_ms: u64,
     trash_id: TrashId,
     /// The entry whose file the transaction has checked or has a step for.
@@ -124,6 +152,7 @@ impl Displacement {
             name,
             precondition,
             purpose,
+            descendants: None,
             removal_time_ms: 0,
             trash_id,
             participant,
@@ -203,37 +232,29 @@ impl Displacement {
     }
 
     async fn add_participant(&self, transaction: &mut Transaction, target: &Entry) -> Result<()> {
-        let (name, mut expected_version) = (self.name.clone(), None);
-        let mut file = self.directory.open_file(target).await?;
-        if self.precondition.needs_status() {
-            let is_expected = |status: &FileStatus| self.precondition.accepts_status(status);
-            let status = fetch_status_for_plan(&file, target, is_expected).await?;
-            if !self.precondition.accepts_status(&status) {
-                return Err(Error::EntryChanged(name));
-            }
-            match self.precondition {
-                Precondition::Contents(..) if target.kind != FileKind::Directory => {
-                    file = file.to_content_exclusive(&status);
-                }
-                _ => expected_version = Some(status.version),
-            }
-        }
+        let step = FileStep::plan_displacement(&self.directory, target, self.precondition).await?;
         // The file of a link keeps its owner, so no write to it can be lost.
         if target.is_link() {
             return Ok(());
         }
         if target.kind != FileKind::Directory {
-            transaction.file_step =
-                Some(FileStep { file, name, expected_version, is_replaced: true });
+            transaction.file_step = Some(step);
             return Ok(());
         }
+        let FileStep { name, expected_version, .. } = step;
         let child = self.directory.open_directory(target).await?;
         let must_be_empty = self.purpose != Purpose::RemoveTree;
         if child.read_tree(|tree| Ok(must_be_empty && tree.has_entries()?)).await? {
             return Err(Error::NotEmpty(name));
         }
         if !must_be_empty {
-            child.schedule_closure().await?;
+            // Earlier releases would not clear the marks of a restored tree.
+            if self.is_bulk() && self.directory.directories.get_feature_level() >= 1 {
+                transaction.tree_step =
+                    Some(TreeStep { top: child.clone(), preconditions: self.descendants.clone() });
+            } else {
+                child.schedule_closure().await?;
+            }
         }
         transaction.add_step(&child, move |tree| {
             check_plan(expected_version.is_none_or(|version| tree.is_at_version(version)))?;

@@ -24,6 +24,7 @@ pub(crate) enum KeySpace {
     PurgeProgress = 7,
     Receipt = 8,
     ScheduleFile = 9,
+    TreeRemoval = 10,
 }
 
 impl KeySpace {

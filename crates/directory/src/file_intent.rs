@@ -1,7 +1,7 @@
 //! A regular file's part in a transaction: a suffix of its metadata that every writer checks.
 //!
 //! Metadata has no room for a sealed capability, so the key of the decision record derives from the
-//! file's write key and the transaction's id.
+//! file's write key and the transaction's id. A transaction with several files has a public record.
 
 use std::sync::Arc;
 
@@ -13,13 +13,17 @@ use truckee_client::{
 use truckee_format::{WriteKey, encode_to_vec};
 
 use crate::attributes::raise_change_time;
-use crate::decision::{DECISION_TIMEOUT, Decision, Outcome, TransactionId};
+use crate::decision::{
+    DECISION_TIMEOUT, Decision, Outcome, TransactionId, derive_public_record_key,
+};
 use crate::file_leases::commit_despite_shared_leases;
 use crate::intent::Outcomes;
 use crate::{BulkOperation, Directories};
 
 /// Ends the suffix: a tag and the format version.
 const MAGIC: [u8; 10] = *b"tk-intent\x02";
+/// The same for a transaction with a public record, from feature level 1 on.
+const PUBLIC_MAGIC: [u8; 10] = *b"tk-intent\x03";
 pub(crate) const SUFFIX_BYTES: usize = size_of::<TransactionId>() + 2 + MAGIC.len();
 
 /// Whether a file counts as replaced, for each outcome of the transaction `id`. If both are equal,
@@ -32,6 +36,8 @@ pub(crate) struct FileState {
     /// Whether a rename has ever checked the file's bytes. It is stored as a suffix in
     /// which both other flags are false.
     is_rename_source: bool,
+    /// Whether the transaction removes a whole tree, and so has a public record.
+    has_public_record: bool,
 }
 
 /// Returns the last [`crate::Directory::rename_entry_if`] that has checked the file of `status`. The
@@ -88,8 +94,15 @@ impl FileState {
     pub(crate) fn split_metadata(metadata: &[u8]) -> (&[u8], Self) {
         let (body, suffix) = metadata.split_at(metadata.len().saturating_sub(SUFFIX_BYTES));
         match borsh::from_slice(suffix) {
-            Ok((id, was_replaced, is_replaced, MAGIC)) => {
-                let state = Self { id, was_replaced, is_replaced, is_rename_source: false };
+            Ok((id, was_replaced, is_replaced, magic @ (MAGIC | PUBLIC_MAGIC))) => {
+                let has_public_record = magic == PUBLIC_MAGIC;
+                let state = Self {
+                    id,
+                    was_replaced,
+                    is_replaced,
+                    is_rename_source: false,
+                    has_public_record,
+                };
                 (body, Self { is_rename_source: state.is_live(), ..state })
             }
             _ => (metadata, Self::default()),
@@ -102,7 +115,9 @@ impl FileState {
         if (!self.is_live() || self.is_rename_source)
             && body.len() + SUFFIX_BYTES <= MAX_METADATA_BYTES
         {
-            body.extend(encode_to_vec(&(self.id, self.was_replaced, self.is_replaced, MAGIC)));
+            let magic =
+                if self.has_public_record && !self.is_live() { PUBLIC_MAGIC } else { MAGIC };
+            body.extend(encode_to_vec(&(self.id, self.was_replaced, self.is_replaced, magic)));
         }
         body
     }
@@ -119,7 +134,9 @@ impl FileState {
 
     /// Returns the operation that has displaced the file, or that is deciding to.
     pub(crate) fn find_bulk_operation(self) -> Option<BulkOperation> {
-        BulkOperation::from_label((self.id >> RANDOM_BIT_COUNT) as u64).filter(|_| !self.is_live())
+        (self.has_public_record.then_some(BulkOperation::Mirror))
+            .or(BulkOperation::from_label((self.id >> RANDOM_BIT_COUNT) as u64))
+            .filter(|_| !self.is_live())
     }
 
     fn apply_outcome(self, outcome: Outcome) -> Self {
@@ -225,7 +242,7 @@ impl Directories {
     pub async fn check_writable(&self, file: &File, status: &FileStatus) -> Result<()> {
         let mut state = FileState::split_metadata(&status.metadata).1;
         if state.is_pending() {
-            state = state.apply_outcome(Box::pin(self.force_file_outcome(file, state.id)).await?);
+            state = state.apply_outcome(Box::pin(self.force_file_outcome(file, state)).await?);
         }
         let file_id = file.get_capability().get_file_id();
         self.is_writable(&file_id, state).then_some(()).ok_or(Error::Replaced)
@@ -240,11 +257,13 @@ impl Directories {
         &self,
         file: &File,
         edit: Edit,
-        id: TransactionId,
+        decision: &Decision,
         is_replaced: bool,
     ) -> Result<WriteReceipt> {
         let edit = if is_replaced { edit } else { edit.ignore_leases() };
-        let add_intent = move |state| Some(FileState { id, is_replaced, ..state });
+        let (id, has_public_record) = (decision.id, decision.has_public_record());
+        let add_intent =
+            move |state| Some(FileState { id, is_replaced, has_public_record, ..state });
         let commit = |edit| self.commit_with_state(file, edit, add_intent);
         if self.get_bulk_operation().is_some() {
             return commit(edit).await;
@@ -274,15 +293,16 @@ impl Directories {
         let edit = edit.set_default_retention(Retention::Always);
         let mut outcomes = Outcomes::new();
         loop {
-            let undecided_id = Arc::new(Mutex::new(None));
+            let undecided_state = Arc::new(Mutex::new(None));
             let attempt = edit.clone().update_metadata({
                 let (edit, outcomes) = (edit.clone(), outcomes.clone());
-                let (update_state, undecided_id) = (update_state.clone(), undecided_id.clone());
+                let (update_state, undecided_state) =
+                    (update_state.clone(), undecided_state.clone());
                 let correct_clock = file.build_clock_correction();
                 move |metadata| {
                     let (body, state) = FileState::split_metadata(metadata);
                     let final_state = state.resolve_state(&outcomes);
-                    *undecided_id.lock() = final_state.is_none().then_some(state.id);
+                    *undecided_state.lock() = final_state.is_none().then_some(state);
                     let state = final_state.and_then(&update_state).ok_or(Error::Replaced)?;
                     // The caller may pass on metadata that it has read, suffix included.
                     let metadata = raise_change_time(edit.compute_metadata(body)?, correct_clock());
@@ -293,15 +313,18 @@ impl Directories {
                 Err(Error::Replaced) => {}
                 result => return result,
             }
-            let id = undecided_id.lock().ok_or(Error::Replaced)?;
-            outcomes.insert(id, Box::pin(self.force_file_outcome(file, id)).await?);
+            let state = undecided_state.lock().ok_or(Error::Replaced)?;
+            outcomes.insert(state.id, Box::pin(self.force_file_outcome(file, state)).await?);
         }
     }
 
-    async fn force_file_outcome(&self, file: &File, id: TransactionId) -> Result<Outcome> {
-        let file_key = file.get_capability().get_write_key();
-        let file_key = file_key.ok_or(Error::PermissionDenied { required: "write" })?;
-        let capability = Capability::Write(derive_record_key(file_key, id));
+    async fn force_file_outcome(&self, file: &File, state: FileState) -> Result<Outcome> {
+        let id = state.id;
+        let capability = Capability::Write(match file.get_capability().get_write_key() {
+            _ if state.has_public_record => derive_public_record_key(id),
+            Some(file_key) => derive_record_key(file_key, id),
+            None => return Err(Error::PermissionDenied { required: "write" }),
+        });
         let force_outcome = async {
             let file = self.get_client().open_file(&capability).await?;
             Decision { id, file, base_version: None, commit_key: None }

@@ -63,6 +63,7 @@ mod trash;
 mod trash_search;
 mod tree;
 mod tree_purge;
+mod tree_removal;
 mod version_summary;
 
 pub use attributes::{
@@ -85,5 +86,6 @@ pub use profile::{MIN_ARCHIVE_FILE_BYTES, Profile};
 pub use purge::PurgeReport;
 pub use sync_tag::{SourceFingerprint, SyncTag};
 pub use trash::{TrashId, TrashedEntry};
+pub use tree_removal::TreePreconditions;
 pub use truckee_client::Clock;
 pub use version_summary::{VersionSummary, format_time};

@@ -97,10 +97,17 @@ impl Directory {
         &self,
         own_id: Option<TransactionId>,
     ) -> Result<Vec<Entry>> {
-        let decode_entry = |tree: &Tree, record: &Record| self.decode_listed_entry(tree, record);
-        let mut entries = self.scan_settled_records(KeySpace::Name, own_id, decode_entry).await?;
+        let mut entries = self.list_settled_entries(own_id).await?;
         entries.retain(|entry| entry.is_owner);
         Ok(entries)
+    }
+
+    pub(crate) async fn list_settled_entries(
+        &self,
+        own_id: Option<TransactionId>,
+    ) -> Result<Vec<Entry>> {
+        let decode_entry = |tree: &Tree, record: &Record| self.decode_listed_entry(tree, record);
+        self.scan_settled_records(KeySpace::Name, own_id, decode_entry).await
     }
 
     async fn scan_settled_records<T>(

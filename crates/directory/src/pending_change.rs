@@ -9,7 +9,7 @@ use data_encoding::HEXLOWER;
 use truckee_client::{Capability, Error as ClientError, File, PendingWrite, Version};
 use truckee_format::{Entropy, ReadKey, WriteKey};
 
-use crate::decision::Decision;
+use crate::decision::{Decision, extract_public_id};
 use crate::entry::Sealer;
 use crate::{Directory, Error, Result};
 
@@ -105,7 +105,12 @@ impl Directory {
     async fn resolve_transaction(&self, record_secret: [u8; 32]) -> Result<bool> {
         let capability = Capability::Write(WriteKey::from_secret(record_secret));
         let file = self.directories.get_client().open_file(&capability).await?;
-        let decision = Decision { id: 0, file, base_version: None, commit_key: None };
+        let decision = Decision {
+            id: extract_public_id(&record_secret),
+            file,
+            base_version: None,
+            commit_key: None,
+        };
         Ok(decision.force_outcome(&self.directories, Duration::ZERO).await?.is_committed())
     }
 }

@@ -25,6 +25,7 @@ impl Directory {
         Precondition::Absent.check_entry(name, target.as_ref().map(|target| &target.stored))?;
         self.check_active().await?;
         self.check_bulk_change(name, None).await?;
+        Box::pin(self.clear_tree_marks(&entry)).await?;
         self.activate_descendants(&entry).await;
         let result = self.commit_restoration(id, name).await;
         // Either pass only copies the state that the top directory has now.
@@ -83,6 +84,7 @@ impl Directory {
         if entry.kind == FileKind::Directory {
             transaction.add_step(&self.open_directory(entry).await?, |tree| {
                 check_plan(tree.get_state()? != DirectoryState::Purging)?;
+                tree.clear_removal_id()?;
                 tree.set_state(DirectoryState::Active)
             });
         } else if !FileState::split_metadata(&metadata).1.is_live() {

@@ -11,18 +11,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, join_all};
-use truckee_client::{Edit, Error as ClientError, Expiry, File, FileId, Version};
+use futures::future::BoxFuture;
+use futures::stream::{self, StreamExt};
+use truckee_client::{Capability, Edit, Error as ClientError, Expiry, File, FileId, Version};
 use truckee_format::WriteKey;
 
 use crate::ancestry::DirectoryMove;
 use crate::creation::PendingFile;
-use crate::decision::{CommitKey, Decision, Outcome};
+use crate::decision::{CommitKey, Decision, Outcome, derive_public_record_key};
 use crate::file_intent::{add_rename_label, apply_file_intent, derive_record_key};
 use crate::pending_change::UndecidedChange;
+use crate::purge::MAX_CONCURRENT_FILES;
 use crate::transaction_id::set_start_time;
 use crate::tree::{Tree, TreeResult};
-use crate::{BulkOperation, Directory, Error, Result};
+use crate::tree_removal::TreeStep;
+use crate::{BulkOperation, Directories, Directory, Error, Result};
 
 type Step = Arc<dyn Fn(&mut Tree) -> TreeResult<()> + Send + Sync>;
 
@@ -33,6 +36,28 @@ pub(crate) struct FileStep {
     pub(crate) expected_version: Option<Version>,
     /// Whether the file enters the trash or leaves it.
     pub(crate) is_replaced: bool,
+}
+
+impl FileStep {
+    /// Returns the version that has the intent, unless the file is deleted.
+    pub(crate) async fn write_intent(
+        &self,
+        directories: &Directories,
+        decision: &Decision,
+    ) -> Result<Option<Version>> {
+        let edit = match self.expected_version {
+            Some(version) => Edit::new().if_version(version),
+            None => Edit::new().retry_on_conflict(),
+        };
+        match directories.write_file_intent(&self.file, edit, decision, self.is_replaced).await {
+            Ok(receipt) => Ok(Some(receipt.version)),
+            Err(ClientError::Deleted) if self.expected_version.is_none() => Ok(None),
+            Err(ClientError::Conflict { .. } | ClientError::Deleted) => {
+                Err(Error::EntryChanged(self.name.clone()))
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
 }
 
 /// A condition on the bytes of a regular file that a transaction renames.
@@ -64,6 +89,7 @@ pub(crate) struct Transaction {
     home: Directory,
     steps: BTreeMap<FileId, (Directory, Vec<Step>)>,
     pub(crate) file_step: Option<FileStep>,
+    pub(crate) tree_step: Option<TreeStep>,
     pub(crate) content_check: Option<ContentCheck>,
     pub(crate) directory_move: Option<DirectoryMove>,
     /// Whether full servers take the decision record, which is never freed, from their reserve.
@@ -72,9 +98,11 @@ pub(crate) struct Transaction {
 
 /// The intents that a transaction has written.
 #[derive(Default)]
-struct Intents {
-    keys: Vec<(Directory, BTreeSet<Bytes>)>,
+pub(crate) struct Intents {
+    pub(crate) keys: Vec<(Directory, BTreeSet<Bytes>)>,
     file_version: Option<Version>,
+    /// The files that a [`TreeStep`] may have marked.
+    pub(crate) tree_files: Vec<Capability>,
 }
 
 fn combine_steps(steps: &[Step]) -> impl Fn(&mut Tree) -> TreeResult<()> + Clone + use<> {
@@ -89,6 +117,7 @@ impl Transaction {
             home: home.clone(),
             steps,
             file_step,
+            tree_step: None,
             content_check,
             directory_move,
             uses_reserve: true,
@@ -178,11 +207,17 @@ impl Transaction {
             .or(operation.filter(|_| self.file_step.is_some()).map(BulkOperation::to_label));
         let (mut ids, time_ms) = (BTreeMap::new(), self.home.fetch_time_ms().await?);
         let mut generate_key = || {
-            let id = set_start_time(entropy.generate_u128(), time_ms);
+            let commit_key = self.tree_step.as_ref().map(|_| CommitKey(entropy.generate_bytes()));
+            let id =
+                commit_key.map_or_else(|| entropy.generate_u128(), CommitKey::derive_public_id);
+            let id = set_start_time(id, time_ms);
             let id = label.map_or(id, |label| add_rename_label(id, label));
-            let key = file_key
-                .map_or_else(|| WriteKey::generate(entropy), |key| derive_record_key(key, id));
-            ids.insert(key.get_file_id(), id);
+            let key = match file_key {
+                Some(file_key) => derive_record_key(file_key, id),
+                None if commit_key.is_some() => derive_public_record_key(id),
+                None => WriteKey::generate(entropy),
+            };
+            ids.insert(key.get_file_id(), (id, commit_key));
             key
         };
         let (client, encoding) =
@@ -202,8 +237,8 @@ impl Transaction {
             Err(ClientError::Deleted | ClientError::Conflict { .. }) => return Ok(None),
             result => result?,
         };
-        let id = ids[&file.get_capability().get_file_id()];
-        let commit_key = Some(CommitKey(entropy.generate_bytes()));
+        let (id, commit_key) = ids[&file.get_capability().get_file_id()];
+        let commit_key = commit_key.or_else(|| Some(CommitKey(entropy.generate_bytes())));
         Ok(Some((Decision { id, file, base_version: None, commit_key }, record)))
     }
 
@@ -220,6 +255,9 @@ impl Transaction {
         {
             return Ok(false);
         }
+        if let Some(tree_step) = &self.tree_step {
+            Box::pin(tree_step.write_intents(decision, intents)).await?;
+        }
         let directories = &self.home.directories;
         if let Some(ContentCheck { file, name, .. }) = &self.content_check {
             match directories.mark_rename_source(file, decision.id).await {
@@ -230,17 +268,10 @@ impl Transaction {
             };
         }
         let Some(step) = &self.file_step else { return Ok(true) };
-        let edit = match step.expected_version {
-            Some(version) => Edit::new().if_version(version),
-            None => Edit::new().retry_on_conflict(),
-        };
-        match directories.write_file_intent(&step.file, edit, decision.id, step.is_replaced).await {
-            Ok(receipt) => intents.file_version = Some(receipt.version),
-            Err(ClientError::Deleted) if step.expected_version.is_none() => {}
-            Err(ClientError::Conflict { .. } | ClientError::Deleted) => {
-                return Err(Error::EntryChanged(step.name.clone()));
-            }
-            Err(error) => return Err(error.into()),
+        intents.file_version = step.write_intent(directories, decision).await?;
+        // Whoever locks a main file after this check finds the mark on its journal.
+        if step.is_replaced && directories.get_bulk_operation().is_some() {
+            Box::pin(self.home.check_any_lease(&step.name, None)).await?;
         }
         Ok(true)
     }
@@ -287,10 +318,12 @@ impl Transaction {
         proposed: Outcome,
     ) -> Result<Attempt> {
         let (id, outcome) = (decision.id, self.decide_outcome(&decision, proposed).await?);
-        let apply_in_directories =
-            join_all(intents.keys.into_iter().map(|(directory, keys)| async move {
+        let apply_in_directories = stream::iter(intents.keys)
+            .map(|(directory, keys): (Directory, _)| async move {
                 directory.apply_intents(keys, id, outcome).await
-            }));
+            })
+            .buffered(MAX_CONCURRENT_FILES)
+            .count();
         let apply_in_file = async {
             let (step, intent_version) = self.file_step.as_ref().zip(intents.file_version)?;
             let version = apply_file_intent(&step.file, id, outcome).await.ok()?.version;
@@ -298,6 +331,9 @@ impl Transaction {
         };
         let (_, _, file_version) =
             tokio::join!(biased; apply_in_directories, record.remove_record(), apply_in_file);
+        if !outcome.is_committed() {
+            Box::pin(self.home.directories.clear_aborted_marks(intents.tree_files, id)).await;
+        }
         Ok(match outcome {
             Outcome::Committed(_) => Attempt::Committed,
             Outcome::Aborted => Attempt::Aborted { file_version },

@@ -22,6 +22,10 @@ pub(crate) fn set_start_time(id: TransactionId, time_ms: u64) -> TransactionId {
     id & !mask | u128::from(time_ms / 1000) << TIME_SHIFT & mask
 }
 
+pub(crate) fn is_same_except_time(id: TransactionId, other_id: TransactionId) -> bool {
+    set_start_time(id, 0) == set_start_time(other_id, 0)
+}
+
 impl Directory {
     /// Returns the ID of a transaction that starts now.
     pub(crate) async fn generate_transaction_id(&self) -> Result<TransactionId> {

@@ -4,14 +4,18 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use truckee_client::{Edit, Error as ClientError, LeaseMode};
+use truckee_client::{Capability, Edit, Error as ClientError, File, LeaseMode};
 use truckee_directory::Precondition::{Absent, Any};
-use truckee_directory::{BulkOperation, Directory, Error};
+use truckee_directory::{
+    Attributes, BulkOperation, Directory, Error, Precondition, TreePreconditions,
+};
+use truckee_format::WriteKey;
 use truckee_testkit::run_simulation;
 
+use crate::faults::run_until_crash;
 use crate::support::*;
 
-async fn open_bulk_root(root: &Directory, operation: BulkOperation) -> Directory {
+pub async fn open_bulk_root(root: &Directory, operation: BulkOperation) -> Directory {
     root.get_directories().to_bulk(operation).open_root(root.get_capability()).await.unwrap()
 }
 
@@ -85,16 +89,220 @@ fn rename_of_a_listed_entry_moves_no_other_file() {
     });
 }
 
+/// A directory `name` with the file `inner/scene`.
+struct Shot {
+    inner: Directory,
+    scene: File,
+    preconditions: TreePreconditions,
+}
+
+impl Shot {
+    async fn create(root: &Directory, name: &str) -> Self {
+        let top = create_directory(root, name).await;
+        let inner = create_directory(&top, "inner").await;
+        let scene = create_file(&inner, "scene").await;
+        let contents = Precondition::Contents(
+            get_file_id(&scene),
+            scene.get_status().await.unwrap().content_id,
+        );
+        let preconditions = TreePreconditions::from([
+            ((top.get_file_id(), b"inner".into()), Precondition::File(inner.get_file_id())),
+            ((inner.get_file_id(), b"scene".into()), contents),
+        ]);
+        Self { inner, scene, preconditions }
+    }
+
+    async fn save_scene(&self) -> Result<(), ClientError> {
+        let edit = Edit::new().write(0, "saved").retry_on_conflict();
+        self.inner.get_directories().commit_edit(&self.scene, edit).await.map(drop)
+    }
+}
+
+async fn restore_name(root: &Directory, name: &[u8]) {
+    let trashed = root.find_restorable_entry(name, None).await.unwrap().unwrap();
+    root.restore_entry(trashed.id, name).await.unwrap();
+}
+
 #[test]
-#[should_panic(expected = "the write went to the trash")]
-fn file_of_a_removed_directory_refuses_writes() {
+fn file_of_a_removed_directory_refuses_writes_until_it_is_restored() {
     run_simulation(async {
         let fixture = Fixture::start(0).await;
-        let file = create_file(&create_directory(&fixture.root, "shot").await, "scene").await;
+        let shot = Shot::create(&fixture.root, "shot").await;
         let root = open_bulk_root(&fixture.root, BulkOperation::Mirror).await;
         root.remove_tree(b"shot", Any).await.unwrap();
-        let edit = Edit::new().write(0, "saved");
-        let result = fixture.root.get_directories().commit_edit(&file, edit).await;
-        assert!(result.is_err(), "the write went to the trash");
+        assert_error!(shot.save_scene().await, ClientError::Replaced);
+        restore_name(&fixture.root, b"shot").await;
+        shot.save_scene().await.unwrap();
+    });
+}
+
+#[test]
+fn tree_removal_fails_or_the_racing_lock_save_or_creation_is_refused() {
+    for rival in ["lock", "save", "creation"] {
+        run_simulation(async {
+            let (fixture, mut outcomes) = (Fixture::start(0).await, BTreeSet::new());
+            let (_client, root) = fixture.connect_client(LONG_RETENTION).await;
+            let root = open_bulk_root(&root, BulkOperation::Mirror).await;
+            for delay_ms in (0..120).step_by(3).chain([1000]) {
+                let name = format!("shot{delay_ms}");
+                let shot = Shot::create(&fixture.root, &name).await;
+                let use_tree = async {
+                    sleep(Duration::from_millis(delay_ms)).await;
+                    match rival {
+                        "save" => shot.save_scene().await.ok().map(|()| None),
+                        "creation" => shot
+                            .inner
+                            .create_file(b"new", Attributes::default(), "")
+                            .await
+                            .ok()
+                            .map(|_| None),
+                        _ => {
+                            let lease = shot.scene.acquire_lease(LeaseMode::Shared).await.unwrap();
+                            let check = shot
+                                .inner
+                                .get_directories()
+                                .check_lockable(&shot.scene, lease.get_status());
+                            check.await.ok().map(|()| Some(lease))
+                        }
+                    }
+                };
+                let removal =
+                    root.remove_tree_if(name.as_bytes(), Any, Some(shot.preconditions.clone()));
+                let (result, usage) = tokio::join!(biased; removal, use_tree);
+                assert_ne!(
+                    result.is_ok(),
+                    usage.is_some(),
+                    "{rival}, delay_ms={delay_ms}: {result:?}"
+                );
+                if let Some(Some(lease)) = usage {
+                    lease.release().await;
+                }
+                assert_eq!(shot.save_scene().await.is_ok(), result.is_err());
+                outcomes.insert(result.is_ok());
+            }
+            assert_both_outcomes(outcomes);
+        });
+    }
+}
+
+#[test]
+fn tree_removal_or_restore_that_crashes_at_any_point_leaves_every_visible_file_writable() {
+    for is_restore in [false, true] {
+        run_simulation(async {
+            let (fixture, mut outcomes) = (Fixture::start(0).await, BTreeSet::new());
+            for write_count in (0..).step_by(11) {
+                let name = write_count.to_string();
+                let shot = Shot::create(&fixture.root, &name).await;
+                let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+                let root = open_bulk_root(&root, BulkOperation::Mirror).await;
+                if is_restore {
+                    root.remove_tree(name.as_bytes(), Any).await.unwrap();
+                }
+                let change_tree = async move {
+                    let name = write_count.to_string();
+                    match is_restore {
+                        true => restore_name(&root, name.as_bytes()).await,
+                        false => root.remove_tree(name.as_bytes(), Any).await.unwrap(),
+                    }
+                };
+                let has_finished =
+                    run_until_crash(&fixture, &client, write_count, change_tree).await;
+                let has_name =
+                    fixture.root.find_settled_entry(name.as_bytes()).await.unwrap().is_some();
+                let is_writable = shot.save_scene().await.is_ok();
+                assert!(
+                    is_writable == has_name || (is_restore && is_writable),
+                    "after {write_count} writes"
+                );
+                assert!(
+                    !has_name
+                        || shot.inner.create_file(b"new", Attributes::default(), "").await.is_ok()
+                );
+                outcomes.insert(has_name);
+                if has_finished {
+                    break;
+                }
+            }
+            assert_both_outcomes(outcomes);
+        });
+    }
+}
+
+#[test]
+fn reader_of_a_marked_file_cannot_commit_the_removal() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let shot = Shot::create(&fixture.root, "shot").await;
+        let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+        let root = open_bulk_root(&root, BulkOperation::Mirror).await;
+        fixture
+            .grid
+            .get_network()
+            .set_extra_delay(client.process.get_node(), Duration::from_millis(100));
+        client.process.spawn_task(async move { root.remove_tree(b"shot", Any).await });
+        let id = loop {
+            let metadata = shot.scene.get_status().await.unwrap().metadata;
+            if let Some(body) = metadata.strip_suffix(b"\x00\x01tk-intent\x03") {
+                break *body.last_chunk::<16>().unwrap();
+            }
+        };
+        client.process.kill_process();
+        let key = WriteKey::from_secret([id, *b"tk-public-record"].concat().try_into().unwrap());
+        let record = fixture
+            .root
+            .get_directories()
+            .get_client()
+            .open_file(&Capability::Write(key))
+            .await
+            .unwrap();
+        let edit = Edit::new().delete_file().set_metadata([&b"committed"[..], &[0; 32]].concat());
+        record.commit(edit.retry_on_conflict()).await.unwrap();
+        assert_eq!(list_names(&fixture.root).await, ["shot"]);
+        shot.save_scene().await.unwrap();
+    });
+}
+
+#[test]
+fn journal_is_not_removed_under_a_racing_lock_on_its_main_file() {
+    run_simulation(async {
+        let (fixture, mut outcomes) = (Fixture::start(0).await, BTreeSet::new());
+        let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+        let root = open_bulk_root(&root, BulkOperation::Mirror).await;
+        fixture
+            .grid
+            .get_network()
+            .set_extra_delay(client.process.get_node(), Duration::from_millis(20));
+        for delay_ms in (0..600).step_by(20).chain([3000]) {
+            let (main_name, name) = (format!("db{delay_ms}"), format!("db{delay_ms}-wal"));
+            let (main_file, journal) = (
+                create_file(&fixture.root, &main_name).await,
+                create_file(&fixture.root, &name).await,
+            );
+            let write_under_lock = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                let lease = main_file.acquire_lease(LeaseMode::Shared).await.unwrap();
+                let edit = Edit::new().write(0, "commit").retry_on_conflict();
+                (fixture.root.get_directories().commit_edit(&journal, edit).await, lease)
+            };
+            let (result, (write, _lease)) =
+                tokio::join!(biased; root.remove_file(name.as_bytes(), Any), write_under_lock);
+            assert_ne!(result.is_ok(), write.is_ok(), "delay_ms={delay_ms}");
+            outcomes.insert(result.is_ok());
+        }
+        assert_both_outcomes(outcomes);
+    });
+}
+
+/// Release 0.3.0 would restore the tree without clearing them.
+#[test]
+fn tree_removal_of_feature_level_zero_leaves_no_marks() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        fixture.grid.update_roster(|roster| roster.feature_level = 0);
+        let shot = Shot::create(&fixture.root, "shot").await;
+        let (_client, root) = fixture.connect_client(LONG_RETENTION).await;
+        let status = shot.scene.get_status().await.unwrap();
+        open_bulk_root(&root, BulkOperation::Mirror).await.remove_tree(b"shot", Any).await.unwrap();
+        assert_eq!(shot.scene.get_status().await.unwrap().version, status.version);
     });
 }

@@ -5,9 +5,10 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 use truckee_client::Error as ClientError;
 use truckee_directory::Precondition::Any;
-use truckee_directory::{Attributes, Error};
+use truckee_directory::{Attributes, BulkOperation, Error};
 use truckee_testkit::{GridOptions, run_simulation};
 
+use crate::bulk::open_bulk_root;
 use crate::support::*;
 
 const MIB: u64 = 1 << 20;
@@ -187,5 +188,29 @@ fn any_number_of_directories_can_be_removed_from_a_full_grid() {
                 result.unwrap();
             }
         }
+    });
+}
+
+#[test]
+fn bulk_command_can_remove_and_restore_a_tree_on_a_full_grid() {
+    run_simulation(async {
+        let options = GridOptions { server: Default::default(), ..GridOptions::default() };
+        let store = &options.server.store;
+        let capacity_bytes = store.log_bytes + store.headroom_bytes + 12 * MIB;
+        let Fixture { grid, root } = &Fixture::from_options(options).await;
+        (0..10).for_each(|server| grid.get_disk(server).set_capacity(capacity_bytes));
+        let tree = create_directory(root, "tree").await;
+        for index in 0..50 {
+            create_file(&tree, &index.to_string()).await;
+        }
+        let large = create_file(&tree, "large").await;
+        for _ in 0..3 {
+            sleep(Duration::from_secs(40)).await;
+            while large.append(vec![1; 1 << 18]).await.is_ok() {}
+        }
+        assert_eq!(root.get_directories().get_client().measure_capacity().await.1, 0);
+        let root = open_bulk_root(root, BulkOperation::Mirror).await;
+        root.remove_tree(b"tree", Any).await.unwrap();
+        root.restore_entry(root.list_trash().await.unwrap()[0].id, b"tree").await.unwrap();
     });
 }

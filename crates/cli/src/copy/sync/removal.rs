@@ -3,10 +3,11 @@
 use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::unix::ffi::OsStrExt;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 
 use anyhow::{Context, Result, ensure};
-use truckee_directory::Precondition;
+use parking_lot::Mutex;
+use truckee_directory::{Precondition, TreePreconditions};
 
 use super::destination::{DestinationDirectory, Location};
 use super::file::build_precondition;
@@ -25,12 +26,13 @@ fn describe_failure(name: &OsStr) -> String {
 
 impl Synchronizer {
     /// Fails unless the entry `node` of `parent` and everything below it may be removed. Returns the
-    /// condition for that on a grid.
+    /// condition for that on a grid, and adds those of the entries below it to `descendants`.
     async fn check_removable(
         &self,
         (parent, name, node): (&DestinationDirectory, &OsStr, &Node),
         walk: &Walk,
         ancestors: &Ancestors,
+        descendants: &Mutex<TreePreconditions>,
     ) -> Result<Precondition> {
         self.source_nodes.check_not_source(node)?;
         ensure!(
@@ -58,8 +60,18 @@ impl Synchronizer {
         };
         if let Some((children, directory)) = listing {
             let check_child = async |(name, child): (OsString, Node)| {
-                let check = self.check_removable((&directory, &name, &child), walk, &ancestors);
-                Box::pin(check).await.map(drop).with_context(|| describe_failure(&name))
+                let check = self.check_removable(
+                    (&directory, &name, &child),
+                    walk,
+                    &ancestors,
+                    descendants,
+                );
+                let precondition =
+                    Box::pin(check).await.with_context(|| describe_failure(&name))?;
+                descendants
+                    .lock()
+                    .extend(node.get_file_id().map(|id| ((id, name.into_vec()), precondition)));
+                Ok(())
             };
             let (subdirectories, files) =
                 children.into_iter().partition(|(_, child)| child.is_owned_directory());
@@ -71,11 +83,13 @@ impl Synchronizer {
         Ok(build_precondition(Some(node), None))
     }
 
-    /// Removes the entry `node` of `parent` with everything below it, if it satisfies `precondition`.
+    /// Removes the entry `node` of `parent` with everything below it, if it satisfies `precondition`
+    /// and the entries below it satisfy `descendants`.
     async fn remove_entry(
         &self,
         (parent, name, node): (&DestinationDirectory, &OsStr, &Node),
         precondition: Precondition,
+        descendants: Option<TreePreconditions>,
     ) -> Result<()> {
         match node {
             _ if self.options.dry_run => return Ok(()),
@@ -87,7 +101,8 @@ impl Synchronizer {
                 let directory =
                     parent.get_grid_directory().context("the parent is not on a grid")?;
                 self.report.steps.record_step();
-                Box::pin(directory.remove_tree(name.as_bytes(), precondition)).await?
+                Box::pin(directory.remove_tree_if(name.as_bytes(), precondition, descendants))
+                    .await?
             }
         }
         self.report.record_removal();
@@ -107,9 +122,15 @@ impl Synchronizer {
             let entry = (&directory, name.as_os_str(), &child);
             let remove_child = async {
                 if !child.is_directory() || self.user_directory.matches_node(&child) {
-                    self.check_removable(entry, &self.removal_walk, &Ancestors::default()).await?;
+                    self.check_removable(
+                        entry,
+                        &self.removal_walk,
+                        &Ancestors::default(),
+                        &Mutex::default(),
+                    )
+                    .await?;
                 }
-                self.remove_entry(entry, Precondition::Any).await
+                self.remove_entry(entry, Precondition::Any, None).await
             };
             remove_child.await.with_context(|| describe_failure(&name))?;
         }
@@ -123,12 +144,14 @@ impl Synchronizer {
     /// Removes the entry `node`, unless it has someone else's work. Returns `false` if it stays only
     /// because another entry has failed.
     async fn delete_entry(&self, entry: (&DestinationDirectory, &OsStr, &Node)) -> Result<bool> {
-        let ancestors = Ancestors::default();
-        let precondition = self.check_removable(entry, &self.removal_walk, &ancestors).await?;
+        let (ancestors, descendants) = Default::default();
+        let precondition =
+            self.check_removable(entry, &self.removal_walk, &ancestors, &descendants).await?;
         if !self.report.allows_removals() {
             return Ok(false);
         }
-        self.remove_entry(entry, precondition).await.map(|()| true)
+        let descendants = (!self.options.force).then(|| descendants.into_inner());
+        self.remove_entry(entry, precondition, descendants).await.map(|()| true)
     }
 
     /// Deletes `children`, except the scratch data that `source` omits, and reports each result. It
@@ -186,7 +209,7 @@ impl Synchronizer {
             "the destination has a file of that name, which is not deleted because an entry has failed"
         );
         Box::pin(self.detach_links_before_replacement(node, Some(&pair.source))).await?;
-        self.remove_entry((parent, &pair.name, node), precondition).await
+        self.remove_entry((parent, &pair.name, node), precondition, None).await
     }
 
     /// Removes a directory that has the name of the file or link `pair.source`.
@@ -199,7 +222,7 @@ impl Synchronizer {
         let entry = (parent, pair.name.as_os_str(), &node);
         if node.is_link() {
             let precondition = self.check_replaceable(parent, &pair.name, &node).await?;
-            self.remove_entry(entry, precondition).await?;
+            self.remove_entry(entry, precondition, None).await?;
         } else {
             let message = "the destination has a directory of that name";
             ensure!(self.options.delete, "{message}; --delete removes it");
