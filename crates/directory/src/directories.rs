@@ -254,6 +254,7 @@ impl Directories {
             shared,
             uses_cache_leases: false,
             expiry: None,
+            ignores_freeze: false,
         }
     }
 }

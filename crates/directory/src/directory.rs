@@ -90,6 +90,8 @@ pub struct Directory {
     pub(crate) root: Arc<SharedDirectory>,
     pub(crate) uses_cache_leases: bool,
     pub(crate) expiry: Option<Expiry>,
+    /// Whether its changes apply during the directory's purge too.
+    pub(crate) ignores_freeze: bool,
 }
 
 impl Directory {
@@ -159,6 +161,7 @@ impl Directory {
             root: self.root.clone(),
             uses_cache_leases: false,
             expiry: None,
+            ignores_freeze: false,
         }
     }
 

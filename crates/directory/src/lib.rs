@@ -45,6 +45,7 @@ mod path;
 mod pending_change;
 mod profile;
 mod purge;
+mod purge_split;
 mod reclamation;
 mod rename;
 mod reservation;

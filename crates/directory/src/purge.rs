@@ -99,7 +99,13 @@ impl Directory {
         };
         let retention = if keeps_recent_changes { trashed.get_retention() } else { Duration::ZERO };
         let build_walk = |pass| TreeWalk::new(self, id, pass, retention);
-        let _lease = Box::pin(self.check_trashed_files(&trashed.entry, build_walk(check))).await?;
+        let is_tree = trashed.entry.kind == FileKind::Directory && trashed.entry.is_owner;
+        let _lease = match is_tree && trashed.is_purging && !retention.is_zero() {
+            // The deletion checks each file too, and splits off those that are in use.
+            true => None,
+            false => Box::pin(self.check_trashed_files(&trashed.entry, build_walk(check))).await?,
+        };
+        let excludes_splits = is_tree && retention != trashed.get_retention();
         // The claim and a restore exclude each other, so a restored file is never deleted.
         let claim_entry = move |tree: &mut Tree| {
             let Some(mut trashed) = tree.get_trashed_entry(id, &sealer)? else { return Ok(None) };
@@ -108,6 +114,9 @@ impl Directory {
             }
             if !std::mem::replace(&mut trashed.is_purging, true) {
                 tree.put_trashed_entry(&trashed, &sealer)?;
+            }
+            if excludes_splits {
+                tree.put_value(&id.to_forced_key(), Vec::new())?;
             }
             Ok(Some(trashed.entry))
         };
@@ -118,7 +127,13 @@ impl Directory {
             if entry.is_owner {
                 Box::pin(build_walk(Pass::Delete).visit_tree(&entry)).await?;
             }
-            self.apply_change(move |tree| tree.remove_value(&id.to_key())).await
+            let remove_entry = move |tree: &mut Tree| {
+                if is_tree {
+                    tree.remove_value(&id.to_forced_key())?;
+                }
+                tree.remove_value(&id.to_key())
+            };
+            self.apply_change(remove_entry).await
         };
         finish_purge.await.map(|()| true).map_err(Error::into_incomplete)
     }

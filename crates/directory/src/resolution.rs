@@ -182,10 +182,20 @@ impl Directory {
         let apply = move |tree: &mut Tree| {
             keys.iter().try_for_each(|key| tree.apply_intent(key, id, outcome))
         };
-        match self.shared.store.change_tree(apply).await {
+        match self.change_pages(apply).await {
             // A directory that is being purged keeps its intents, and is read through them.
             Err(Error::Removed) => Ok(()),
             result => result,
+        }
+    }
+
+    async fn change_pages<T: Send + Sync + 'static>(
+        &self,
+        change: impl Fn(&mut Tree) -> TreeResult<T> + Send + Sync + 'static,
+    ) -> Result<T> {
+        match self.ignores_freeze {
+            true => Box::pin(self.shared.store.change_purge_progress(change)).await,
+            false => self.shared.store.change_tree(change).await,
         }
     }
 
@@ -226,7 +236,7 @@ impl Directory {
         while Instant::now() < deadline {
             let (context, change) = (context.clone(), change.clone());
             let attempt = move |tree: &mut Tree| catch_blocking_intent(tree, &context, &change);
-            match self.shared.store.change_tree(attempt).await {
+            match self.change_pages(attempt).await {
                 Ok(Ok(output)) => return Ok(Some(output)),
                 Ok(Err(BlockingIntent::OutdatedPlan)) => return Ok(None),
                 Ok(Err(BlockingIntent::Intent { key, decision })) => {
@@ -239,7 +249,7 @@ impl Directory {
                 Err(error) => return Err(error),
             }
             attempt_count += 1;
-            if self.shared.store.is_purging() {
+            if self.shared.store.is_purging() && !self.ignores_freeze {
                 return Err(Error::Removed);
             }
         }

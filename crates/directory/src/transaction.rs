@@ -90,6 +90,8 @@ pub(crate) struct Transaction {
     steps: BTreeMap<FileId, (Directory, Vec<Step>)>,
     pub(crate) file_step: Option<FileStep>,
     pub(crate) tree_step: Option<TreeStep>,
+    /// A file that gets an empty version once the directories have their intents.
+    pub(crate) fenced_file: Option<File>,
     pub(crate) content_check: Option<ContentCheck>,
     pub(crate) directory_move: Option<DirectoryMove>,
     /// Whether full servers take the decision record, which is never freed, from their reserve.
@@ -118,6 +120,7 @@ impl Transaction {
             steps,
             file_step,
             tree_step: None,
+            fenced_file: None,
             content_check,
             directory_move,
             uses_reserve: true,
@@ -254,6 +257,9 @@ impl Transaction {
             && !directory_move.check_for_cycle(decision.id).await?
         {
             return Ok(false);
+        }
+        if let Some(file) = &self.fenced_file {
+            file.commit(Edit::new().retry_on_conflict().ignore_leases()).await?;
         }
         if let Some(tree_step) = &self.tree_step {
             Box::pin(tree_step.write_intents(decision, intents)).await?;

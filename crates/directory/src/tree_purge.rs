@@ -13,10 +13,11 @@ use truckee_client::{Edit, Error as ClientError, File};
 use truckee_format::encode_to_vec;
 
 use crate::backoff::Backoff;
-use crate::entry::{KeySpace, decode_value};
+use crate::entry::decode_value;
 use crate::ownership::OWNING_KEY_SPACES;
 use crate::page::DirectoryState;
 use crate::purge::{MAX_CONCURRENT_FILES, delete_file};
+use crate::purge_split::FrozenRecord;
 use crate::tree::{Tree, TreeResult};
 use crate::{Directory, Entry, Error, FileKind, OwnedFile, Owner, Result, TrashId};
 
@@ -58,6 +59,12 @@ struct Frame {
 }
 
 impl Frame {
+    /// Returns the unfinished record at `index`, if it owns a file.
+    fn find_record(&self, index: usize) -> Option<FrozenRecord<'_>> {
+        let (key, file) = self.records.get(index)?;
+        Some(FrozenRecord { directory: &self.directory, key, file: file.as_ref()? })
+    }
+
     fn finish_records(&mut self, record_count: usize) {
         if let Some((key, _)) = self.records.drain(..record_count).next_back() {
             (self.position, self.is_position_saved) = (key, false);
@@ -135,7 +142,8 @@ impl<'a> TreeWalk<'a> {
     /// A blocked check keeps its positions, so that later ones find the lease at once. Other files may
     /// be leased by the time that it ends, so a new generation then starts from the beginning.
     async fn check_in_generations(&mut self, entry: &Entry) -> Result<()> {
-        let (top, key) = (self.home.open_directory(entry).await?, self.build_key(GENERATION_TAG));
+        let (top, key) =
+            (self.home.open_directory(entry).await?, self.id.to_progress_key(GENERATION_TAG));
         loop {
             let (generation, mark) = top.read_tree(|tree| read_progress(tree, &key)).await?;
             self.generation = generation;
@@ -166,7 +174,7 @@ impl<'a> TreeWalk<'a> {
         let (capability, owner) = (entry.get_capability()?, Owner::Trash(self.id));
         let top = OwnedFile { capability, kind: entry.kind, owner };
         if top.kind != FileKind::Directory {
-            return ignore_deletion(self.visit_file(top).await);
+            return ignore_deletion(self.visit_file(&top, None).await);
         }
         let mut visited = BTreeSet::from([entry.file_id]);
         let mut frames = Vec::from_iter(self.enter_directory(&top).await?);
@@ -182,7 +190,7 @@ impl<'a> TreeWalk<'a> {
                     }
                     frame.finish_records(1);
                 }
-                Some(_) => self.visit_leading_files(frame).await?,
+                Some(_) => self.visit_leading_files(&mut frames).await?,
                 None => {
                     ignore_deletion(self.refill_or_leave(frame).await)?;
                     frames.pop_if(|frame| frame.records.is_empty());
@@ -197,12 +205,9 @@ impl<'a> TreeWalk<'a> {
         Ok(())
     }
 
-    fn build_key(&self, tag: u8) -> Vec<u8> {
-        KeySpace::PurgeProgress.build_key(&[&self.id.to_key()[1..], &[tag]].concat())
-    }
-
     fn build_position_key(&self) -> Option<Vec<u8>> {
-        (self.pass != Pass::CheckAll).then(|| self.build_key(u8::from(self.pass == Pass::Delete)))
+        (self.pass != Pass::CheckAll)
+            .then(|| self.id.to_progress_key(u8::from(self.pass == Pass::Delete)))
     }
 
     /// Returns `None` if the directory of `file` is deleted.
@@ -239,20 +244,36 @@ impl<'a> TreeWalk<'a> {
         Ok(())
     }
 
-    /// Visits the records of `frame` that precede its next subdirectory.
-    async fn visit_leading_files(&self, frame: &mut Frame) -> Result<()> {
-        let files: Vec<_> = (frame.records.iter().map(|(_, file)| file.clone()))
-            .take_while(|file| file.as_ref().is_none_or(|file| file.kind != FileKind::Directory))
-            .collect();
-        let record_count = files.len();
-        let files: Vec<_> = files.into_iter().flatten().collect();
-        let visits = stream::iter(files).map(|file| self.visit_file(file));
+    /// Visits the records of the last of `frames` that precede its next subdirectory.
+    async fn visit_leading_files(&self, frames: &mut [Frame]) -> Result<()> {
+        let (frame, ancestors) = frames.split_last_mut().expect("the walk is inside a directory");
+        let is_file = |(_, file): &&OwningRecord| {
+            file.as_ref().is_none_or(|file| file.kind != FileKind::Directory)
+        };
+        let record_count = frame.records.iter().take_while(is_file).count();
+        let (current, ancestors) = (&*frame, &*ancestors);
+        let visits = stream::iter(0..record_count).map(|index| async move {
+            let Some(record) = current.find_record(index) else { return Ok(()) };
+            match self.visit_file(record.file, Some(&record)).await {
+                Err(error @ (Error::InUse | Error::Client(ClientError::Leased { .. })))
+                    if self.pass == Pass::Delete =>
+                {
+                    let path = Vec::from_iter(
+                        ancestors.iter().filter_map(|it| it.find_record(0)).chain([record]),
+                    );
+                    let split = self.home.split_trashed_file(self.id, &path, self.retention);
+                    Box::pin(split).await?.then_some(()).ok_or(error)
+                }
+                result => result,
+            }
+        });
         visits.buffered(MAX_CONCURRENT_FILES).map(ignore_deletion).try_collect::<()>().await?;
         frame.finish_records(record_count);
         Ok(())
     }
 
-    async fn visit_file(&self, file: OwnedFile) -> Result<()> {
+    /// `record` owns `file`, unless the trash entry itself does.
+    async fn visit_file(&self, file: &OwnedFile, record: Option<&FrozenRecord<'_>>) -> Result<()> {
         let directories = &self.home.directories;
         if directories.is_held(&file.capability.get_file_id()) {
             return Err(Error::InUse);
@@ -263,14 +284,18 @@ impl<'a> TreeWalk<'a> {
                 self.home.delete_unfinished_file(&file.capability).await
             }
             (Pass::Delete, Owner::Schedule) => delete_file(&open_file().await?).await,
-            (Pass::Delete, _) => self.delete_unchanged_file(&open_file().await?).await,
+            (Pass::Delete, _) => self.delete_unchanged_file(&open_file().await?, record).await,
             (_, Owner::Creation | Owner::Schedule) => Ok(()),
             _ => self.check_unused(&open_file().await?).await,
         }
     }
 
     /// Deletes `file` at a version that is older than the retention period. Its check may be days old.
-    async fn delete_unchanged_file(&self, file: &File) -> Result<()> {
+    async fn delete_unchanged_file(
+        &self,
+        file: &File,
+        record: Option<&FrozenRecord<'_>>,
+    ) -> Result<()> {
         if self.retention.is_zero() {
             return delete_file(file).await;
         }
@@ -278,6 +303,11 @@ impl<'a> TreeWalk<'a> {
         loop {
             let status = file.get_status().await?;
             self.home.check_change_time(&status, self.retention).await?;
+            if let Some(record) = record
+                && !record.is_present().await?
+            {
+                return Ok(());
+            }
             match file.commit(Edit::new().delete_file().if_version(status.version)).await {
                 Err(ClientError::Conflict { .. }) => backoff.wait_for_retry().await?,
                 result => return Ok(result.map(drop)?),

@@ -52,11 +52,11 @@ impl PageStore {
         self.queue_change(change, ChangeKind::Forwardable).await
     }
 
-    /// Like [`Self::change_tree`], for the only change that a directory accepts during its purge.
-    pub(crate) async fn change_purge_progress(
+    /// Like [`Self::change_tree`], for the only changes that a directory accepts during its purge.
+    pub(crate) async fn change_purge_progress<T: Send + Sync + 'static>(
         self: &Arc<Self>,
-        change: impl Fn(&mut Tree) -> TreeResult<()> + Send + Sync + 'static,
-    ) -> Result<()> {
+        change: impl Fn(&mut Tree) -> TreeResult<T> + Send + Sync + 'static,
+    ) -> Result<T> {
         self.queue_change(change, ChangeKind::PurgeProgress).await
     }
 

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use truckee_client::{Edit, Error as ClientError, File, LeaseMode};
 use truckee_directory::Precondition::Any;
 use truckee_directory::{Attributes, Directory, Error};
-use truckee_testkit::{WallClock, run_simulation};
+use truckee_testkit::{SimulatedClient, WallClock, run_simulation};
 
+use crate::faults::run_until_crash;
 use crate::support::*;
 
 #[test]
@@ -153,15 +155,104 @@ fn resumed_purge_keeps_a_file_that_was_written_after_its_check() {
     });
 }
 
-/// Bug 172: the purge has claimed the tree, so only a link or a capability reaches the file.
 #[test]
-#[should_panic(expected = "the written file cannot be restored")]
-fn tree_stays_restorable_if_a_file_was_written_after_its_check() {
+fn file_that_was_written_after_its_check_gets_its_own_trash_entry() {
     run_simulation(async {
         let fixture = Fixture::start(0).await;
-        write_after_partial_check(&fixture).await;
+        let file = write_after_partial_check(&fixture).await;
         let entries = fixture.root.list_restorable_entries().await.unwrap();
         assert!(!entries.is_empty(), "the written file cannot be restored");
+        assert_eq!(entries[0].entry.name, b"tree_frame-0000");
+        assert_eq!(fixture.root.list_trash().await.unwrap().len(), 1);
+        fixture.root.restore_entry(entries[0].id, b"frame").await.unwrap();
+        advance_time(&fixture, 2 * LONG_RETENTION).await;
+        purge_trash(&fixture.root).await;
+        assert_eq!(&file.read(0, 4).await.unwrap().data[..], b"work");
+    });
+}
+
+/// Returns the files of an expired tree, and a client whose purge has just claimed that.
+async fn start_purge_until_claim(
+    fixture: &Fixture,
+    is_forced: bool,
+) -> (Vec<File>, SimulatedClient, JoinHandle<()>) {
+    let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+    let inner = create_directory(&create_directory(&fixture.root, "tree").await, "inner").await;
+    let files = create_files(&inner, 3).await;
+    for file in &files {
+        write_file(fixture, file).await;
+    }
+    root.remove_tree(b"tree", Any).await.unwrap();
+    advance_time(fixture, 2 * LONG_RETENTION).await;
+    let (network, node) = (fixture.grid.get_network(), client.process.get_node());
+    network.set_extra_delay(node, Duration::from_millis(25));
+    let id = root.list_trash().await.unwrap()[0].id;
+    let task = tokio::spawn(async move {
+        match is_forced {
+            true => _ = root.purge_entry(id).await,
+            false => _ = root.purge_expired_entry(id).await,
+        }
+    });
+    while !fixture.root.list_restorable_entries().await.unwrap().is_empty() {}
+    (files, client, task)
+}
+
+#[test]
+fn stalled_purge_deletes_no_file_that_was_split_off_and_restored() {
+    for is_forced in [false, true] {
+        run_simulation(async {
+            let mut restored_count = 0;
+            for delay_ms in (0..1200).step_by(40) {
+                let fixture = Fixture::start(0).await;
+                let (files, client, task) = start_purge_until_claim(&fixture, is_forced).await;
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                let (network, node) = (fixture.grid.get_network(), client.process.get_node());
+                network.set_paused(node, true);
+                let Ok(lease) = files[0].acquire_lease(LeaseMode::Shared).await else { continue };
+                let (_client, root) = fixture.connect_client(LONG_RETENTION).await;
+                let _ = root.purge_expired_trash().await;
+                lease.release().await;
+                let entries = root.list_restorable_entries().await.unwrap();
+                assert_eq!(entries.len(), usize::from(!is_forced), "delay_ms={delay_ms}");
+                for trashed in &entries {
+                    assert_eq!(trashed.entry.name, b"tree_inner_frame-0000");
+                    root.restore_entry(trashed.id, b"frame").await.unwrap();
+                    restored_count += 1;
+                }
+                network.set_paused(node, false);
+                task.await.unwrap();
+                purge_trash(&root).await;
+                assert_eq!(is_deleted(&files[0]).await, is_forced, "delay_ms={delay_ms}");
+                assert!(is_deleted(&files[1]).await && root.list_trash().await.unwrap().is_empty());
+            }
+            assert!(is_forced || restored_count > 3, "restored_count={restored_count}");
+        });
+    }
+}
+
+#[test]
+fn split_that_crashes_at_any_point_leaves_one_trash_entry() {
+    run_simulation(async {
+        for write_count in (0..).step_by(23) {
+            let fixture = Fixture::start(0).await;
+            let (files, claimer, task) = start_purge_until_claim(&fixture, false).await;
+            claimer.process.kill_process();
+            task.abort();
+            write_file(&fixture, &files[0]).await;
+            let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+            let purge = async move { root.purge_expired_trash().await };
+            let has_finished = run_until_crash(&fixture, &client, write_count, purge).await;
+            purge_trash(&fixture.root).await;
+            let trash = fixture.root.list_trash().await.unwrap();
+            assert!(
+                trash.len() == 1 && !trash[0].is_purging,
+                "after {write_count} writes: {trash:?}"
+            );
+            assert!(!is_deleted(&files[0]).await && is_deleted(&files[1]).await);
+            if has_finished {
+                break;
+            }
+        }
     });
 }
 
