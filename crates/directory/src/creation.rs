@@ -18,8 +18,8 @@ use crate::entry::{KeySpace, Sealer};
 use crate::purge::delete_file;
 use crate::tree::{Tree, TreeResult};
 use crate::{
-    Attributes, Directory, Entry, Error, FileKind, NewEntry, Precondition, Profile, Result,
-    validate_name,
+    Attributes, Directory, Entry, Error, FileKind, Lineage, NewEntry, Precondition, Profile,
+    Result, validate_name,
 };
 
 pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
@@ -283,7 +283,26 @@ impl Directory {
         if kind == FileKind::Directory {
             return Err(Error::IsDirectory(name.to_vec()));
         }
-        Box::pin(self.allocate_creation(name, kind, precondition, encoding)).await
+        Box::pin(self.allocate_creation(name, kind, precondition, encoding, None)).await
+    }
+
+    /// Like [`Directory::begin_creation_with_encoding`], for a regular file that replaces that of `entry`
+    /// and continues its [`Lineage`].
+    pub async fn begin_conversion(
+        &self,
+        entry: &Entry,
+        precondition: Precondition,
+        encoding: Encoding,
+    ) -> Result<Creation> {
+        let original = Lineage::from_capability(&entry.get_capability()?);
+        Box::pin(self.allocate_creation(
+            &entry.name,
+            FileKind::File,
+            precondition,
+            encoding,
+            original,
+        ))
+        .await
     }
 
     async fn allocate_creation(
@@ -292,6 +311,7 @@ impl Directory {
         kind: FileKind,
         precondition: Precondition,
         encoding: Encoding,
+        original: Option<Lineage>,
     ) -> Result<Creation> {
         validate_name(name)?;
         self.get_sealer()?;
@@ -300,7 +320,7 @@ impl Directory {
             tree.check_active()?;
             Ok(precondition.check_entry(&checked_name, tree.get_entry(&checked_name)?.as_ref())?)
         };
-        let pending = self.reserve_file(encoding, check_name).await?;
+        let pending = self.reserve_file(encoding, original, check_name).await?;
         if kind == FileKind::File && self.is_scratch().await? {
             pending.file.exclude_from_snapshots();
         }
@@ -382,7 +402,8 @@ impl Directory {
     ) -> Result<(Entry, Self)> {
         let (kind, encoding) = (FileKind::Directory, self.directories.get_directory_encoding());
         let creation =
-            Box::pin(self.allocate_creation(name, kind, Precondition::Absent, encoding)).await?;
+            Box::pin(self.allocate_creation(name, kind, Precondition::Absent, encoding, None))
+                .await?;
         let file = creation.get_file().clone();
         if inherits_settings {
             let inherited = self.fetch_known_attributes().await?;

@@ -9,11 +9,11 @@ use parking_lot::Mutex;
 use tokio::task::{AbortHandle, JoinHandle};
 use tokio::time::{Instant, timeout};
 use truckee_client::{Encoding, File, Result as ClientResult};
-use truckee_format::WriteKey;
+use truckee_format::{Entropy, WriteKey};
 
 use crate::creation::{PendingFile, build_creation_key};
 use crate::tree::{Tree, TreeResult};
-use crate::{Directory, Error, Result};
+use crate::{Directory, Error, Lineage, Result};
 
 /// A creation within this time of the previous one continues a series. An older spare is freed, before
 /// other clients get cache leases that this change would recall.
@@ -75,25 +75,33 @@ impl CreationSeries {
 }
 
 impl Directory {
-    fn start_reservation(&self, encoding: Encoding) -> Reservation {
+    fn start_reservation(&self, encoding: Encoding, original: Option<Lineage>) -> Reservation {
+        let generate_new_key = move |entropy: &Entropy| match original {
+            Some(lineage) => lineage.generate_copy_key(entropy),
+            None => WriteKey::generate(entropy),
+        };
         let (client, key) =
-            (self.directories.get_client().clone(), WriteKey::generate(self.get_entropy()));
+            (self.directories.get_client().clone(), generate_new_key(self.get_entropy()));
         let mut first_key = Some(key.clone());
         let allocation = self.get_file().spawn_task(async move {
             let generate_key =
-                || first_key.take().unwrap_or_else(|| WriteKey::generate(client.get_entropy()));
+                || first_key.take().unwrap_or_else(|| generate_new_key(client.get_entropy()));
             client.allocate_file_with_keys(encoding, false, generate_key).await
         });
         Reservation { key, encoding, start_time: Instant::now(), allocation }
     }
 
-    /// Returns a recorded file that has no version. It fails if `check` does on a recent version.
+    /// Returns a recorded file that has no version, and is a copy of any `original`. It fails if `check` does
+    /// on a recent version.
     pub(crate) async fn reserve_file(
         &self,
         encoding: Encoding,
+        original: Option<Lineage>,
         check: impl Fn(&Tree) -> TreeResult<()> + Clone + Send + Sync + 'static,
     ) -> Result<PendingFile> {
-        if let Some(spare) = self.shared.creation_series.take_spare(encoding) {
+        if original.is_none()
+            && let Some(spare) = self.shared.creation_series.take_spare(encoding)
+        {
             let was_finished = spare.allocation.is_finished();
             match self.finish_reservation(spare).await {
                 // The servers may have recovered since.
@@ -107,7 +115,7 @@ impl Directory {
                 }
             }
         }
-        let reservation = self.start_reservation(encoding);
+        let reservation = self.start_reservation(encoding, original);
         let add_record = self.plan_creation_record(&reservation.key).await?;
         let change = move |tree: &mut Tree| check(tree).and_then(|()| add_record(tree));
         self.apply_change(change).await.map_err(Error::into_definite)?;
@@ -146,7 +154,7 @@ impl Directory {
 
     /// Starts a reservation if a series needs a spare. The caller records it, and calls [`Self::keep_spare`].
     pub(crate) fn start_spare(&self) -> Option<Reservation> {
-        Some(self.start_reservation(self.shared.creation_series.claim_next_spare()?))
+        Some(self.start_reservation(self.shared.creation_series.claim_next_spare()?, None))
     }
 
     /// Offers the recorded `spare` to the next creation. Its record is removed if none follows, or at a flush.

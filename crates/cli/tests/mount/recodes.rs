@@ -99,6 +99,8 @@ fn links_follow_the_copy_and_old_capabilities_are_refused() {
     for line in [format!("get {old} -"), format!("ln {old} main:late")] {
         fixture.run_line(&line).expect_failure(3, "replaced");
     }
+    fixture.run_line("trash restore main:show/f --as old").expect_text();
+    fixture.grid.assert_contents(&old, &fixture.data);
 }
 
 #[test]

@@ -188,7 +188,6 @@ fn scratch_directory_is_moved_back_out_of_another() {
 }
 
 #[test]
-#[should_panic(expected = "the file is deleted")]
 fn link_outlasts_a_restore_after_many_conversions() {
     let grid = start_grid();
     run_lines(&grid, &["mkdir main:show", "create main:show/rig --size 1MiB"]);
@@ -196,6 +195,29 @@ fn link_outlasts_a_restore_after_many_conversions() {
     for profile in ["archive", "default"].repeat(4) {
         run_lines(&grid, &[&format!("recode main:show/rig --profile {profile}")]);
     }
+    run_lines(&grid, &["snapshot restore first main:show", "trash purge --all main:"]);
+    grid.assert_contents("main:link", &[0; 1 << 20]);
+}
+
+#[test]
+#[ignore = "it commits 16,384 versions"]
+fn link_outlasts_a_restore_after_the_servers_forget_the_first_version_of_a_copy() {
+    let grid = start_grid();
+    run_lines(&grid, &["mkdir main:show", "create main:show/rig --size 1MiB"]);
+    run_lines(&grid, &["ln main:show/rig main:link", "snapshot create first"]);
+    run_lines(
+        &grid,
+        &["recode main:show/rig --profile archive", "mv main:show/rig main:show/moved"],
+    );
+    let capability = run_line(&grid, "cap main:link --write").expect_text();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = grid.connect_client();
+        let file = client.open_file(&capability.parse().unwrap()).await.unwrap();
+        for _ in 0..truckee_format::HISTORY_LENGTH {
+            file.fence_writes().await.unwrap();
+        }
+        assert!(file.get_status().await.unwrap().version.0 > truckee_format::HISTORY_LENGTH);
+    });
     run_lines(&grid, &["snapshot restore first main:show", "trash purge --all main:"]);
     grid.assert_contents("main:link", &[0; 1 << 20]);
 }

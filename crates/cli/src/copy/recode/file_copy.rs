@@ -81,9 +81,7 @@ impl Recoder {
         let (mut versions, version) = (file.list_versions().await?, view.get_status().version);
         versions.retain(|retained| retained.version < version);
         let precondition = Precondition::Version(entry.file_id, version);
-        let creation = parent
-            .begin_creation_with_encoding(&entry.name, entry.kind, precondition, encoding)
-            .await?;
+        let creation = parent.begin_conversion(entry, precondition, encoding).await?;
         creation.get_file().set_scratch(file.is_scratch());
         self.raise_version_retention(parent, &versions);
         let slot = (parent, &entry.name[..]);

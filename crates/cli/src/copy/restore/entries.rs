@@ -211,7 +211,7 @@ impl Restorer {
     pub(super) async fn restore_file(&self, pair: &Pair<'_>) -> Result<()> {
         let Pair { source, parent, existing, .. } = pair;
         let Some(description) = self.describe_source(pair).await? else { return Ok(()) };
-        let successor = self.successors.find_entry(source.file_id);
+        let successor = self.successors.find_entry(source);
         let has_successor = |entry: &&Entry| {
             !entry.is_link() && successor.as_ref().is_some_and(|it| it.file_id == entry.file_id)
         };

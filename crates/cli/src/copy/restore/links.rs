@@ -4,21 +4,21 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
-use truckee_client::{Error, FileId};
+use truckee_client::Error;
 use truckee_directory::{Directory, Entry, FileKind, NewEntry};
 
 use super::locations::ignore_absent_file;
 use super::{LostFile, Pair, Restorer};
-use crate::copy::predecessors::{fetch_predecessors, get_id_prefix};
+use crate::copy::predecessors::fetch_predecessors;
 use crate::copy::{Ancestors, Node, Walk};
 use crate::exit::ignore_deleted;
 use crate::output::escape_path;
 
 impl Restorer {
-    /// Records that a link of the snapshot leads to the file `file_id`, or to its copy by `recode`.
-    pub(super) fn record_linked_file(&self, file_id: FileId) {
-        let successor_id = self.successors.find_entry(file_id).map(|entry| entry.file_id);
-        self.linked_ids.lock().extend(successor_id.into_iter().chain([file_id]));
+    /// Records that the snapshot's `link` leads to its file, or to the copy of that by `recode`.
+    pub(super) fn record_linked_file(&self, link: &Entry) {
+        let successor_id = self.successors.find_entry(link).map(|entry| entry.file_id);
+        self.linked_ids.lock().extend(successor_id.into_iter().chain([link.file_id]));
     }
 
     /// Returns the path of a file that `entry`, whose path is `path`, owns and a link of the snapshot leads to.
@@ -57,7 +57,7 @@ impl Restorer {
         }
         let fetch = async { fetch_predecessors(&pair.parent.open_file(entry).await?).await };
         let predecessors = ignore_deleted(Box::pin(fetch).await)?.unwrap_or_default();
-        Ok(predecessors.contains(&get_id_prefix(pair.source.file_id)))
+        Ok(predecessors.count_conversions_since(&pair.source).is_some())
     }
 
     /// Fails if the file of the link `pair.source` has been deleted or recoded since the snapshot.

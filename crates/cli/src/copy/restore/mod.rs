@@ -167,7 +167,7 @@ impl Restorer {
         self.scan_subdirectories(top, entries, &ancestors).await?;
         match source.kind {
             _ if source.is_link() => {
-                self.record_linked_file(source.file_id);
+                self.record_linked_file(source);
                 self.restore_link(pair).await?
             }
             FileKind::Directory => {
@@ -267,7 +267,7 @@ impl Restorer {
         let visit_file = async |pair: Pair| {
             let result = match (pass, pair.source.is_link()) {
                 (Pass::Directories, true) => {
-                    self.record_linked_file(pair.source.file_id);
+                    self.record_linked_file(&pair.source);
                     Ok(())
                 }
                 (Pass::Files, false) => Box::pin(self.restore_file(&pair)).await,

@@ -1,7 +1,7 @@
 //! Restores a file that `recode` has replaced since the snapshot. Its copy stays, because links outside
 //! the target now lead to that.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::time::SystemTime;
 
 use anyhow::Result;
@@ -13,15 +13,17 @@ use super::{Pair, Restorer};
 use crate::copy::Node;
 use crate::copy::differences::list_differences;
 use crate::copy::node::NodeVersion;
-use crate::copy::predecessors::{IdPrefix, fetch_predecessors, get_id_prefix};
+use crate::copy::predecessors::{Predecessors, fetch_predecessors, find_lineage, get_id_prefix};
 use crate::exit::is_outage;
 
-/// The copies by `recode` in the target and its trash.
+/// A prefix of a replaced file's identifier, or the family of a [`truckee_directory::Lineage`].
+type IndexKey = [u8; 8];
+
+/// The files in the target and its trash that may be copies by `recode`.
 #[derive(Default)]
 pub(super) struct Successors {
-    /// For each replaced file, the number of copies before its last one, and that one.
-    entries: Mutex<HashMap<IdPrefix, (usize, Entry)>>,
-    copy_ids: Mutex<HashSet<FileId>>,
+    files: Mutex<HashMap<FileId, (Entry, Predecessors)>>,
+    index: Mutex<HashMap<IndexKey, Vec<FileId>>>,
 }
 
 impl Successors {
@@ -36,22 +38,33 @@ impl Successors {
             Err(error) if is_outage(&error) => return Err(error),
             result => result.unwrap_or_default(),
         };
-        self.copy_ids.lock().extend((!predecessors.is_empty()).then_some(entry.file_id));
-        let mut successors = self.entries.lock();
-        for (distance, prefix) in predecessors.into_iter().enumerate() {
-            if successors.get(&prefix).is_none_or(|(known, _)| *known < distance) {
-                successors.insert(prefix, (distance, entry.clone()));
-            }
+        let family_id = predecessors.lineage.map(|lineage| lineage.family_id);
+        let keys = Vec::from_iter(predecessors.prefixes.iter().copied().chain(family_id));
+        if !keys.is_empty() {
+            self.files.lock().insert(entry.file_id, (entry.clone(), predecessors));
         }
+        let mut index = self.index.lock();
+        keys.into_iter().for_each(|key| index.entry(key).or_default().push(entry.file_id));
         Ok(())
     }
 
-    pub(super) fn find_entry(&self, file_id: FileId) -> Option<Entry> {
-        self.entries.lock().get(&get_id_prefix(file_id)).map(|(_, entry)| entry.clone())
+    /// Returns the last copy of the file of `original`.
+    pub(super) fn find_entry(&self, original: &Entry) -> Option<Entry> {
+        let (index, files) = (self.index.lock(), self.files.lock());
+        if files.is_empty() {
+            return None;
+        }
+        let family_id = find_lineage(original).map(|lineage| lineage.family_id);
+        let keys = family_id.into_iter().chain([get_id_prefix(original.file_id)]);
+        let candidates =
+            keys.filter_map(|key| index.get(&key)).flatten().map(|file_id| &files[file_id]);
+        let copies = candidates
+            .filter_map(|(entry, it)| Some((it.count_conversions_since(original)?, entry)));
+        copies.max_by_key(|(count, _)| *count).map(|(_, entry)| entry.clone())
     }
 
     pub(super) fn has_copy(&self, file_id: FileId) -> bool {
-        self.copy_ids.lock().contains(&file_id)
+        self.files.lock().contains_key(&file_id)
     }
 }
 
