@@ -21,4 +21,4 @@ The kind is therefore a constant in the high bits of the transaction's ID. Relea
 | Change nothing in a directory with a lease | One exported disk image stops the backup of everything beside it |
 | **Remove nothing there, and change no name that extends the leased one** | It covers journals that are named after their database. An update of an unrelated name, such as `data.mdb` beside `lock.mdb`, still happens |
 
-A directory is checked before its transaction and not in it, because marking each file would make a removal cost a write for each.
+A directory was at first checked only before its transaction, to spare a write for each file. That left a race, so the transaction now [marks them all](bugs/155-bulk-commands-displace-files-in-use.md#a-lock-or-a-save-just-after-the-check).

@@ -10,6 +10,26 @@ Found by a model tester (backup and design).
 
 **Options.** See [bulk-commands](../bulk-commands.md).
 
-**Cost.** The removal of a file is a transaction instead of one directory write. A directory with removals costs one lease query for each of its files, and a moved or removed directory one for each file below it. A refusal takes 5 s. A lock that is taken below a directory after its check is not noticed.
+**Cost.** The removal of a file is a transaction instead of one directory write. A directory with removals costs one lease query for each of its files, and a moved or removed directory one for each file below it. A refusal takes 5 s.
 
-**Tests.** `sync/leases.rs`, and `descriptor_of_a_recoded_file_can_only_read`. `removal_fails_or_the_racing_lock_is_refused` races a lock with the transaction, and `file_of_a_removed_directory_refuses_writes` is an expected failure.
+**Tests.** `sync/leases.rs`, and `descriptor_of_a_recoded_file_can_only_read`. `removal_fails_or_the_racing_lock_is_refused` races a lock with the transaction.
+
+## A lock or a save just after the check
+
+**Symptom.** A directory was checked and then removed. A lock, a save or a new file in between went to the trash with it, and so did every later write through a descriptor.
+
+**Fix.** One transaction closes every directory and marks every file of the tree, each on the condition that `sync` has checked. A restore clears the marks before its commit. The leases of a journal's main file are checked again after the journal's mark.
+
+| Option | Why not |
+|---|---|
+| Remove bottom-up, one transaction for each file | A late lock or a kill leaves half a tree, and the trash has an entry for each file |
+| Remove the tree, mark its files, and restore it after a refusal | The lock holder's directory vanishes meanwhile, and a kill leaves it in the trash |
+| Marks without a transaction | A kill leaves visible files unwritable |
+| Encrypt the record's secret into each mark | Any file's writer could commit a removal that has marked only some files |
+| **A record whose key is the transaction's ID, and an ID that is a hash of the commit key** | Chosen. A file's reader can abort, as its shared lease already could |
+
+**Cost.** One write for each file of a removed tree, and another for its restore, which fails while one of those files is unavailable. A new suffix and record, so feature level 0 keeps the old behaviour.
+
+**Remains.** A directory's other files are checked once, before its first removal. A lock that follows does not stop the removal of an unrelated name beside it, though that file then refuses writes.
+
+**Tests.** `tree_removal_fails_or_the_racing_lock_save_or_creation_is_refused`, `file_of_a_removed_directory_refuses_writes_until_it_is_restored`, `journal_is_not_removed_under_a_racing_lock_on_its_main_file`, and those for crashes and a forged commit in `crates/directory/tests/simulated/bulk.rs`.

@@ -13,3 +13,20 @@ Found by a model tester (backup).
 **Cost.** A new file that stays unreadable makes every restore of its tree incomplete, until it is purged or tombstoned.
 
 **Tests.** `owner_of_a_restored_link_stays`, `files_are_moved_back_from_trashed_and_displaced_directories`, `new_file_that_cannot_be_read_is_not_trashed`.
+
+## A copy after six conversions or 16,384 versions
+
+**Cause.** A copy lists its predecessors in the metadata of version 1. That has room for about six, and servers forget it.
+
+**Fix.** A copy's write secret keeps 8 bytes of the original's and counts the conversions in 2 more. Its other 176 bits are random. The list still decides where it reaches, because it also serves read-only links and the copies of release 0.3.0.
+
+| Option | Why not |
+|---|---|
+| A hidden extended attribute | Every `getxattr` of a copy would read a segment, and a file with attributes cannot be emptied on a full grid |
+| A field in the directory entry | Entries with long names are at their size limit inside an intent, and `ln` of a capability has no entry to copy it from |
+| A pointer in the old file | The chain breaks at the first purged copy |
+| Derive the copy's key from the old one | An old capability would give access to the copy |
+
+**Cost.** None in requests or formats. A read-only link has no write secret, so beyond the list a restore still names it as one that it cannot restore.
+
+**Tests.** `link_outlasts_a_restore_after_many_conversions`, and the slow `link_outlasts_a_restore_after_the_servers_forget_the_first_version_of_a_copy`, which runs with `--ignored`.

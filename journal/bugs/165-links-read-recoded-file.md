@@ -12,4 +12,4 @@ Found by a model tester (admitted bugs).
 
 **Cost.** Each read decrypts the metadata. A read by path that races with the replacement can fail with a conflict, and so does an open Python file or a read-only export. `stat` through an old link still shows the old attributes. A `recode` that dies between its decision and its last write leaves the old file readable, except on a writable mount.
 
-**Tests.** `link_that_the_search_misses_gives_no_old_bytes`, `links_follow_the_copy_and_old_capabilities_are_refused`, `lost_files_are_named_and_prevent_no_removal`. `link_outlasts_a_restore_after_many_conversions` is an expected failure: the metadata of a copy has room for only a few predecessors.
+**Tests.** `link_that_the_search_misses_gives_no_old_bytes`, `links_follow_the_copy_and_old_capabilities_are_refused`, `lost_files_are_named_and_prevent_no_removal`.
