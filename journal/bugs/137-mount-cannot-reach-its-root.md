@@ -6,7 +6,7 @@
 
 **Cause.** A probe walks the mount point's path. A failure to take the inode's lock counted as the end of all calls.
 
-**Fix.** The mount keeps a descriptor of the directory under it, and reads the current path from that. It refuses to start if it may not search its root. If the inode's lock still cannot be taken, a call with a maximal request ends only after 1 s without another.
+**Fix.** The mount keeps a descriptor of the directory under it, and reads the current path from that, or after `mount --move` [from its list of mounts](245-bind-mount-loses-resized-files.md). It refuses to start if it may not search its root. If the inode's lock still cannot be taken, a call with a maximal request ends only after 1 s without another.
 
 **Options.** A descriptor within the mount would keep it busy. Showing the root as searchable to probes would change the mode that Linux uses for every user. Failing large writes would break a copy that outlasts a lazy unmount.
 

@@ -1,11 +1,18 @@
-# A copy of a growing file blocks its local writer (open)
+# A copy of a growing file blocked its local writer
 
 **Found by.** A model tester of the mount's latest fixes. Rank 2.
 
-**Symptom.** On one mount, `shutil.copyfile` or `cp` of a file that a local process is extending blocks both for 35 s. Concurrent `stat` and `truncate` calls block or get `ESTALE`.
+**Symptom.** On one mount, `shutil.copyfile` or `cp` of a file that a local process was extending blocked both for 35 s. Concurrent `stat` and `truncate` calls blocked or got `ESTALE`.
 
-**Cause.** The first page read holds its page lock while `verify_page_size` probes the size. The writer waits for that page, and so does every probe, in `invalidate_inode_pages2_range`. Why the later probes invalidate too is not established.
+**Cause.** The first page read holds its page locks while `verify_page_size` probes the size. A local write or truncation waits for those pages. Until it returns, Linux 7.3 adopts no reply: the kernel kept 1,000 bytes through 22 probes that each got 1,020, and each of them then waited for the pages too.
+The read probed at all because the last 16 sizes differed, although only local writes had changed them.
 
-**Options.** Skip the verification if local writes explain the size, as `needs_probe` does, or fail the read early so that Linux repeats it. Neither was tried.
+**Fix.** The kernel's size counts as current if `KernelSize` has it exactly, or a write in progress sets it. An `open` records that, so a file that only this mount changes needs no probe.
+If another client has changed it too, the read gives up after 50 ms for a readahead and after 1 s for one page. That lets the write return, and Linux repeats a failed readahead.
 
-**Test.** None. The simulated kernel has no page locks.
+**Options.** A wrong guess was that the probes differed in their modification time. Their replies were identical. A probe that only reads the size does not help, since it waits for the pages as well.
+With 1 s for a readahead too, an appender beside a remote appender and two copiers made 109 appends in 15 s.
+
+**Cost.** A page read can still get `ESTALE` if two machines append to the very page that it needs, twice in a row.
+
+**Test.** `copy_of_a_file_that_a_local_process_resizes_needs_no_probe`, on a real mount.

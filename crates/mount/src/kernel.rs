@@ -107,6 +107,12 @@ pub trait Kernel: Send + Sync {
         self.invalidate_pages(number)
     }
 
+    /// Writes back the dirty pages of inode `number`, and keeps them cached. It takes the inode's lock, and fails if
+    /// the mount cannot open the inode.
+    fn write_back_pages(&self, number: INodeNo) -> BoxFuture<'static, io::Result<()>> {
+        self.invalidate_pages(number)
+    }
+
     /// Returns the parent of the process `pid`, if the mount can see it. It never waits for either.
     fn get_parent_pid(&self, _pid: u32) -> Option<u32> {
         None

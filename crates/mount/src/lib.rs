@@ -46,7 +46,6 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use tokio::task::{JoinHandle, spawn_blocking};
 use truckee_directory::Directory;
 
@@ -56,7 +55,7 @@ use crate::fuse::dispatch::Dispatcher;
 use crate::fuse::inode_pruner::InodePruner;
 use crate::fuse::linux::LinuxKernel;
 use crate::fuse::request_runner::{RequestRunner, RuntimeGuard};
-use crate::fuse::size_probe::SizeProbe;
+use crate::fuse::size_probe::{SizeProbe, get_device};
 use crate::fuse::watchdog::Watchdog;
 pub use crate::inode::number::has_inode_number;
 pub use crate::interrupt::run_with_interrupt;
@@ -122,12 +121,6 @@ fn build_kernel_error(
     move |cause| MountError::Kernel { operation, mount_point: mount_point.into(), cause }
 }
 
-/// Returns the device numbers of the file system at `path`. It sends no request to a FUSE mount there.
-fn get_device(path: &Path) -> io::Result<(u32, u32)> {
-    let status = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
-    Ok((status.stx_dev_major, status.stx_dev_minor))
-}
-
 impl Mount {
     /// Mounts `root` at `mount_point`, and starts to answer the kernel. From then on the process dumps
     /// no core.
@@ -183,6 +176,7 @@ impl Mount {
         let dispatcher = Dispatcher::new(volume.clone(), size_probe.clone(), runner);
         let mut session = Session::new(dispatcher, &mount_point, &config).map_err(&to_error)?;
         let device = get_device(&mount_point).map_err(to_error)?;
+        size_probe.device.get_or_init(|| device);
         let unmounter = session.unmount_callable();
         kernel.notifier.get_or_init(|| session.notifier());
         let _inode_pruner = InodePruner::start_task(volume.clone(), session.notifier());

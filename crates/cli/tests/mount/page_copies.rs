@@ -15,7 +15,7 @@ use crate::harness::{Mount, assert_errno, open_read_write, read_range, start_gri
 const MIB: usize = 1 << 20;
 
 /// Returns what `sendfile` copies from the offset of `input`, up to `max_bytes`.
-fn send_bytes(input: &File, max_bytes: usize) -> io::Result<Vec<u8>> {
+pub fn send_bytes(input: &File, max_bytes: usize) -> io::Result<Vec<u8>> {
     let (output, mut byte_count) = (tempfile::tempfile()?, 0);
     while let count @ 1.. = rustix::fs::sendfile(&output, input, None, max_bytes - byte_count)? {
         byte_count += count;
@@ -364,4 +364,36 @@ fn copy_of_appended_bytes_succeeds_during_status_calls_on_one_mount() {
             result.unwrap();
         }
     });
+}
+
+/// A write or a truncation waits for the locked pages of a read, and Linux adopts no probe meanwhile.
+#[test]
+fn copy_of_a_file_that_a_local_process_resizes_needs_no_probe() {
+    const COPY_COUNT: usize = 10;
+    let (grid, root) = start_grid();
+    let mount = Mount::start_in_shared_namespace(&grid, &root);
+    for round in 0..100 {
+        let path = &mount.get_path(&round.to_string());
+        fs::write(path, [1; 1000]).unwrap();
+        let mut output = File::options().write(true).open(path).unwrap();
+        seek(&output, SeekFrom::End(0)).unwrap();
+        let copy_file = || {
+            for _ in 0..COPY_COUNT {
+                let copy = send_bytes(&File::open(path).unwrap(), MIB).unwrap();
+                assert!(copy.len() >= 1000 && copy[..1000] == [1; 1000]);
+            }
+        };
+        std::thread::scope(|scope| {
+            let copiers = [(); 3].map(|()| scope.spawn(copy_file));
+            for size in
+                (1020..).step_by(20).take_while(|_| !copiers.iter().all(|it| it.is_finished()))
+            {
+                match round % 2 {
+                    0 => output.write_all(&[1; 20]).unwrap(),
+                    _ => output.set_len(size).unwrap(),
+                }
+            }
+        });
+        assert!(!mount.read_log().contains("cannot read the pages"), "round={round}");
+    }
 }

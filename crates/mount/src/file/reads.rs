@@ -102,7 +102,7 @@ impl Volume {
         }
         let drop_flag = drop_flag.or_else(|| open_file.find_rewrite_drop_flag());
         session.set_page_drop_flag(node.number, drop_flag.clone());
-        session.verify_page_size(node).await?;
+        session.verify_page_size(node, length).await?;
         session.wait_for_truncations(node, offset..offset + data.len() as u64).await?;
         if data.len() < length as usize {
             node.state.lock().kernel_size.record_short_read(offset + data.len() as u64);

@@ -26,7 +26,7 @@ use truckee_directory::{FileKind, MAX_NAME_BYTES};
 use crate::errno::{Failure, Result};
 use crate::fuse::parallel_writers::ParallelWriters;
 use crate::fuse::request_runner::RequestRunner;
-use crate::fuse::size_probe::{RemovalReply, SizeProbe};
+use crate::fuse::size_probe::{PROBE_HANDLE, RemovalReply, SizeProbe};
 use crate::fuse::snapshot_replies;
 use crate::interrupt::run_until_killed;
 use crate::kernel::{MAX_WRITE_BYTES, ThreadId};
@@ -402,6 +402,10 @@ impl Filesystem for Dispatcher {
         reply: ReplyOpen,
     ) {
         let (caller, user_id) = (get_caller(request), get_user_id(request));
+        if self.size_probe.find_target(caller).is_some() {
+            let flags = FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH;
+            return reply.opened(PROBE_HANDLE, flags | FopenFlags::FOPEN_DIRECT_IO);
+        }
         let writers = self.parallel_writers.clone();
         self.run_interruptible(request, async move |volume, interrupt| {
             match volume.open_file_until(number, flags, caller, interrupt).await {
@@ -552,6 +556,9 @@ impl Filesystem for Dispatcher {
     }
 
     fn fsync(&self, _: &Request, _: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
+        if handle == PROBE_HANDLE {
+            return reply.ok();
+        }
         self.run_request(async move |volume| send_status(reply, volume.sync_file(handle).await));
     }
 

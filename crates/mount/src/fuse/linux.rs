@@ -65,6 +65,10 @@ impl Kernel for LinuxKernel {
             .boxed()
     }
 
+    fn write_back_pages(&self, number: INodeNo) -> BoxFuture<'static, io::Result<()>> {
+        self.size_probe.clone().write_back_pages(number).boxed()
+    }
+
     fn get_parent_pid(&self, pid: u32) -> Option<u32> {
         caller::get_parent_pid(pid)
     }

@@ -7,17 +7,18 @@
 //! in a directory of their own, which the kernel caches from the start of the mount.
 //!
 //! Such a thread can also take the inode's lock, by removing an extended attribute. Linux holds that
-//! lock until the mount replies.
+//! lock until the mount replies. And it can write the dirty pages back with `fdatasync`, which drops none.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 
-use fuser::{Errno, FileAttr, INodeNo, ReplyEmpty};
+use fuser::{Errno, FileAttr, FileHandle, INodeNo, ReplyEmpty};
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, lremovexattr, open, statx};
+use procfs::process::Process;
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, fdatasync, lremovexattr, open, statx};
 use rustix::process::getgroups;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use truckee_client::FileStatus;
@@ -35,6 +36,9 @@ const DIRECTORY_NAME: &str = ".truckee-inodes";
 const DIRECTORY_NUMBER: INodeNo = INodeNo(i64::MAX as u64);
 /// Linux checks no permission for a name in this namespace.
 const ATTRIBUTE_NAME: &str = "system.truckee";
+
+/// The descriptor of each probe's `open`. No table has it.
+pub(crate) const PROBE_HANDLE: FileHandle = FileHandle(u64::MAX);
 
 /// The running probes of each kind, past which one waits. Each has two threads. One that takes a lock can
 /// wait for a call that needs a size, so the kinds share no limit.
@@ -64,10 +68,25 @@ pub(crate) struct SizeProbe {
     /// The directory under the mount, whose path changes if an ancestor is renamed. A descriptor within the
     /// mount would keep that busy.
     mount_point: OwnedFd,
+    /// The device numbers of the mount, which are set before the first probe.
+    pub(crate) device: OnceLock<(u32, u32)>,
     /// The task of each running thread.
     probes: Mutex<BTreeMap<u32, Probe>>,
     lock_permits: Arc<Semaphore>,
     size_permits: Arc<Semaphore>,
+}
+
+/// Returns the device numbers of the file system at `path`. It sends no request to a FUSE mount there.
+pub(crate) fn get_device(path: &Path) -> io::Result<(u32, u32)> {
+    let status = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+    Ok((status.stx_dev_major, status.stx_dev_minor))
+}
+
+/// Decodes the four escape sequences that `/proc/self/mountinfo` uses in a path.
+fn unescape_mount_point(path: &Path) -> PathBuf {
+    let escapes = [("\\040", " "), ("\\011", "\t"), ("\\012", "\n"), ("\\134", "\\")];
+    let text = path.to_string_lossy().into_owned();
+    escapes.into_iter().fold(text, |text, (escape, byte)| text.replace(escape, byte)).into()
 }
 
 /// Gives the calling thread an empty table of descriptors, and returns its ID.
@@ -108,7 +127,24 @@ impl SizeProbe {
     pub(crate) fn new(mount_point: &Path) -> io::Result<Self> {
         let mount_point = open(mount_point, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         let [lock_permits, size_permits] = [MAX_PROBE_COUNT; 2].map(Semaphore::new).map(Arc::new);
-        Ok(Self { mount_point, probes: Mutex::default(), lock_permits, size_permits })
+        let (device, probes) = Default::default();
+        Ok(Self { mount_point, device, probes, lock_permits, size_permits })
+    }
+
+    /// Returns a path of the mount's root. After `mount --move`, or `mount --bind` and an unmount, that is no
+    /// longer the original mount point.
+    fn find_root_path(&self) -> io::Result<PathBuf> {
+        let device = *self.device.wait();
+        let is_root = |path: &PathBuf| get_device(path).is_ok_and(|it| it == device);
+        let path = std::fs::read_link(format!("/proc/self/fd/{}", self.mount_point.as_raw_fd()))?;
+        if is_root(&path) {
+            return Ok(path);
+        }
+        let mounts = Process::myself().and_then(|it| it.mountinfo()).map_err(io::Error::other)?;
+        let device_name = format!("{}:{}", device.0, device.1);
+        let roots = mounts.into_iter().filter(|it| it.majmin == device_name && it.root == "/");
+        let mut paths = roots.map(|it| unescape_mount_point(&it.mount_point));
+        paths.find(is_root).ok_or(io::ErrorKind::NotFound.into())
     }
 
     /// Returns the inode that `caller` looks up, if it is a probing thread.
@@ -129,8 +165,7 @@ impl SizeProbe {
         let (sender, receiver) = oneshot::channel();
         let run_call = move || {
             let (number, _permit) = (probe.target, permit);
-            let mount_point =
-                std::fs::read_link(format!("/proc/self/fd/{}", self.mount_point.as_raw_fd()))?;
+            let mount_point = self.find_root_path()?;
             // The probe returns to this thread, which drops its sender.
             let mut probe = Some(probe);
             let result = run_detached(|thread_id| {
@@ -174,6 +209,16 @@ impl SizeProbe {
             Ok(guard) => Ok(guard),
             Err(error) => removal.await.and(Err(io::Error::other(error))),
         }
+    }
+
+    /// Returns once the mount has answered the write-back of each dirty page of inode `number`.
+    pub(crate) async fn write_back_pages(self: Arc<Self>, number: INodeNo) -> io::Result<()> {
+        let sync_pages = |path: &Path| {
+            fdatasync(open(path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?).map(|()| None)
+        };
+        let probe = Probe { target: number, name_index: 0, guard_sender: None, record: None };
+        let permit = self.lock_permits.clone().acquire_owned().await.map_err(io::Error::other)?;
+        self.run_probe((probe, permit), sync_pages).await.map(drop)
     }
 
     /// Serves the request of the probing thread `caller` to remove an extended attribute.
@@ -350,13 +395,12 @@ mod tests {
             record: None,
         };
         let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
-        let mut completion = pin!(Arc::new(SizeProbe::new(Path::new("/")).unwrap()).run_probe(
-            (probe, permit),
-            |_| {
-                POLL_BARRIER.wait();
-                Ok(None)
-            }
-        ));
+        let size_probe = Arc::new(SizeProbe::new(Path::new("/")).unwrap());
+        size_probe.device.get_or_init(|| get_device(Path::new("/")).unwrap());
+        let mut completion = pin!(size_probe.run_probe((probe, permit), |_| {
+            POLL_BARRIER.wait();
+            Ok(None)
+        }));
         let mut guard_receiver = pin!(guard_receiver);
         assert!(completion.as_mut().poll(&mut context).is_pending());
         assert!(guard_receiver.as_mut().poll(&mut context).is_pending());

@@ -104,6 +104,17 @@ impl KernelSize {
         self.write_ends.iter().copied().max().unwrap_or(0)
     }
 
+    /// Returns whether the kernel has `size`, or gets it from a write in progress.
+    pub(crate) fn is_set_by_writes(&self, size: u64) -> bool {
+        self.find_exact_size()
+            .is_some_and(|it| (it..=it.max(self.get_max_write_end())).contains(&size))
+    }
+
+    /// Returns whether another size than `size` has reached a program's thread since the last successful probe.
+    pub(crate) fn has_other_unprobed_size(&self, size: u64) -> bool {
+        self.unprobed_sizes.is_some_and(|sizes| sizes != (size, size))
+    }
+
     /// Returns whether the kernel may have taken `offset` from its size.
     pub(crate) fn is_append_offset(&self, offset: u64) -> bool {
         self.append_offsets

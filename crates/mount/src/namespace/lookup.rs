@@ -76,8 +76,12 @@ impl Volume {
             && node.kind == FileKind::File
             && !(self.write_back.find_session(node.get_file_id()))
                 .is_some_and(|it| it.inspect_state(|state| state.has_writable_mapping()));
+        // Without probes, a second new size would fail the page reads of the sizes between the two.
+        let has_unprobed_size =
+            node.state.lock().kernel_size.has_other_unprobed_size(snapshot.size);
         (node.is_renamed_to(location, is_owner) && (is_owner || !may_be_mapped))
             || has_other_permissions
+            || has_unprobed_size
             || (lacks_pin && (!modes.is_empty() || has_other_version))
             || self.has_old_pages(node, snapshot)
             // A new descriptor's size and pages would reach a copy of the older version.

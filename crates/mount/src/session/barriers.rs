@@ -146,7 +146,12 @@ impl Session {
 
     /// Returns whether the file has been locked since it was last closed on this mount.
     pub(super) fn was_locked(&self) -> bool {
-        self.barriers.lock().last_lock > Epoch::default()
+        self.get_lock_epoch() > Epoch::default()
+    }
+
+    /// Returns the epoch of the file's last lock or unlock.
+    pub(super) fn get_lock_epoch(&self) -> Epoch {
+        self.barriers.lock().last_lock
     }
 
     pub(crate) fn has_write_after(&self, epoch: Epoch) -> bool {

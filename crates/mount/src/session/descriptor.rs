@@ -90,8 +90,8 @@ pub(crate) struct Descriptor {
     /// Whether it has written outside any lock, and keeps the exclusive lease until it is closed.
     pub(super) holds_lease: bool,
     pub(super) has_locked: bool,
-    /// The size that its opener's thread was last told for its inode, and when.
-    pub(super) shown_size: Option<(u64, Instant)>,
+    /// The size that its opener's thread was last told for its inode.
+    pub(super) shown_size: Option<u64>,
     /// A process that was killed during a rewrite, while it had a lock through this descriptor.
     pub(super) killed_holder_pid: Option<u32>,
     pub(super) retention: RetentionTracker,

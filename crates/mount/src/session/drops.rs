@@ -21,6 +21,8 @@ use crate::lock::table::{LockKind, LockRequest, LockTable};
 pub(super) struct Drops {
     count: u64,
     last_failure: Option<Failure>,
+    /// `count` at the last unlock of another file that has covered this one.
+    published_count: u64,
     /// Whether the kernel may still cache dropped bytes.
     has_cached_bytes: bool,
     /// For each descriptor, `count` at its open or its last `fsync`.
@@ -156,16 +158,17 @@ impl Session {
         state.report_drop(failure).and(state.report_writer_failure(handle)).and(result)
     }
 
-    /// Commits the changes that an unlock of another file acknowledges. It fails if a write-back is refused.
-    pub(super) async fn flush_for_unlock(self: &Arc<Self>) -> Result<()> {
-        let count = self.inspect_state(|state| state.drops.count);
-        let result = self.publish_changes(FlushScope::Ready).await;
-        let Some(failure) = self.inspect_state(|state| state.drops.find_failure(Some(count)))
-        else {
-            return result;
-        };
+    /// Ends an unlock of another file, whose commit of this one has had `result`. It fails once for a drop that
+    /// no call on this file has reported.
+    pub(super) async fn acknowledge_publication(
+        self: &Arc<Self>,
+        result: Result<()>,
+    ) -> Result<()> {
         self.wait_for_unsaved_data().await;
-        Err(failure)
+        let drops = &mut self.state.lock().drops;
+        let is_new = std::mem::replace(&mut drops.published_count, drops.count) < drops.count;
+        let unreported = self.write_back.unreported_drops.find_failure(self.file_id);
+        unreported.filter(|_| is_new).map_or(result, Err)
     }
 
     /// Commits the changes in `scope`, for a rename by process `pid`. It fails for as long as that

@@ -4,30 +4,23 @@
 //! `fstat`, and so fails if a writer is active. Here that writer's changes are invisible until its unlock,
 //! and the lock arrives a round trip later.
 
-use std::time::Duration;
-
 use fuser::FileHandle;
-use tokio::time::Instant;
 
 use super::Session;
 use super::pages::SizeRequest;
 use super::state::State;
 use crate::lock::table::LockRequest;
 
-/// The longest time from the reply to an `fstat` to the arrival of a lock that directly follows it.
-const MAX_LOCK_DELAY: Duration = Duration::from_secs(1);
-
 impl State {
-    /// Returns the size that an `fstat` has shown, if `lock` directly follows that, covers the whole file, and is
-    /// the first through `handle`.
+    /// Returns the size that the last `fstat` has shown, if `lock` covers the whole file and is the first
+    /// through `handle`.
     pub(super) fn find_size_before_lock(
         &self,
         handle: FileHandle,
         lock: &LockRequest,
     ) -> Option<u64> {
         let descriptor = self.descriptors.get(&handle).filter(|it| !it.has_locked)?;
-        let (size, time) = descriptor.shown_size?;
-        (lock.is_whole_file() && time.elapsed() < MAX_LOCK_DELAY).then_some(size)
+        descriptor.shown_size.filter(|_| lock.is_whole_file())
     }
 
     /// Returns whether another client may have changed the size since `handle` was shown `size`.
@@ -43,7 +36,7 @@ impl Session {
     pub(crate) fn record_shown_size(&self, SizeRequest { inode, size, caller, .. }: SizeRequest) {
         for descriptor in self.state.lock().descriptors.values_mut() {
             if (descriptor.inode, descriptor.thread) == (inode, caller) {
-                descriptor.shown_size = Some((size, Instant::now()));
+                descriptor.shown_size = Some(size);
             }
         }
     }

@@ -1,6 +1,5 @@
 //! Grants locks: among this mount's processes by range, and against other clients by lease.
 
-use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -199,11 +198,7 @@ impl Session {
 
     /// Returns once the queue has every earlier store into a shared mapping, or it was refused.
     pub(crate) async fn write_back_mappings(&self) {
-        let inodes: BTreeSet<_> = self.inspect_state(|state| {
-            let mapped = state.descriptors.values().filter(|other| other.has_writable_mapping());
-            mapped.map(|descriptor| descriptor.inode).collect()
-        });
-        self.invalidate_inodes(inodes).await;
+        self.invalidate_inodes(self.inspect_state(State::list_mapped_inodes)).await;
     }
 
     /// Like [`Self::verify_leases`], but first renews a lease from an earlier call that would grant `request`.

@@ -13,6 +13,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Session;
+use super::barriers::Epoch;
 use super::kernel_cache::MAX_PROBE_WAIT;
 use super::pages::SizeRequest;
 use super::state::State;
@@ -75,20 +76,51 @@ impl Session {
         }
     }
 
-    /// Precedes the reply to a page read of `node`. Fails with `ESTALE` if the kernel may keep another size.
-    pub(crate) async fn verify_page_size(&self, node: &Node) -> Result<()> {
+    /// Precedes the reply to a read of `length` bytes into the pages of `node`. Fails with `ESTALE` if the kernel may
+    /// keep another size.
+    pub(crate) async fn verify_page_size(&self, node: &Node, length: u32) -> Result<()> {
         let inode = node.number;
+        // After a failed readahead, Linux reads the one page that it needs.
+        let is_readahead = u64::from(length) > procfs::page_size();
+        let max_wait = if is_readahead { MAX_TRUNCATION_WAIT } else { MAX_PROBE_WAIT };
         let Some(verification) = self.inspect_state(|state| state.find_size_verification(inode))
         else {
             return Ok(());
         };
         let verify_size = async || {
-            if self.inspect_state(|it| it.has_current_size(inode) && !it.has_stale_pages(inode)) {
-                return Ok(());
+            let get_size = || self.get_kernel_size(inode, self.get_size());
+            tokio::select! {
+                biased;
+                result = self.wait_for_local_size(node, max_wait) => result,
+                result = self.verify_kernel_size(node, get_size) => result,
             }
-            self.verify_kernel_size(node, || self.get_kernel_size(inode, self.get_size())).await
         };
         verification.get_or_try_init(verify_size).await.copied()
+    }
+
+    /// Returns once the kernel's size of `node` needs no probe, because it includes other clients' changes.
+    ///
+    /// A local write or truncation may be waiting for the pages of the caller's read, and Linux adopts no probe
+    /// until it has returned. So after one, this fails with `ESTALE` past `max_wait`, which unlocks the pages.
+    async fn wait_for_local_size(&self, node: &Node, max_wait: Duration) -> Result<()> {
+        let (inode, mut deadline) = (node.number, Instant::now() + max_wait);
+        let is_current = |state: &State| {
+            !state.has_stale_pages(inode)
+                && (state.has_current_size(inode)
+                    || node.state.lock().kernel_size.is_set_by_writes(state.get_size()))
+        };
+        while !self.inspect_state(is_current) {
+            // A change that waits for its lease has not reached the pages.
+            if self.inspect_state(|state| state.is_preparing)
+                || !self.has_write_after(Epoch::default())
+            {
+                deadline = Instant::now() + max_wait;
+            } else if Instant::now() > deadline {
+                return Err(Errno::ESTALE.into());
+            }
+            sleep(PAGE_USER_POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     /// Precedes the reply with `bytes` to a page read of `node`. Fails with `ESTALE` while a probe may still zero

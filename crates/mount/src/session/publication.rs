@@ -2,19 +2,33 @@
 //!
 //! Those include the stores into mappings, which Linux has not sent yet. A write lock may protect any file
 //! of its holder, so its end also commits those. It ends no rewrite of another file, which may be half written.
+//! The lock's lease waits a short time for the end of such a rewrite instead.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
-use fuser::FileHandle;
+use fuser::{Errno, FileHandle, INodeNo};
 use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+use truckee_client::Lease;
 
 use super::state::State;
 use super::{FlushScope, Session};
 use crate::errno::Result;
 use crate::kernel::list_ancestor_pids;
 
+/// How long the lease of a lock outlasts its unlock, for the end of a rewrite that was written under it.
+const MAX_REWRITE_WAIT: Duration = Duration::from_secs(2);
+const REWRITE_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
 impl State {
+    /// Returns the inodes whose pages may be dirty.
+    pub(super) fn list_mapped_inodes(&self) -> BTreeSet<INodeNo> {
+        let mapped = self.descriptors.values().filter(|it| it.has_writable_mapping());
+        mapped.map(|it| it.inode).collect()
+    }
+
     /// Returns the processes whose changes are buffered.
     fn list_writer_pids(&self) -> BTreeSet<u32> {
         let buffered = self.queue.batches.iter().flat_map(|batch| batch.pids.iter().copied());
@@ -36,6 +50,59 @@ impl Session {
     pub(crate) async fn publish_changes(self: &Arc<Self>, scope: FlushScope) -> Result<()> {
         self.write_back_mappings().await;
         self.flush_changes(scope).await
+    }
+
+    /// Commits the changes that an unlock of another file by `holder_pids` acknowledges. It reports another
+    /// client's lease to them only once for the same changes, which stay buffered.
+    async fn flush_for_unlock(self: &Arc<Self>, holder_pids: &BTreeSet<u32>) -> Result<()> {
+        for inode in self.inspect_state(State::list_mapped_inodes) {
+            let permit = self.write_back.invalidations.acquire().await;
+            let result = self.write_back.kernel.write_back_pages(inode).await;
+            drop(permit);
+            if result.is_err() {
+                self.invalidate_inodes([inode]).await;
+            }
+        }
+        let (epoch, busy_unlock) =
+            (self.write_back.barriers.get_epoch(), self.inspect_state(|it| it.busy_unlock.clone()));
+        let is_reported = busy_unlock
+            .is_some_and(|(epoch, pids)| pids == *holder_pids && !self.has_write_after(epoch))
+            && self.inspect_state(|state| state.commits.is_delayed);
+        let result = if is_reported { Ok(()) } else { self.flush_changes(FlushScope::Ready).await };
+        if result.is_err_and(|failure| failure.0 == Errno::EBUSY) {
+            self.state.lock().busy_unlock = Some((epoch, holder_pids.clone()));
+        }
+        self.release_mapping_leases().await;
+        self.acknowledge_publication(result).await
+    }
+
+    /// Lets the lock's next holder write a mapped file. No `close` ends a mapping's turn.
+    async fn release_mapping_leases(self: &Arc<Self>) {
+        if self.inspect_state(|state| state.has_writable_mapping() && !state.has_rewrite()) {
+            for descriptor in self.state.lock().descriptors.values_mut() {
+                descriptor.holds_lease &= !descriptor.has_writable_mapping();
+            }
+            self.release_unused_leases().await;
+        }
+    }
+
+    /// Keeps `lease`, that of a lock on another file, until the rewrite is committed. A further write or
+    /// [`MAX_REWRITE_WAIT`] ends that wait, and the rewrite then delays no later lock.
+    fn retain_lease_for_rewrite(self: &Arc<Self>, lease: Arc<Lease>) {
+        let (session, epoch) = (self.clone(), self.write_back.barriers.get_epoch());
+        tokio::spawn(async move {
+            let (_lease, deadline) = (lease, Instant::now() + MAX_REWRITE_WAIT);
+            while session.inspect_state(State::has_rewrite) {
+                if session.has_write_after(epoch) || Instant::now() >= deadline {
+                    let batches = &mut session.state.lock().queue.batches;
+                    let rewrites = batches.iter_mut().filter_map(|batch| batch.rewrite.as_mut());
+                    return rewrites.for_each(|rewrite| rewrite.has_outlasted_unlock = true);
+                }
+                sleep(REWRITE_POLL_INTERVAL).await;
+            }
+            // The call that has ended the rewrite gets the result.
+            _ = session.flush_changes(FlushScope::Ready).await;
+        });
     }
 
     /// Precedes the end of the write locks of `holders`, each the descriptor and the PID of a lock. Commits the
@@ -67,8 +134,18 @@ impl Session {
         };
         let sessions = self.write_back.list_sessions();
         let others = sessions.iter().filter(|other| !Arc::ptr_eq(other, self));
-        let commits =
-            others.filter(|other| is_protected(other)).map(|other| other.flush_for_unlock());
+        let protected = Vec::from_iter(others.filter(|other| is_protected(other)));
+        let may_end =
+            |it: &State| it.find_rewrite_state().is_some_and(|it| !it.has_outlasted_unlock);
+        for other in &protected {
+            if other.inspect_state(may_end)
+                && other.has_write_after(self.get_lock_epoch())
+                && let Some(lease) = self.inspect_state(|state| state.exclusive_lease.clone())
+            {
+                other.retain_lease_for_rewrite(lease);
+            }
+        }
+        let commits = protected.iter().map(|other| other.flush_for_unlock(&holder_pids));
         join_all(Vec::from_iter(commits)).await.into_iter().collect()
     }
 }

@@ -27,6 +27,8 @@ pub(super) struct RewriteState {
     readers: BTreeSet<FileHandle>,
     /// Whether it was begun or changed under a write lock on its file.
     pub(super) is_under_lock: bool,
+    /// Whether it has continued long after an unlock of another file, whose lease had waited for its end.
+    pub(super) has_outlasted_unlock: bool,
 }
 
 impl Batch {
@@ -37,6 +39,7 @@ impl Batch {
             is_from_open,
             readers: BTreeSet::new(),
             is_under_lock: false,
+            has_outlasted_unlock: false,
         });
         rewrite.is_from_open = is_from_open || (rewrite.is_from_open && rewrite.handle == handle);
         (rewrite.handle, self.kind) = (handle, BatchKind::Replacement);
@@ -45,7 +48,7 @@ impl Batch {
 }
 
 impl State {
-    fn find_rewrite_state(&self) -> Option<&RewriteState> {
+    pub(super) fn find_rewrite_state(&self) -> Option<&RewriteState> {
         self.queue.batches.back()?.rewrite.as_ref()
     }
 

@@ -13,6 +13,7 @@ use truckee_client::{Error, File, FileId, FileStatus, Lease, LeaseMode, Version,
 use truckee_directory::Attributes;
 
 use super::admission::WaitingChange;
+use super::barriers::Epoch;
 use super::batch::{Batch, BatchKind, BatchQueue};
 use super::commits::CommitState;
 use super::descriptor::{Descriptor, Revision};
@@ -58,6 +59,8 @@ pub(crate) struct State {
     pub(super) queue: BatchQueue,
     pub(super) commits: CommitState,
     pub(super) drops: Drops,
+    /// The start and the holders of the last unlock of another file that has failed with `EBUSY` for this one.
+    pub(super) busy_unlock: Option<(Epoch, BTreeSet<u32>)>,
     /// The running jobs that write to the recovery directory.
     pub(super) unsaved_job_count: usize,
     /// The files of the last permanent failure, which also take the mapped pages that follow it.
@@ -112,6 +115,7 @@ impl State {
             queue: BatchQueue::default(),
             commits: CommitState::default(),
             drops: Drops::default(),
+            busy_unlock: None,
             unsaved_job_count: 0,
             recovery: None,
             exclusive_lease: None,

@@ -42,6 +42,11 @@ impl UnreportedDrops {
         if *keeps_records { failures.peek(&file_id).copied() } else { failures.pop(&file_id) }
     }
 
+    /// Like [`Self::remove_file`], but keeps the record.
+    pub(crate) fn find_failure(&self, file_id: FileId) -> Option<Failure> {
+        self.0.lock().failures.peek(&file_id).copied()
+    }
+
     pub(crate) fn take_volume_failure(&self) -> Option<Failure> {
         self.0.lock().volume_failure.take()
     }

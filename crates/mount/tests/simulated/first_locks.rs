@@ -47,14 +47,22 @@ fn first_lock_fails_once_if_the_last_holder_has_changed_the_size_of_its_fstat() 
 }
 
 #[test]
-fn free_lock_is_granted_unless_it_directly_follows_an_outdated_size() {
-    for case in ["second fstat", "delay", "byte range"] {
+fn first_lock_fails_however_long_after_the_fstat_it_comes() {
+    run_on_two_mounts(async |local, remote| {
+        let file = open_during_creation(local, remote).await;
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(try_lock(local, &file, build_lock(LockKind::Flock)).await, Err(Errno::EAGAIN));
+    });
+}
+
+#[test]
+fn free_lock_is_granted_unless_it_follows_an_outdated_size() {
+    for case in ["second fstat", "byte range"] {
         run_on_two_mounts(async |local, remote| {
             let (file, mut lock) =
                 (open_during_creation(local, remote).await, build_lock(LockKind::Posix));
             match case {
                 "second fstat" => assert_eq!(file.get_size().await, Ok(6)),
-                "delay" => sleep(Duration::from_secs(2)).await,
                 _ => (lock.start, lock.end) = (1 << 30, 1 << 30),
             }
             assert_eq!(try_lock(local, &file, lock).await, Ok(()), "{case}");

@@ -1,14 +1,15 @@
 //! An unlock or a rename returns only once the changes that it publishes are committed.
 
-use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use fuser::LockType::{Read, Unlock, Write};
 use fuser::{Errno, INodeNo, OpenFlags, Owner};
 use libc::{O_CREAT, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
+use tokio::time::{Instant, sleep};
 use truckee_mount::LockKind::{Flock, Posix};
 use truckee_mount::{Creation, ThreadId};
 
-use crate::page_cache::{TwoMounts, run_with_page_cache, set_lock};
+use crate::page_cache::{SECOND, TwoMounts, run_with_page_cache, set_lock};
 use crate::process::Process;
 use crate::support::Descriptor;
 
@@ -159,20 +160,87 @@ fn unlock_ignores_a_store_from_before_its_lock() {
     });
 }
 
-/// A known bug: only an invalidation makes Linux write back the dirty pages of a mapping.
 #[test]
-#[should_panic(expected = "the unlock has dropped clean pages")]
-fn unlock_keeps_the_clean_pages_of_another_mapping() {
+fn unlock_reports_another_clients_lease_once_for_the_same_stores() {
+    run_with_page_cache(async |mounts| {
+        assert_eq!(unlock_beside_mapping(mounts, 1).await, Err(Errno::EBUSY));
+        let lock_file = mounts.open_file("lock", O_RDWR).await;
+        set_lock(&lock_file, (Flock, 1), Write).await.unwrap();
+        assert_eq!(set_lock(&lock_file, (Flock, 1), Unlock).await, Ok(()));
+        set_lock(&lock_file, (Flock, 1), Write).await.unwrap();
+        mounts.pages.store_bytes(&mounts.open_file("file", O_RDWR).await, 0, "NEW").await;
+        assert_eq!(set_lock(&lock_file, (Flock, 1), Unlock).await, Err(Errno::EBUSY));
+    });
+}
+
+#[test]
+fn unlock_reports_a_store_that_an_earlier_write_back_has_lost() {
     run_with_page_cache(async |mounts| {
         let lock_file = open_lock_file(mounts).await;
-        set_lock(&lock_file, (Posix, 1), Write).await.unwrap();
+        set_lock(&lock_file, (Flock, 1), Write).await.unwrap();
         let file = mounts.open_file("file", O_RDWR).await;
-        mounts.local.read_pages(file.handle, 0, 4096, ThreadId(1)).await.unwrap();
-        let get_count = || mounts.pages.invalidation_count.load(Ordering::Relaxed);
-        let old_count = get_count();
-        set_lock(&lock_file, (Posix, 1), Unlock).await.unwrap();
-        assert_eq!(get_count(), old_count, "the unlock has dropped clean pages");
+        mounts.pages.store_bytes(&file, 0, "new").await;
+        mounts.write_remotely("file", 0, "R").await;
+        mounts.pages.write_back().await;
+        assert_eq!(set_lock(&lock_file, (Flock, 1), Unlock).await, Err(Errno::ESTALE));
+        set_lock(&lock_file, (Flock, 1), Write).await.unwrap();
+        assert_eq!(set_lock(&lock_file, (Flock, 1), Unlock).await, Ok(()));
     });
+}
+
+/// Returns what the next holder on another mount reads, and how long its lock has waited. The local holder has
+/// rewritten `file` under the lock, and runs `continue_rewrite` just after its unlock.
+async fn lock_after_rewrite(
+    mounts: &TwoMounts,
+    (lock_file, file): (&Descriptor<'_>, &Descriptor<'_>),
+    continue_rewrite: impl Future,
+) -> (bytes::Bytes, Duration) {
+    set_lock(lock_file, (Flock, 1), Write).await.unwrap();
+    file.write_bytes(0, "new").await.unwrap();
+    set_lock(lock_file, (Flock, 1), Unlock).await.unwrap();
+    let read_under_lock = async {
+        let remote_lock = Descriptor::open_file(&mounts.remote, "lock", O_RDWR).await;
+        let start_time = Instant::now();
+        set_lock(&remote_lock, (Flock, 1), Write).await.unwrap();
+        let (duration, contents) = (start_time.elapsed(), mounts.read_remotely("file").await);
+        set_lock(&remote_lock, (Flock, 1), Unlock).await.unwrap();
+        (contents, duration)
+    };
+    let continue_later = async {
+        sleep(SECOND / 2).await;
+        continue_rewrite.await
+    };
+    tokio::join!(read_under_lock, continue_later).0
+}
+
+#[test]
+fn next_holder_reads_a_rewrite_that_is_closed_just_after_the_unlock() {
+    run_with_page_cache(async |mounts| {
+        let lock_file = open_lock_file(mounts).await;
+        let file = mounts.open_file("file", O_RDWR | O_TRUNC).await;
+        let (contents, _) =
+            lock_after_rewrite(mounts, (&lock_file, &file), file.close_file()).await;
+        assert_eq!(contents, "new");
+    });
+}
+
+#[test]
+fn rewrite_that_stays_open_delays_only_one_holder() {
+    for has_later_write in [false, true] {
+        run_with_page_cache(async |mounts| {
+            let lock_file = open_lock_file(mounts).await;
+            let file = mounts.open_file("file", O_RDWR | O_TRUNC).await;
+            for max_wait in [if has_later_write { SECOND } else { 3 * SECOND }, SECOND / 4] {
+                let write = async {
+                    if has_later_write {
+                        file.write_bytes(3, "er").await.unwrap();
+                    }
+                };
+                let (contents, wait) = lock_after_rewrite(mounts, (&lock_file, &file), write).await;
+                assert!(contents == "old" && wait < max_wait, "{contents:?} after {wait:?}");
+            }
+        });
+    }
 }
 
 #[test]
