@@ -32,5 +32,7 @@ We considered treating the roots of earlier releases as final, or as final on N 
 
 ## Cost
 
+From feature level 1 on, writers use [three rounds](bugs/110-commit-during-rack-loss.md) instead, and only certified and earlier roots need evidence.
+
 Below ten racks, each acknowledged version costs one signature, N messages without a reply, and a control record of about 1,300 bytes in each log. Nothing waits for them. Ten racks pay one byte for each share.
 While fewer than W servers answer, a file is unreadable if its commit, or its statement, was in flight when they failed. Those are the busiest files.

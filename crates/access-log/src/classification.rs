@@ -48,6 +48,7 @@ pub(crate) fn classify_request(request: &FileRequest) -> Option<Access> {
         | FileRequest::Inspect
         | FileRequest::Commit { .. }
         | FileRequest::Confirm(_)
+        | FileRequest::RetractConfirmation(..)
         | FileRequest::PublishRoot { .. }
         | FileRequest::PublishFinality(_)
         | FileRequest::GetNodes { .. }

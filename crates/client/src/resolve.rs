@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use truckee_format::{SignedRoot, Version};
+use truckee_format::{ProposalKind, SignedRoot, Version};
 use truckee_protocol::Refusal;
 use truckee_quorum::{Failure, Unavailable};
 
@@ -122,6 +122,10 @@ impl File {
         // The answer acknowledges the write. A later version proves that a write quorum has this root.
         if remote.get_highest_version() == version {
             remote.wait_until_confirmed(&root, None, self.get_deadline()).await?;
+            // Readers return a three-round root at once, but two racks may hold all its copies.
+            if root.kind == ProposalKind::Confirmed && root.write_id == pending.write_id {
+                remote.commit_root(&root, None, self.get_deadline()).await?;
+            }
             if let Ok(key) = self.get_write_key() {
                 remote.publish_finality(&root, key.get_signing_key());
             }

@@ -29,6 +29,8 @@ pub enum ProposalKind {
     Classic,
     /// A classic proposal of an earlier release, which W acceptances decided.
     Legacy,
+    /// Three rounds. Its writer signs the root only after W confirmations, for which readers wait.
+    Confirmed,
 }
 
 /// The retained list of a proposed version.

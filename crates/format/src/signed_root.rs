@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::keys::is_valid_signature;
 use crate::{
-    Blob, FileId, Hash, Root, Signature, Signed, SigningKey, Version, hash_record, read_extension,
-    write_extension,
+    Blob, FileId, Hash, ProposalKind, Root, Signature, Signed, SigningKey, Version, hash_record,
+    read_extension, write_extension,
 };
 
 /// The largest certificate of a root. It holds the tree proof of the largest proposal.
@@ -66,6 +66,12 @@ impl SignedRoot {
     /// Returns whether the root must be durable on a write quorum before a client returns its version
     /// or reports an outcome from it.
     pub fn needs_write_back(&self) -> bool {
+        self.is_certified() || matches!(self.kind, ProposalKind::Classic | ProposalKind::Legacy)
+    }
+
+    /// Returns whether a writer makes the root durable on a write quorum before it reports an outcome
+    /// from it. Two racks could otherwise leave only the confirmations of an acknowledged version.
+    pub fn needs_commit(&self) -> bool {
         self.is_certified() || !self.is_fast()
     }
 

@@ -59,6 +59,15 @@ impl AcceptorReport {
             || (!self.lacks_blocks && self.accepted.iter().any(is_body))
     }
 
+    /// Returns the held proposal if it has no root, and the share's votes may be part of a decision that
+    /// a reader has returned.
+    pub fn get_pending_proposal(&self) -> Option<&Arc<SignedProposal>> {
+        self.accepted.as_ref().filter(|held| {
+            held.body.version > get_root_version(self.latest_root.as_ref())
+                && self.fast_votes.may_be_visible(&held.body)
+        })
+    }
+
     /// Returns the highest ballot under which the share holds its proposal.
     pub fn get_held_rank(&self) -> Option<Rank> {
         self.accepted.as_ref().map(|held| get_proposal_rank(held, &self.fast_votes))

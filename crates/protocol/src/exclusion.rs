@@ -221,10 +221,22 @@ impl<'a> Evidence<'a> {
     /// Returns a proposal that a client may have acknowledged or read although no report has its
     /// root. If R reports have none, a read may return the version before.
     ///
-    /// Only a fast proposal under a writer's ballot qualifies. Every other decision becomes visible
-    /// only after its root is durable on W servers.
+    /// Only a fast or a confirmed proposal under a writer's ballot qualifies. Every other decision becomes
+    /// visible only after its root is durable on W servers.
     pub fn find_pending(self) -> Option<&'a Arc<SignedProposal>> {
         self.find_pending_without(&FalseHolders::default())
+    }
+
+    /// Returns whether the kind of `body` and its votes allow a root that needs no write-back. R members
+    /// include an honest one of W confirmers.
+    pub(crate) fn may_be_visible(self, body: &ProposalBody) -> bool {
+        let non_confirmers = self.select_shares(|report| {
+            report.get_pending_proposal().is_none_or(|held| held.body != *body)
+                && get_root_version(report.latest_root.as_ref()) < self.version
+        });
+        body.is_fast()
+            || (body.kind == ProposalKind::Confirmed
+                && !self.quorums.is_read_quorum(non_confirmers))
     }
 
     /// Like [`Self::find_pending`], and discards the claims of `false_holders`.
@@ -233,7 +245,7 @@ impl<'a> Evidence<'a> {
         false_holders: &FalseHolders,
     ) -> Option<&'a Arc<SignedProposal>> {
         self.list_held_proposals()
-            .filter(|(rank, held)| rank.origin.is_none() && held.body.is_fast())
+            .filter(|(rank, held)| rank.origin.is_none() && self.may_be_visible(&held.body))
             .find(|(rank, held)| {
                 !self.is_excluded(&held.body, *rank, false_holders.get_shares(&held.body))
             })

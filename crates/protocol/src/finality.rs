@@ -6,9 +6,12 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use truckee_format::{Encoding, FileId, Signable, Signed, SignedRoot, Version};
+use truckee_format::{Encoding, FileId, ProposalKind, Signable, Signed, SignedRoot, Version};
 
 use crate::Placement;
+
+/// The feature level from which every process decodes [`ProposalKind::Confirmed`].
+const CONFIRMED_KIND_FEATURE_LEVEL: u32 = 1;
 
 /// A writer's statement that W shares have had the root of `version` durably.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -70,6 +73,18 @@ impl Placement {
     /// Returns whether two racks can leave fewer than W members, and so too few for a write-back.
     pub fn can_two_racks_block_writes(&self) -> bool {
         self.quorums.count_shares_outside_two_racks(&self.encoding) < self.quorums.write.into()
+    }
+
+    /// Returns the kind of a new proposal in a grid at `feature_level`.
+    pub fn select_proposal_kind(&self, feature_level: u32) -> ProposalKind {
+        if self.quorums.supports_fast_proposals(&self.encoding) {
+            ProposalKind::Fast
+        } else if self.can_two_racks_block_writes() && feature_level >= CONFIRMED_KIND_FEATURE_LEVEL
+        {
+            ProposalKind::Confirmed
+        } else {
+            ProposalKind::Classic
+        }
     }
 
     /// Returns whether the members need evidence to keep `root` readable without two racks.

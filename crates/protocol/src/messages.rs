@@ -318,6 +318,9 @@ pub enum FileRequest {
     ReadThroughCache(Box<crate::CacheRequest>),
     /// Says that a member has missed the creation, so that managers count the file. Needs the file's key.
     ReportMissingShares,
+    /// Discards the writer's confirmation of this version under this ballot, from which it will never sign a
+    /// root. Needs the file's key.
+    RetractConfirmation(Version, truckee_format::Ballot),
 }
 
 /// One step in the life of a staging.

@@ -124,6 +124,7 @@ impl FileRequest {
             | Self::Promise { .. }
             | Self::PromiseWithLease { .. }
             | Self::Confirm(_)
+            | Self::RetractConfirmation(..)
             | Self::Commit { .. }
             | Self::PublishRoot { .. }
             | Self::PublishFinality(_)
@@ -162,6 +163,7 @@ impl FileRequest {
             | Self::Promise { .. }
             | Self::PromiseWithLease { .. }
             | Self::Confirm(_)
+            | Self::RetractConfirmation(..)
             | Self::Commit { .. }
             | Self::PublishRoot { .. }
             | Self::PublishFinality(_)

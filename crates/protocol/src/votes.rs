@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{
-    Ballot, FileId, Hash, ProposalBody, RootProof, ShareIndex, Signable, Signature, Signed,
-    SignedBallot, SignedProposal, SignedRoot, Version, encode_to_vec,
+    Ballot, FileId, Hash, ProposalBody, ProposalKind, RootProof, ShareIndex, Signable, Signature,
+    Signed, SignedBallot, SignedProposal, SignedRoot, Version, encode_to_vec,
 };
 
 use crate::{Epoch, SignedPlacement, TreeProof};
@@ -155,6 +155,18 @@ impl FastVotes {
     /// Returns whether there are no votes.
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
+    }
+
+    /// Returns whether a holder of `body` with these votes may be part of a decision whose root readers
+    /// return without a write-back.
+    pub fn may_be_visible(&self, body: &ProposalBody) -> bool {
+        match body.kind {
+            ProposalKind::Fast => true,
+            ProposalKind::Confirmed => {
+                self.confirmation.iter().any(|it| it.get_subject().digest == body.compute_digest())
+            }
+            ProposalKind::Classic | ProposalKind::Legacy => false,
+        }
     }
 
     /// Iterates over the certificates that servers have signed.

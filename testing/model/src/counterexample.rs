@@ -104,7 +104,7 @@ fn describe_rank(rank: Rank) -> String {
 
 fn describe_proposal(proposal: &SignedProposal) -> String {
     let (body, ballot) = (&proposal.body, describe_ballot(&proposal.ballot));
-    let kind = if body.is_fast() { "fast" } else { "classic" };
+    let kind = format!("{:?}", body.kind).to_lowercase();
     format!("v{} {kind} w{:02x} {ballot}", body.version, body.write_id.0 as u16)
 }
 

@@ -81,6 +81,8 @@ pub enum Milestone {
     FinalWrite,
     /// A writer replaced its own proposal, which full disks had refused.
     Withdrawal,
+    /// A writer retracted its confirmation.
+    Retraction,
     /// A share copied a retained version that it had missed.
     RetainedVersionFetched,
     /// A share freed a retained version at its expiry.

@@ -135,6 +135,8 @@ pub enum Mutation {
     BallotChoosesRules,
     /// W acceptances decide a classic body without confirmations.
     ClassicBodySkipsConfirmation,
+    /// A writer retracts a confirmation, and still signs the root.
+    EveryConfirmationIsRetracted,
     /// A root that is not synced counts toward its write-back.
     UnsyncedRootCounts,
     /// A sync does not adopt confirmations.

@@ -254,12 +254,36 @@ impl Run<'_> {
         Ok(waiting.is_empty())
     }
 
-    /// Changes nothing if the running members have evidence for their highest root. Otherwise any
+    /// Delivers the retractions in flight, and returns whether a running member keeps a confirmation
+    /// for which readers wait. Its writer has then died before it could retract it or send the root.
+    fn has_unretracted_confirmation(&mut self) -> Result<bool, Property> {
+        let requests = self.state.history.list_requests();
+        let retractions =
+            requests.filter(|(_, it)| matches!(it, FileRequest::RetractConfirmation(..)));
+        for position in Vec::from_iter(retractions.map(|(position, _)| position)) {
+            self.run_on_all_servers(ServerStep::Receive(position))?;
+        }
+        let shares = || self.state.nodes.iter().filter_map(|node| node.share.as_ref());
+        let version = shares().filter_map(|it| Some(it.latest_root.as_ref()?.version)).max();
+        let mut proposals = shares().filter_map(|share| share.get_pending_proposal());
+        Ok(proposals.any(|held| !held.body.is_fast() && Some(held.body.version) > version))
+    }
+
+    fn reconnect_silent_servers(&mut self, id: PlacementId) -> Result<(), Property> {
+        self.coverage.add_milestone(Milestone::ReadAwaitedServers);
+        self.run_on_all_servers(ServerStep::Reconnect)?;
+        self.repair_members(id).map(drop)
+    }
+
+    /// Changes nothing if the running members' highest root has evidence, or needs none. Otherwise any
     /// statement in flight arrives. Without one, the commit was in flight, so the silent servers return.
     fn deliver_finality_or_reconnect(&mut self, id: PlacementId) -> Result<(), Property> {
         let roots =
             self.state.nodes.iter().filter_map(|it| it.share.as_ref()?.latest_root.as_ref());
-        let Some(version) = roots.map(|root| root.version).max() else { return Ok(()) };
+        let root = roots.max_by_key(|root| (root.version, !root.is_certified()));
+        let Some(version) = root.filter(|it| it.needs_write_back()).map(|it| it.version) else {
+            return Ok(());
+        };
         let members = self.model.placements[id].members.iter();
         let records = members.filter_map(|it| self.state.get_share(*it)?.control.finality.as_ref());
         if Finality::from_records(&self.model.encoding, version, records).is_some() {
@@ -271,9 +295,7 @@ impl Run<'_> {
         if let Some(position) = position {
             return self.run_on_all_servers(ServerStep::Receive(position));
         }
-        self.coverage.add_milestone(Milestone::ReadAwaitedServers);
-        self.run_on_all_servers(ServerStep::Reconnect)?;
-        self.repair_members(id).map(drop)
+        self.reconnect_silent_servers(id)
     }
 
     fn check_read(&mut self, id: PlacementId) -> Result<(), Property> {
@@ -334,7 +356,10 @@ impl Run<'_> {
         }
         let Some(availability) = expected.or(promised) else { return Ok(()) };
         if availability == Availability::Readable && promised.is_none() {
-            self.deliver_finality_or_reconnect(newest)?;
+            match self.has_unretracted_confirmation()? {
+                true => self.reconnect_silent_servers(newest)?,
+                false => self.deliver_finality_or_reconnect(newest)?,
+            }
         }
         // The write starts from the state before the read, so that neither helps the other.
         let (state, step_count) = (self.state.clone(), self.steps.len());

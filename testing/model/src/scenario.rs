@@ -34,7 +34,7 @@ pub enum Bodies {
     /// All are classic.
     #[default]
     Classic,
-    /// All are fast.
+    /// All are fast, or have the kind that the product selects where the racks do not allow that.
     Fast,
     /// The kinds alternate, between writers and between one writer's bodies.
     Mixed,

@@ -131,7 +131,11 @@ fn default_encoding_is_safe_in_five_racks() {
 
 #[test]
 fn default_encoding_is_safe_in_ten_racks() {
-    check_randomly("10-racks", 4000, &list_milestones_except(&[SignedFinality, ObservedFinality]));
+    check_randomly(
+        "10-racks",
+        4000,
+        &list_milestones_except(&[SignedFinality, ObservedFinality, Retraction]),
+    );
 }
 
 #[test]

@@ -8,16 +8,17 @@ use std::time::Duration;
 
 use rand::random_range;
 use rand::seq::IndexedRandom;
+use truckee_protocol::ShareReport;
 use truckee_store::{BlockKind, find_blocks};
 
 use crate::availability::Expectation;
-use crate::grid::{SERVER_COUNT, get_client_node};
+use crate::grid::{SERVER_COUNT, get_client_node, get_server_name};
 use crate::proxy::Node;
 use crate::scenario::Scenario;
-use crate::workload::{CLIENTS, FILE_COUNT};
+use crate::workload::CLIENTS;
 
-/// The time in which a writer with W acceptances sends its root.
-const ROOT_DELIVERY_DURATION: Duration = Duration::from_secs(3);
+/// The time in which a writer that has lost its write quorum sends its root or its retraction.
+const RETRACTION_DURATION: Duration = Duration::from_secs(3);
 
 /// A victim count of 2 is the most that every page promises availability for.
 #[derive(Clone, Copy, Debug, PartialEq, strum::VariantArray)]
@@ -25,8 +26,6 @@ pub enum Fault {
     /// The manager must move all shares off the two servers.
     KilledServers,
     KilledRacks,
-    /// Below ten racks, a file whose commit is in flight may be unreadable, so only answers are checked.
-    KilledRacksDuringCommits,
     PausedServers,
     IsolatedServers,
     /// One server can only send, and another can only receive.
@@ -128,18 +127,19 @@ impl Scenario {
         self.grid.start_stopped_servers();
     }
 
-    /// Cuts the clients off from `victims`, and waits until the servers have finished the commits in
-    /// flight. A file with an unfinished commit is unreadable while fewer than W servers run.
-    fn stop_commits(&mut self, victims: &[Node]) {
-        let clients = list_other_nodes(&Vec::from_iter(0..SERVER_COUNT));
-        self.grid.proxy.block_both_directions(victims, &clients);
-        sleep(ROOT_DELIVERY_DURATION);
-        self.wait_for_operations("every file is read without a write quorum", |operations| {
-            (0..FILE_COUNT).all(|file_index| {
-                let mut reads = operations.iter().filter(|it| !it.is_write() && it.is_success());
-                reads.any(|read| read.file_index == file_index)
-            })
-        });
+    /// Returns whether a server outside `victims` shows a state in which reads wait for a write quorum
+    /// although the writers run: the confirmation of a takeover, or a certified root without evidence.
+    fn has_unfinished_takeover(&self, victims: &[Node]) -> bool {
+        let survivors = (0..SERVER_COUNT).filter(|server| !victims.contains(server));
+        let mut reports =
+            survivors.flat_map(|it| self.inspector.inspect_shares(&get_server_name(it)));
+        reports.any(|ShareReport { acceptor, finality, .. }| {
+            let is_recovered = acceptor.fast_votes.list_certificates().next().is_some();
+            acceptor.get_pending_proposal().is_some_and(|held| held.is_repeated || is_recovered)
+                || acceptor.latest_root.is_some_and(|root| {
+                    root.is_certified() && finality.is_none_or(|it| it.get_version() < root.version)
+                })
+        })
     }
 
     /// Kills, pauses or isolates each of `servers`.
@@ -172,20 +172,14 @@ impl Scenario {
             }
             Fault::KilledRacks => {
                 let victims = self.select_two_racks(servers);
-                if victims.len() > 2 {
-                    self.stop_commits(&victims);
-                }
                 self.grid.kill_servers(&victims);
                 if victims.len() > 2 {
-                    // The victims' delayed acceptances would start a new commit.
-                    self.grid.proxy.reset_connections_to(&victims);
-                    self.grid.proxy.unblock_all_directions();
-                    return Expectation::ReadsAvailable;
+                    sleep(RETRACTION_DURATION);
+                    return match self.has_unfinished_takeover(&victims) {
+                        true => Expectation::Unspecified,
+                        false => Expectation::ReadsAvailable,
+                    };
                 }
-            }
-            Fault::KilledRacksDuringCommits => {
-                self.grid.kill_servers(&self.select_two_racks(servers));
-                return Expectation::Unspecified;
             }
             Fault::PausedServers => {
                 victims.iter().for_each(|server| self.grid.get_server(*server).pause_threads());

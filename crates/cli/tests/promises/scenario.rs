@@ -40,7 +40,7 @@ pub struct Scenario {
     pub workload: Workload,
     pub grid: ProxiedGrid,
     /// It bypasses the proxy, and checks the shares.
-    inspector: Library,
+    pub inspector: Library,
     direct_settings: ClientSettings,
     history: Arc<Mutex<Vec<Operation>>>,
     rounds: Vec<Round>,

@@ -92,8 +92,7 @@ impl WriteContext {
     /// Returns a proposal that follows `head` and changes nothing.
     pub(super) fn build_empty_body(&self, head: Option<&Arc<SignedRoot>>) -> ProposalBody {
         let write_id = WriteId(self.remote.get_entropy().generate_u128());
-        let kind =
-            if self.allows_fast_proposals() { ProposalKind::Fast } else { ProposalKind::Classic };
+        let kind = self.select_proposal_kind();
         let file_id = self.remote.get_file_id();
         let mut body = ProposalBody::from_parent(file_id, head.map(Arc::as_ref), write_id, kind);
         if head.is_none() {
@@ -102,10 +101,12 @@ impl WriteContext {
         body
     }
 
-    fn allows_fast_proposals(&self) -> bool {
-        let placement = self.remote.get_placement();
-        placement.quorums.supports_fast_proposals(&placement.encoding)
-            && !self.forces_classic_proposals.load(Ordering::Relaxed)
+    fn select_proposal_kind(&self) -> ProposalKind {
+        if self.forces_classic_proposals.load(Ordering::Relaxed) {
+            return ProposalKind::Classic;
+        }
+        let feature_level = self.remote.get_pool().get_roster().feature_level;
+        self.remote.get_placement().select_proposal_kind(feature_level)
     }
 
     pub(super) fn encrypt_metadata(&self, metadata: &[u8]) -> EncryptedMetadata {

@@ -198,7 +198,9 @@ impl<'a> Coordinator<'a> {
                 let is_valid = self.placement.is_valid_vote(index, request.build_vote(), signature);
                 is_valid.then_some(RecoveryEvent::Vote(index, signature))
             }
-            (FileRequest::Commit { .. }, Reply::Done) => Some(RecoveryEvent::Committed(index)),
+            (FileRequest::Commit { .. }, Reply::Done | Reply::Final(_)) => {
+                Some(RecoveryEvent::Committed(index))
+            }
             _ => None,
         }
     }

@@ -56,6 +56,7 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
         FileRequest::Recover(_) => caller.role == Role::Server,
         FileRequest::Create { .. }
         | FileRequest::Confirm(_)
+        | FileRequest::RetractConfirmation(..)
         | FileRequest::PublishFinality(_)
         | FileRequest::Promise { .. }
         | FileRequest::PromiseWithLease { .. }
@@ -352,6 +353,10 @@ impl Server {
             }
             FileRequest::Relay(request) => share.answer_relay_request(caller, request),
             FileRequest::Confirm(subject) => share.confirm_proposal(subject),
+            FileRequest::RetractConfirmation(version, ballot) => {
+                share.get_machine().retract_confirmation(version, ballot)?;
+                Ok(share.answer_durably(Reply::Done))
+            }
             FileRequest::ReadHead(request) => {
                 // A read never waits for the log. The next proposal repeats a root that is dropped.
                 let root = request.carried_root.as_ref().filter(|_| self.store.has_log_space());

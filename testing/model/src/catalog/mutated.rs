@@ -45,6 +45,9 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
         WriteBackAtReadQuorum | ObservationCountsAsSigned | NonHolderCountsTowardFinality => {
             Scenario { read_count: 8, ..add_creator(2, build_grid(2, 5, 1)) }
         }
+        EveryConfirmationIsRetracted => {
+            Scenario { read_count: 8, ..add_creator(2, add_fast_bodies(build_grid(2, 5, 1))) }
+        }
         TakeoverDiscardsMissingBlocks | ClassicBodySkipsConfirmation => {
             add_creator_and_rival(Scenario { bodies: Bodies::Classic, ..fast })
         }

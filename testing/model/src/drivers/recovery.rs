@@ -134,7 +134,7 @@ impl Attempt {
                 self.vote_count += 1;
                 RecoveryEvent::Vote(ShareIndex(self.vote_count - 1), *signature)
             }
-            Ok(Reply::Done) => RecoveryEvent::Committed(index),
+            Ok(Reply::Done | Reply::Final(_)) => RecoveryEvent::Committed(index),
             Err(Refusal::Superseded(root)) => RecoveryEvent::Root(root.clone()),
             Err(Refusal::DiskFull) => RecoveryEvent::DiskFull(index),
             _ => RecoveryEvent::Failed(index),

@@ -130,6 +130,9 @@ impl Model {
                 let confirmation = Confirmation::Writer(subject.clone());
                 share.get_machine().confirm_proposal(&confirmation).map(|()| Reply::Done)
             }
+            FileRequest::RetractConfirmation(version, ballot) => {
+                share.get_machine().retract_confirmation(*version, *ballot).map(|()| Reply::Done)
+            }
             FileRequest::PublishRoot { root, .. } => {
                 share.get_machine().record_root(root).map(|()| Reply::Done)
             }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use truckee_format::{Hash, Payload, SignedProposal, SignedRoot, StagingId, WriteId};
+use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::writer::{
     Action, Event, Job, LeasePolicy, Outcome, RecordSource, Write, WriterMachine,
 };
@@ -227,6 +228,15 @@ impl WriterDriver {
                 &mut Host::new(&mut self.client, context),
                 &mut actions,
             );
+            // The client's reads return a three-round root from the moment of its signature.
+            if let Some(knowledge) = &mut self.knowledge
+                && actions.contains(&Action::SetTimer(Timer::Commit, 0))
+                && let Some(root) =
+                    self.client.highest_root.clone().filter(|it| !it.needs_write_back())
+            {
+                context.mark_visible(root.version, Property::Linearizability);
+                knowledge.known_root = Some(root);
+            }
             let is_commit = actions.iter().any(|action| matches!(action, Action::MarkCommitted(_)));
             context.mark_milestone(Milestone::ConfirmedDecision, is_confirmation && is_commit);
             events.extend(self.mutator.invent_events(&actions, &self.client, context.model));
@@ -236,6 +246,18 @@ impl WriterDriver {
     fn run_action(&mut self, action: Action, context: &mut Context) -> Option<Event> {
         match action {
             Action::StartRound(placement) => context.start_round(Channel::Main, &placement),
+            Action::Send(shares, request @ FileRequest::RetractConfirmation(..)) => {
+                context.mark_milestone(Milestone::Retraction, true);
+                context.outputs.push(Output::Notify(shares, Message::from_content(request)))
+            }
+            Action::Send(shares, FileRequest::Confirm(subject))
+                if context.model.has_mutation(Mutation::EveryConfirmationIsRetracted) =>
+            {
+                let request =
+                    FileRequest::RetractConfirmation(subject.version, subject.rank.ballot);
+                context.outputs.push(Output::Notify(shares, Message::from_content(request)));
+                context.send_request(Channel::Main, shares, FileRequest::Confirm(subject))
+            }
             Action::Send(..) if self.client.remaining_ballot_count.is_none() => {}
             Action::Send(shares, request) => context.send_request(Channel::Main, shares, request),
             Action::SendProposal { parent, mut proposal, records, is_new_body, .. } => {

@@ -46,19 +46,20 @@ impl Client {
     ) -> ProposalBody {
         self.remaining_write_count -= 1;
         let (model, number) = (context.model, self.remaining_write_count);
-        let is_fast =
-            match model.scenario.bodies {
-                Bodies::Classic => false,
-                Bodies::Fast | Bodies::Legacy => true,
-                Bodies::Mixed => (self.id + number).is_multiple_of(2),
-            } && model.placements[self.placement].quorums.supports_fast_proposals(&model.encoding);
+        let is_current_kind = match model.scenario.bodies {
+            Bodies::Classic => false,
+            Bodies::Fast | Bodies::Legacy => true,
+            Bodies::Mixed => (self.id + number).is_multiple_of(2),
+        };
         let is_last = self.has_deletion && number == 0;
         let is_truncation = is_last && self.id == 0 && model.scenario.truncates_instead;
         let is_deletion = is_last && !is_truncation;
         let size = head.map_or(1, |root| root.size.max(1)) + u64::from(number % 2);
-        let kind = match is_fast {
+        let kind = match is_current_kind {
             _ if model.scenario.bodies == Bodies::Legacy && self.id == 0 => ProposalKind::Legacy,
-            true => ProposalKind::Fast,
+            true => model
+                .get_placement(self.placement)
+                .select_proposal_kind(truckee_protocol::MAX_FEATURE_LEVEL),
             false => ProposalKind::Classic,
         };
         let write_id = build_write_id(self.id, number, is_deletion, kind);

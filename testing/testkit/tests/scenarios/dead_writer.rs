@@ -27,7 +27,7 @@ enum Phase {
     Seal,
     Promise,
     Propose,
-    /// Only the first W holders receive the proposal, so that the writer confirms it.
+    /// On ten racks, only the first W holders receive the proposal, so that the writer confirms it.
     Confirm,
     /// The root's commit or publication.
     Commit,
@@ -59,10 +59,12 @@ async fn run_dying_writer(
 ) {
     let writer = grid.create_client();
     let writer_key = writer.key.get_public_key();
-    for (index, server) in grid.list_holders(file).into_iter().enumerate() {
+    let holders = grid.list_holders(file);
+    let rack_count = BTreeSet::from_iter(holders.iter().map(|server| grid.get_rack(*server))).len();
+    for (index, server) in holders.into_iter().enumerate() {
         let is_reached = reached.contains(&server);
-        let last_phase =
-            if last_phase == Phase::Confirm && index >= 7 { Phase::Propose } else { last_phase };
+        let misses_proposal = last_phase == Phase::Confirm && index >= 7 && rack_count == 10;
+        let last_phase = if misses_proposal { Phase::Propose } else { last_phase };
         let filter = move |handler: &dyn Handler, caller: &Caller, request: Request| {
             let phase = find_phase(&request).filter(|_| caller.key == writer_key);
             if phase > Some(last_phase) || (phase == Some(last_phase) && !is_reached) {
@@ -119,7 +121,11 @@ async fn run_case(
     let survivors: Vec<_> = holders.iter().filter(|server| !down.contains(server)).collect();
 
     let new_contents = random.generate_bytes(write_bytes as usize);
-    let recipients = if phase == Phase::Confirm { &holders[..write_quorum] } else { &holders };
+    let recipients = if phase == Phase::Confirm && rack_count >= 10 {
+        &holders[..write_quorum]
+    } else {
+        &holders
+    };
     let reached = random.choose_subset(recipients, reached_count);
     run_dying_writer(&grid, &file, new_contents.clone(), phase, &reached, is_classic).await;
     for server in &down {
@@ -134,15 +140,26 @@ async fn run_case(
     // No server lies, so the reports can never exclude a proposal that W shares hold.
     let is_complete = progress >= (Phase::Propose, write_quorum);
     let is_decodable = progress >= (Phase::Propose, encoding.needed_shares());
-    // A classic version is visible only if its root was sent, and certainly once W shares have it.
-    let (may_be_visible, must_be_visible) = match is_fast {
-        true => (is_decodable, is_complete),
-        false => (progress > (Phase::Commit, 0), progress >= (Phase::Commit, write_quorum)),
+    let reached_survivor_count = reached.iter().filter(|server| !down.contains(server)).count();
+    let (may_be_visible, must_be_visible, may_wait) = if is_fast {
+        (is_decodable, is_complete, false)
+    } else if is_classic {
+        // Its version is visible only if its root was sent, and certainly once W shares have it. A read
+        // that meets a root with fewer than W holders must wait for a write quorum.
+        let may_wait = phase == Phase::Commit
+            && reached_count.max(survivors.len()) < write_quorum
+            && reached_survivor_count > 0;
+        (progress > (Phase::Commit, 0), progress >= (Phase::Commit, write_quorum), may_wait)
+    } else {
+        // A read must wait for a write quorum if no survivor has the root, and fewer than R lack the confirmation.
+        let may_wait = survivors.len() < write_quorum
+            && match phase {
+                Phase::Confirm => survivors.len() - reached_survivor_count < quorums.read.into(),
+                phase => phase == Phase::Commit && reached_survivor_count == 0,
+            };
+        let is_decided = progress >= (Phase::Confirm, write_quorum);
+        (progress > (Phase::Confirm, 0), is_decided && !may_wait, may_wait)
     };
-    // A read that meets a root with fewer than W holders must wait for a write quorum.
-    let may_wait = phase == Phase::Commit
-        && reached_count.max(survivors.len()) < write_quorum
-        && reached.iter().any(|server| !down.contains(server));
     let is_visible = match reopen_file(&grid, &file).await.read(0, write_bytes).await {
         Err(Error::Unavailable(_)) if may_wait => false,
         result => {
@@ -177,7 +194,7 @@ async fn run_case(
 }
 
 fn run_all_cases(rack_count: usize, is_classic: bool, phase: Phase) {
-    let max_reached_count = if phase == Phase::Confirm { 7 } else { 10 };
+    let max_reached_count = if phase == Phase::Confirm && rack_count >= 10 { 7 } else { 10 };
     for reached_count in 0..=max_reached_count {
         let (mut pair_index, mut pair_count) = (0, 1);
         while pair_index < pair_count {
@@ -292,6 +309,16 @@ fn dies_in_classic_propose_on_10_racks() {
 #[test]
 fn dies_in_classic_commit_on_10_racks() {
     run_all_cases(10, true, Phase::Commit);
+}
+
+#[test]
+fn dies_in_classic_commit_on_5_racks() {
+    run_all_cases(5, true, Phase::Commit);
+}
+
+#[test]
+fn dies_in_confirm_on_4_and_5_racks() {
+    [4, 5].into_iter().for_each(|rack_count| run_all_cases(rack_count, false, Phase::Confirm));
 }
 
 macro_rules! define_tests {

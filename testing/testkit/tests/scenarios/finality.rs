@@ -1,4 +1,4 @@
-//! Below ten racks, a read returns a root only with W holders or evidence that W have had it.
+//! Below ten racks, a read returns a classic root only with W holders or evidence that W have had it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +19,13 @@ use crate::support::{
 /// The time in which every share has asked its peers about a root without a statement.
 const INSPECTION_DURATION: Duration = Duration::from_secs(4);
 
+/// Starts a grid at feature level 0, whose writers create classic proposals below ten racks.
+pub fn start_classic_grid(rack_count: usize, seed: u64) -> SimulatedGrid {
+    let grid = start_grid(rack_count, seed);
+    grid.update_roster(|roster| roster.feature_level = 0);
+    grid
+}
+
 pub fn is_second_commit(request: &FileRequest) -> bool {
     matches!(request, FileRequest::Commit { root, .. } if root.version == Version(2))
 }
@@ -28,7 +35,11 @@ fn is_finality_statement(request: &FileRequest) -> bool {
 }
 
 /// Returns the version that a new client reads from the servers `reachable`, or `None` if it is unavailable.
-async fn read_version(grid: &SimulatedGrid, file: &File, reachable: &[usize]) -> Option<Version> {
+pub async fn read_version(
+    grid: &SimulatedGrid,
+    file: &File,
+    reachable: &[usize],
+) -> Option<Version> {
     let others = grid.list_servers().into_iter().filter(|server| !reachable.contains(server));
     let (client, nodes) =
         (grid.create_client(), Vec::from_iter(others.map(|it| grid.get_node(it))));
@@ -63,7 +74,7 @@ fn list_servers_outside_two_racks(grid: &SimulatedGrid) -> Vec<usize> {
 #[test]
 fn reads_are_monotonic_on_five_racks() {
     run_simulation(async {
-        let grid = start_grid(5, 0);
+        let grid = start_classic_grid(5, 0);
         let (file, servers) = interrupt_commit(&grid).await;
         // Two racks and one more server are unreachable for each reader.
         assert_eq!(read_version(&grid, &file, &servers[..5]).await, None);
@@ -77,7 +88,7 @@ fn reads_are_monotonic_on_five_racks() {
 fn neither_f_liars_nor_a_client_without_the_key_make_a_root_final() {
     for is_signed in [false, true] {
         run_simulation(async {
-            let grid = start_grid(5, 0);
+            let grid = start_classic_grid(5, 0);
             let (file, servers) = interrupt_commit(&grid).await;
             let (file_id, version) = (file.get_capability().get_file_id(), Version(2));
             let statement =
@@ -113,7 +124,7 @@ fn neither_f_liars_nor_a_client_without_the_key_make_a_root_final() {
 fn one_signed_statement_keeps_an_acknowledged_write_readable_without_two_racks() {
     for rack_count in [4, 5] {
         run_simulation(async {
-            let grid = start_grid(rack_count, 0);
+            let grid = start_classic_grid(rack_count, 0);
             let (file, holders) = create_current_file(&grid).await;
             let servers = list_servers_outside_two_racks(&grid);
             drop_requests(&grid, &holders, |it| {
@@ -131,7 +142,7 @@ fn one_signed_statement_keeps_an_acknowledged_write_readable_without_two_racks()
 fn idle_file_without_a_statement_stays_readable_after_a_power_loss_without_two_racks() {
     for rack_count in [4, 5] {
         run_simulation(async {
-            let grid = start_grid(rack_count, 0);
+            let grid = start_classic_grid(rack_count, 0);
             drop_requests(&grid, &grid.list_servers(), is_finality_statement);
             let (file, _) = create_current_file(&grid).await;
             sleep(INSPECTION_DURATION).await;
@@ -146,7 +157,7 @@ fn idle_file_without_a_statement_stays_readable_after_a_power_loss_without_two_r
 #[test]
 fn shares_that_start_one_at_a_time_gain_evidence_without_any_client() {
     run_simulation(async {
-        let grid = start_grid(5, 0);
+        let grid = start_classic_grid(5, 0);
         drop_requests(&grid, &grid.list_servers(), is_finality_statement);
         let (file, _) = create_current_file(&grid).await;
         let mut servers = grid.list_servers();
@@ -164,13 +175,13 @@ fn shares_that_start_one_at_a_time_gain_evidence_without_any_client() {
 #[test]
 fn shares_finish_a_dead_writers_commit_so_that_it_is_readable_without_two_racks() {
     run_simulation(async {
-        let grid = start_grid(5, 0);
+        let grid = start_classic_grid(5, 0);
         let (file, _) = create_filled_file(&grid, 4 * KIB).await;
         let (mut unreached, remaining) =
             (grid.list_servers(), list_servers_outside_two_racks(&grid));
         unreached.retain(|server| *server != remaining[0]);
         run_dying_writer(&grid, &file, &unreached, is_second_commit).await;
-        // The read begins before any share has evidence.
-        assert_eq!(read_version(&grid, &file, &remaining).await, Some(Version(2)));
+        // The read begins before any share has evidence. It reaches only R servers, so it meets the root.
+        assert_eq!(read_version(&grid, &file, &remaining[..5]).await, Some(Version(2)));
     });
 }

@@ -11,6 +11,7 @@ mod catch_up;
 mod certificates;
 mod classic_proposals;
 mod cold_data;
+mod confirmed_proposals;
 mod creation;
 mod data_retention;
 mod dead_writer;

@@ -64,12 +64,13 @@ fn legacy_proposal_does_not_block_a_write_quorum() {
 
 #[test]
 #[should_panic(expected = "Unavailable")]
-fn file_stays_readable_if_two_of_five_racks_fail_during_its_commit() {
+fn file_stays_readable_if_its_writer_and_two_of_five_racks_fail_between_confirmation_and_root() {
     run_simulation(async {
         let grid = start_grid(5, 0);
         let (file, _) = create_filled_file(&grid, 4 * KIB).await;
         let failed = ["rack-0", "rack-1"].map(|rack| grid.list_rack_servers(rack)).concat();
-        run_dying_writer(&grid, &file, &failed, crate::finality::is_second_commit).await;
+        run_dying_writer(&grid, &file, &grid.list_servers(), crate::finality::is_second_commit)
+            .await;
         kill_servers(&grid, &failed);
         reopen_file(&grid, &file).await.get_status().await.unwrap();
     });

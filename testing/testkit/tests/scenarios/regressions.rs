@@ -129,7 +129,7 @@ fn target_finishes_its_copy_while_another_manager_asks_for_another_share() {
 fn resolution_requires_the_root_on_a_write_quorum() {
     run_simulation(async {
         // With 5 racks, W is 8 and R is 5.
-        let grid = start_grid(5, 0);
+        let grid = crate::finality::start_classic_grid(5, 0);
         let (file, _) = create_filled_file(&grid, 4 * KIB).await;
         let holders = grid.list_holders(&file);
         let drop_commits = |handler: &dyn Handler, caller: &Caller, request| match request {

@@ -51,7 +51,7 @@ fn aligned_edit_takes_one_round_trip_from_ten_racks_and_read_takes_one() {
             // This opens the reader's connections.
             reader.check().await.unwrap();
             for byte in 1..=4 {
-                let expected = if rack_count >= 10 { 1 } else { 2 };
+                let expected = if rack_count >= 10 { 1 } else { 3 };
                 assert_eq!(count_round_trips(write_segment(&writer, byte)).await, expected);
                 wait_for_publication().await;
                 // Each first read meets a new version, and follows reads that met none.

@@ -5,7 +5,10 @@ use std::ops::Range;
 use tokio::runtime::{Builder, Runtime};
 use truckee_client::{Client, ClientOptions, Edit, Error, File, Version};
 use truckee_config::ClientConfig;
+use truckee_format::Capability;
 use truckee_format::Entropy;
+use truckee_protocol::{FileRequest, Refusal, Reply, Request, ShareReport};
+use truckee_transport::Lane;
 
 use super::{ClientSettings, Interface, ReadReply, WriteFailure, WriteRequest};
 use crate::history::WriteOutcome;
@@ -24,6 +27,23 @@ impl Library {
         let options = ClientOptions { timeout: settings.timeout };
         let client = Client::new(pool, Entropy::from_system(), options);
         Self { client, capabilities: settings.capabilities, runtime }
+    }
+
+    /// Returns the reports of the shares that the running server `server_name` has of the files.
+    pub fn inspect_shares(&self, server_name: &str) -> Vec<ShareReport> {
+        let (pool, _guard) = (self.client.get_pool(), self.runtime.enter());
+        let roster = pool.get_roster();
+        let server = roster.servers.iter().find(|entry| entry.name == server_name).unwrap().id;
+        let inspect_share = |capability: &String| {
+            let file_id = capability.parse::<Capability>().unwrap().get_file_id();
+            let request = Request::File(file_id, FileRequest::Inspect);
+            match self.runtime.block_on(pool.send(server, Lane::Interactive, request, None)) {
+                Ok(Ok(Reply::Share(report))) => Some(*report),
+                Ok(Err(Refusal::NoSuchShare)) => None,
+                response => panic!("cannot inspect a share of {server_name}: {response:?}"),
+            }
+        };
+        self.capabilities.iter().filter_map(inspect_share).collect()
     }
 
     pub fn run_on_file<T>(

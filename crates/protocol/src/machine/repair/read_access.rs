@@ -5,14 +5,11 @@
 
 use super::PeerRound;
 use crate::machine::share::{ReadAccess, ShareHost};
-use crate::{ShareReport, ShareSet, Takeover, get_root_version};
+use crate::{ShareSet, Takeover};
 
-/// Returns the peers that claim a fast proposal without a root.
+/// Returns the peers that claim a proposal for which readers may wait.
 fn select_pending_holders(round: &PeerRound) -> ShareSet {
-    round.select_shares(|ShareReport { acceptor, .. }| {
-        let version = get_root_version(acceptor.latest_root.as_ref());
-        acceptor.accepted.iter().any(|held| held.body.is_fast() && held.body.version > version)
-    })
+    round.select_shares(|report| report.acceptor.get_pending_proposal().is_some())
 }
 
 /// Returns what the previous members' reports allow. `takeover` has those that follow an installation.

@@ -158,9 +158,10 @@ pub trait ShareHost: Sized {
         accepted.filter(|held| held.body.version > get_root_version(latest_root))
     }
 
-    /// Returns the held proposal if it is fast and has no root. It may be acknowledged.
+    /// Returns the held proposal if it has no root, and readers may wait for it.
     fn get_pending_proposal(&self) -> Option<&Arc<SignedProposal>> {
-        self.get_open_proposal().filter(|held| held.body.is_fast())
+        let votes = &self.get_control().fast_votes;
+        self.get_open_proposal().filter(|held| votes.may_be_visible(&held.body))
     }
 
     /// Returns the share's votes on versions.
@@ -188,9 +189,9 @@ pub trait ShareHost: Sized {
         report
     }
 
-    /// Returns the share's vote on its pending proposal, unless it has only adopted that.
+    /// Returns the share's vote on its open fast proposal, unless it has only adopted that.
     fn get_current_vote(&self) -> Option<CastVote> {
-        let body = &self.get_pending_proposal()?.body;
+        let body = &self.get_open_proposal().filter(|held| held.body.is_fast())?.body;
         let FastVotes { acceptance, confirmation, .. } = self.build_acceptor_report().fast_votes;
         let subject = acceptance.map(|(epoch, rank)| VoteSubject::new(epoch, rank, body))?;
         let is_confirmed = confirmation.is_some_and(|it| *it.get_subject() == subject);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use truckee_format::{SignedBallot, SignedProposal};
+use truckee_format::{Ballot, SignedBallot, SignedProposal, Version};
 
 use super::{ShareHost, ShareMachine};
 use crate::{AcceptorReport, Confirmation, Epoch, Rank, Refusal, get_root_version};
@@ -142,5 +142,18 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         });
         self.check_lease_fences(held.as_ref().ok_or(Refusal::Behind)?)?;
         self.log_vote(|control| control.fast_votes.confirmation = Some(confirmation.clone()))
+    }
+
+    /// Discards the confirmation of `version` under the writer's `ballot`, in any epoch. Only that writer
+    /// could sign a root from it, so readers need not wait for one.
+    pub fn retract_confirmation(
+        &mut self,
+        version: Version,
+        ballot: Ballot,
+    ) -> Result<(), Refusal> {
+        let rank = Rank { ballot, origin: None };
+        self.log_vote(|control| {
+            control.fast_votes.remove_subjects(|it| (it.version, it.rank) == (version, rank))
+        })
     }
 }

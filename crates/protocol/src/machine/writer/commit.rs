@@ -34,7 +34,7 @@ impl Committer {
     /// sent by itself only after a timer.
     pub(super) fn add_own_root(&mut self, root: &Arc<SignedRoot>, actions: &mut Vec<Action>) {
         assert!(!root.is_certified(), "version {} has no writer signature", root.version);
-        if root.needs_write_back() {
+        if root.needs_commit() {
             self.set_uncommitted_root(root, actions);
             actions.push(Action::SetTimer(Timer::Commit, 0));
         } else {
@@ -52,7 +52,7 @@ impl Committer {
         actions: &mut Vec<Action>,
     ) {
         // W shares had this root when they accepted its successor.
-        if !root.needs_write_back() || highest_version > root.version {
+        if !root.needs_commit() || highest_version > root.version {
             self.mark_committed(root, actions);
         } else {
             self.set_uncommitted_root(root, actions);

@@ -219,10 +219,11 @@ impl<H: WriterHost> Transition<'_, H> {
             (Phase::FetchingTreeRoot(round), Event::FetchFailed { .. }) => {
                 self.retry_proposal(&round)
             }
-            (
-                Phase::FetchingList(_) | Phase::FetchingTreeRoot(_) | Phase::BackingOff,
-                Event::Abort,
-            ) => self.fail_operation(),
+            (Phase::FetchingTreeRoot(round), Event::Abort) => {
+                self.retract_confirmation(&round);
+                self.fail_operation()
+            }
+            (Phase::FetchingList(_) | Phase::BackingOff, Event::Abort) => self.fail_operation(),
             (Phase::BackingOff, Event::BackoffEnded) => self.resume_operation(),
             (Phase::FetchingRoot(session), Event::RootFetched(root)) => {
                 self.finish_with_foreign_root(session, root)

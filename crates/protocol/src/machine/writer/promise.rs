@@ -72,7 +72,7 @@ impl PromiseRound {
         let other_shares = self.takeover.select_shares(|report| {
             let has_root = get_root_version(report.latest_root.as_ref()) >= head.version;
             (self.session.is_deletion_only && has_root)
-                || (!head.needs_write_back() && report.stores_version(head))
+                || (!head.needs_commit() && report.stores_version(head))
         });
         self.takeover.get_current_shares().union(other_shares)
     }
@@ -528,6 +528,8 @@ impl<H: WriterHost> Transition<'_, H> {
     }
 
     fn propose_candidate(&mut self, fetch: RecordFetch, records: RecordSource) -> Phase {
+        let may_have_root =
+            fetch.round.takeover.get_evidence().may_be_visible(&fetch.candidate.body);
         let session = self.open_session(*fetch.round);
         let (ballot, body) = (session.ballot.clone(), fetch.candidate.body.clone());
         self.start_proposal(
@@ -535,6 +537,7 @@ impl<H: WriterHost> Transition<'_, H> {
             Proposal { ballot, body, is_repeated: true },
             records,
             Purpose::Recovery,
+            may_have_root,
         )
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use truckee_format::{Hash, Proposal, ShareIndex, SignedProposal, SignedRoot};
+use truckee_format::{Hash, Proposal, ProposalKind, ShareIndex, SignedProposal, SignedRoot};
 
 use super::round::Wait;
 use super::{Action, Event, Job, Operation, Phase, RecordSource, Session, Transition, WriterHost};
@@ -29,6 +29,11 @@ pub(super) struct ProposalRound {
     records: RecordSource,
     purpose: Purpose,
     tree_root: Option<Hash>,
+    /// Whether an earlier ballot may have given the body a root. This one's confirmation then replaces
+    /// those for which readers wait, so the writer cannot retract it.
+    may_have_root: bool,
+    /// Whether readers wait for a confirmation that has left in any epoch, and the writer may retract it.
+    has_retractable_confirmation: bool,
     tally: Tally,
 }
 
@@ -41,6 +46,8 @@ struct Tally {
     confirmers: ShareSet,
     /// The shares that have not answered, and are not known to be slow.
     awaited_shares: ShareSet,
+    /// The shares that were slow or unreachable, and have not voted since.
+    delayed_shares: ShareSet,
     /// The shares that have refused transiently, and so are up.
     postponing_shares: ShareSet,
     /// The shares that will cast no further vote.
@@ -65,7 +72,8 @@ struct Tally {
 
 impl ProposalRound {
     fn is_fast_quorum(&self, shares: ShareSet) -> bool {
-        self.placement.quorums.is_fast_quorum(&self.placement.encoding, shares)
+        self.proposal.body.kind != ProposalKind::Confirmed
+            && self.placement.quorums.is_fast_quorum(&self.placement.encoding, shares)
     }
 
     fn is_write_quorum(&self, shares: ShareSet) -> bool {
@@ -82,6 +90,16 @@ impl ProposalRound {
         !self.is_write_quorum(voters)
             && !self.is_fast_quorum(voters.union(self.tally.acceptors))
             && !self.allows_hash_votes(voters)
+    }
+
+    /// Returns whether readers wait for confirmations that too few reachable shares can complete.
+    fn is_blocking_readers(&self) -> bool {
+        let Tally { failed_shares, delayed_shares, asked_confirmers, .. } = self.tally;
+        let voters =
+            self.placement.get_all_shares().difference(failed_shares.union(delayed_shares));
+        self.has_retractable_confirmation
+            && !asked_confirmers.is_empty()
+            && !self.is_write_quorum(voters)
     }
 
     /// Returns whether the full shares may complete a write quorum once `acceptors` have the blocks.
@@ -115,6 +133,7 @@ impl<H: WriterHost> Transition<'_, H> {
         proposal: Proposal,
         records: RecordSource,
         purpose: Purpose,
+        may_have_root: bool,
     ) -> Phase {
         let (head, body) = (session.head.as_ref(), &proposal.body);
         assert_eq!(body.version, session.get_open_version(), "the body does not follow the head");
@@ -127,8 +146,17 @@ impl<H: WriterHost> Transition<'_, H> {
         let proposal = Arc::new(self.host.sign_record(proposal));
         self.machine.committer.mark_published();
         let (placement, tally) = (self.host.get_placement(), Tally::default());
-        let round =
-            ProposalRound { placement, session, proposal, records, purpose, tree_root, tally };
+        let round = ProposalRound {
+            placement,
+            session,
+            proposal,
+            records,
+            purpose,
+            tree_root,
+            may_have_root,
+            has_retractable_confirmation: false,
+            tally,
+        };
         self.send_proposal(Box::new(round), records)
     }
 
@@ -171,6 +199,7 @@ impl<H: WriterHost> Transition<'_, H> {
                 self.record_acceptance(&mut round, index);
             }
             Event::Confirmed(index) if round.tally.asked_confirmers.contains(index) => {
+                round.tally.delayed_shares.remove(index);
                 round.tally.confirmers.insert(index)
             }
             Event::Confirmed(index) => {
@@ -183,7 +212,12 @@ impl<H: WriterHost> Transition<'_, H> {
                 return self.handle_foreign_root(*round, root);
             }
             Event::Refused(index, refusal) => self.record_refusal(&mut round, index, &refusal),
-            Event::Delayed(index) => round.tally.awaited_shares.remove(index),
+            Event::Delayed(index) => {
+                round.tally.awaited_shares.remove(index);
+                if round.proposal.body.kind == ProposalKind::Confirmed {
+                    round.tally.delayed_shares.insert(index);
+                }
+            }
             Event::Failed(index) => {
                 round.tally.awaited_shares.remove(index);
                 round.tally.failed_shares.insert(index);
@@ -210,6 +244,7 @@ impl<H: WriterHost> Transition<'_, H> {
             Event::RoundEnded => return self.abandon_proposal(&round),
             Event::Abort => {
                 self.describe_failure(&round);
+                self.retract_confirmation(&round);
                 return self.fail_operation();
             }
             _ => {}
@@ -220,6 +255,7 @@ impl<H: WriterHost> Transition<'_, H> {
     fn record_acceptance(&mut self, round: &mut ProposalRound, index: ShareIndex) {
         let (quorums, tally) = (round.placement.quorums, &mut round.tally);
         tally.awaited_shares.remove(index);
+        tally.delayed_shares.remove(index);
         tally.acceptors.insert(index);
         let Some(parent) = &round.session.head else { return };
         // Each acceptance also made the parent root durable.
@@ -290,6 +326,7 @@ impl<H: WriterHost> Transition<'_, H> {
         }
         let Tally { acceptors, awaited_shares, preemption_wait, objection_wait, .. } = round.tally;
         if round.is_quorum_unreachable()
+            || round.is_blocking_readers()
             || [preemption_wait, objection_wait].contains(&Wait::Expired)
         {
             return self.abandon_proposal(&round);
@@ -323,9 +360,20 @@ impl<H: WriterHost> Transition<'_, H> {
             let request = FileRequest::Confirm(Arc::new(self.host.sign_record(subject)));
             self.actions.push(Action::Send(shares, request));
             round.tally.asked_confirmers = acceptors;
+            round.has_retractable_confirmation =
+                !round.may_have_root && round.proposal.body.kind == ProposalKind::Confirmed;
             if round.is_reacceptance() {
                 self.set_timer(Timer::Reacceptance);
             }
+        }
+    }
+
+    /// Lets readers return the parent. The caller ends `round` without signing its root.
+    pub(super) fn retract_confirmation(&mut self, round: &ProposalRound) {
+        if round.has_retractable_confirmation {
+            let Proposal { ballot, body, .. } = &round.proposal.content;
+            let request = FileRequest::RetractConfirmation(body.version, ballot.content);
+            self.actions.push(Action::Send(round.placement.get_all_shares(), request));
         }
     }
 
@@ -346,7 +394,7 @@ impl<H: WriterHost> Transition<'_, H> {
     /// Ends a round whose version a share has shown to be decided.
     fn handle_foreign_root(&mut self, mut round: ProposalRound, root: Arc<SignedRoot>) -> Phase {
         if !round.is_reacceptance()
-            || root.needs_write_back()
+            || root.needs_commit()
             || root.proposal_digest != round.proposal.body.compute_digest()
         {
             return self.abandon_proposal(&round);
@@ -374,6 +422,7 @@ impl<H: WriterHost> Transition<'_, H> {
 
     /// Continues under a new ballot. A rival may commit this body, so preemption alone is no conflict.
     pub(super) fn retry_proposal(&mut self, round: &ProposalRound) -> Phase {
+        self.retract_confirmation(round);
         let operation = &mut self.machine.operation;
         if round.purpose != Purpose::Recovery {
             let (placement, mut full_shares) = (&round.placement, round.tally.full_shares);

@@ -48,7 +48,7 @@ impl<H: WriterHost> Transition<'_, H> {
             }
         }
         let proposal = Proposal { ballot: session.ballot.clone(), body, is_repeated: false };
-        self.start_proposal(session, proposal, records, purpose)
+        self.start_proposal(session, proposal, records, purpose, false)
     }
 
     /// Returns whether a snapshot shows the head of `session`, so that even a deletion retains it.
