@@ -7,9 +7,12 @@
 **Cause.** A hole in a group that a retained version shares copies the other slots for good. The writer marked every edit without records as one that frees space, the server counted only record bytes,
 and the store reserved nothing, so all trims between two checkpoints saw the same free space. Truncations and staged holes skipped the check.
 
-**Partial fix.** The store reserves the copy, also for staged holes, and the server counts it as records. A proposed truncation stays exempt, because `> file` must work on full disks.
+**Fix.** The store reserves the copy, also for staged holes, and the server counts it as records. A proposed truncation stays exempt, because `> file` must work on full disks.
 
-**Open.** The writer still marks a trim as one that may use the reserve. Refusing such trims in the writer was tried and withdrawn: an export usually has a retained version, and the writer cannot tell
-whether a group was copied before, so trims that free space failed on a full grid (`full_disks_give_enospc_and_writes_resume_with_space`). The server can tell, so it should decide.
+That left the writer's mark, so trims still reached the reserve. Refusing them in the writer was tried and withdrawn: an export usually has a retained version, so trims that free space failed as soon as
+servers said that they were full (`full_disks_give_enospc_and_writes_resume_with_space`). The writer now sends every trim, unmarked. A server refuses one whose copies would take the second half of its reserve,
+and the writer withdraws it and reports "no space".
 
-**Test.** `trims_under_a_retained_version_leave_the_reserve_for_removals`, an expected failure.
+**Cost.** With half of the reserve gone, a trim with an unaligned end fails under a retained version even if it would free space. The server does not read the tiles to see whether that group is still shared.
+
+**Test.** `trims_under_a_retained_version_leave_the_reserve_for_removals`.

@@ -513,7 +513,9 @@ impl<'a> Batch<'a> {
         }
         let (needs_space, ignores_leases) =
             (records.needs_space() && !self.driver.host.uses_reserve, first.is_lease_exempt());
-        let write = Arc::new(Write { body, needs_space, ignores_leases });
+        let is_trim = records.is_empty()
+            && !(body.changes.is_empty() || body.deleted || self.driver.host.uses_reserve);
+        let write = Arc::new(Write { body, needs_space, is_trim, ignores_leases });
         Ok(Some(Candidate { write, records, sizes }))
     }
 }

@@ -37,6 +37,11 @@ impl Records {
         self.inline_runs.iter().map(|(_, encoded)| encoded.shares[0].len() as u64).sum()
     }
 
+    /// Returns whether the proposal has neither inline nor staged records.
+    pub(super) fn is_empty(&self) -> bool {
+        self.inline_runs.is_empty() && self.staged.is_none()
+    }
+
     /// Returns whether accepting the proposal takes space that a server has not given yet.
     pub(super) fn needs_space(&self) -> bool {
         !self.inline_runs.is_empty() && self.staged.is_none()

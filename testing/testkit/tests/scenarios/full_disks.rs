@@ -514,17 +514,7 @@ fn seeds_with_a_removal_reserve_keep_the_promises() {
 }
 
 #[test]
-fn trims_under_a_retained_version_stay_within_the_capacity() {
-    check_trims_under_a_retained_version(false);
-}
-
-#[test]
-#[should_panic(expected = "trims have used the reserve")]
 fn trims_under_a_retained_version_leave_the_reserve_for_removals() {
-    check_trims_under_a_retained_version(true);
-}
-
-fn check_trims_under_a_retained_version(requires_reserve: bool) {
     const IMAGE_BYTES: u64 = 32 * MIB;
     run_simulation(async {
         let mut options = GridOptions { server: Default::default(), ..GridOptions::default() };
@@ -542,11 +532,11 @@ fn check_trims_under_a_retained_version(requires_reserve: bool) {
         for usage in grid.list_servers().into_iter().map(|server| grid.get_store_usage(server)) {
             assert!(usage.used_bytes < capacity_bytes, "{usage:?}");
             assert!(
-                !requires_reserve || usage.free_bytes >= reserve_bytes / 4,
+                usage.free_bytes >= reserve_bytes / 4,
                 "trims have used the reserve: {usage:?}"
             );
         }
-        assert!(!requires_reserve || matches!(result, Err(Error::DiskFull { .. })), "{result:?}");
+        assert!(matches!(result, Err(Error::DiskFull { .. })), "{result:?}");
         file.delete_all_versions().await.unwrap();
     });
 }

@@ -174,7 +174,7 @@ impl<H: WriterHost> Transition<'_, H> {
             records,
             is_new_body: round.purpose == Purpose::FirstAttempt,
             uses_reserve: round.purpose == Purpose::Recovery
-                || !write.is_some_and(|write| write.needs_new_space(head)),
+                || write.is_none_or(|write| write.uses_reserve(head)),
         });
         if round.is_reacceptance() {
             self.set_timer(Timer::Reacceptance);
@@ -433,7 +433,7 @@ impl<H: WriterHost> Transition<'_, H> {
             }
             let lacks_space = operation.write.as_ref().is_some_and(|write| {
                 write.body == round.proposal.body
-                    && write.needs_new_space(round.session.head.as_ref())
+                    && !write.uses_reserve(round.session.head.as_ref())
                     && !round.is_write_quorum(placement.get_all_shares().difference(full_shares))
             });
             *operation = Operation {

@@ -13,14 +13,17 @@ pub struct Write {
     pub body: ProposalBody,
     /// Whether accepting it takes space that the servers have not given yet.
     pub needs_space: bool,
+    /// Whether it only adds holes. That takes space where a retained version shares their groups, which
+    /// only the servers know.
+    pub is_trim: bool,
     /// Whether it may commit while another client holds a lease.
     pub ignores_leases: bool,
 }
 
 impl Write {
-    /// Returns whether full disks refuse the write after `head`. A truncation may use their reserve.
-    pub(super) fn needs_new_space(&self, head: Option<&Arc<SignedRoot>>) -> bool {
-        self.needs_space && head.is_none_or(|head| self.body.size >= head.size)
+    /// Returns whether full disks may take the write after `head` from their reserve, as they do a truncation.
+    pub(super) fn uses_reserve(&self, head: Option<&Arc<SignedRoot>>) -> bool {
+        !(self.needs_space || self.is_trim) || head.is_some_and(|head| self.body.size < head.size)
     }
 }
 
@@ -100,7 +103,8 @@ impl Session {
             return Err(AdmissionError::Leased(claim.clone()));
         }
         let shares_with_space = placement.get_all_shares().difference(self.full_shares);
-        let lacks_space = write.needs_new_space(self.head.as_ref())
+        let lacks_space = write.needs_space
+            && !write.uses_reserve(self.head.as_ref())
             && !placement.quorums.is_write_quorum(shares_with_space);
         if lacks_space
             || (self.is_deletion_only && !write.body.discards_contents() && !self.is_deleted())
