@@ -127,15 +127,25 @@ fn deleted_files_keep_no_space() {
 }
 
 #[test]
-#[should_panic(expected = "Unavailable")]
 fn archive_with_an_unfinished_write_is_readable_after_a_restart_without_two_racks() {
+    [1, 2, 3, 6, 10].into_iter().for_each(read_restarted_archive);
+}
+
+#[test]
+#[should_panic(expected = "Unavailable")]
+fn archive_is_readable_after_a_restart_if_only_two_silent_racks_could_complete_its_write() {
+    read_restarted_archive(4);
+}
+
+/// Ten of twelve servers restart. The first `holder_count` have a dead writer's proposal.
+fn read_restarted_archive(holder_count: usize) {
     run_simulation(async {
         let grid = start_grid(12, 0);
         let encoding = truckee_client::Encoding::new(6, 12, 2, 4096).unwrap();
         let file = grid.create_client().allocate_file(encoding).await.unwrap();
         file.write(0, vec![1; 4096]).await.unwrap();
         let holders = grid.list_holders(&file);
-        run_dying_writer(&grid, &file, &holders[1..], |it| {
+        run_dying_writer(&grid, &file, &holders[holder_count..], |it| {
             matches!(it, FileRequest::Propose { .. })
         })
         .await;
