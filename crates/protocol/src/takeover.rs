@@ -213,12 +213,23 @@ impl Takeover {
             TakeoverStep::Recover { candidate: candidate.clone(), holders }
         } else if suffices_for_late_join(reporters.difference(holders)) {
             TakeoverStep::Proceed
-        } else if self.has_quorum() && self.live.difference(heard_shares).is_empty() {
+        } else if self.has_quorum()
+            && self.live.difference(heard_shares).is_empty()
+            && !self.may_be_acknowledged(candidate)
+        {
             // A decided proposal keeps k holders while lost plus lying servers are at most W - k.
             TakeoverStep::Proceed
         } else {
             TakeoverStep::Wait
         }
+    }
+
+    /// Returns whether readers wait for `candidate`, and a confirmation proves that W members of this epoch
+    /// have accepted it. Fewer than k holders then show a loss, and not an unfinished write.
+    fn may_be_acknowledged(&self, candidate: &SignedProposal) -> bool {
+        let votes = self.get_evidence().collect_votes(&candidate.body);
+        votes.may_be_visible(&candidate.body)
+            && votes.confirmation.is_some_and(|it| it.get_subject().epoch >= self.epoch)
     }
 
     /// Returns the reports as evidence about the version after the head.

@@ -71,6 +71,24 @@ fn three_liars_break_freshness() {
     assert_eq!(find_property(build_scenario), Some(Property::Freshness));
 }
 
+fn build_lost_server_scenario(loss_count: u8) -> Scenario {
+    Scenario {
+        needed_shares: 3,
+        tolerated_liars: 2,
+        racks: (0..10).collect(),
+        liars: vec![0, 1],
+        writers: vec![(1, 3), (1, 3)],
+        bodies: Bodies::Fast,
+        loss_count,
+        ..Scenario::default()
+    }
+}
+
+#[test]
+fn three_lost_and_two_lying_servers_give_no_version_two_winners() {
+    explore_random_runs(|_| build_lost_server_scenario(3), 0..20_000).unwrap();
+}
+
 /// With every survivor's answer, a takeover discards a proposal that has fewer than k holders.
 #[test]
 fn lost_and_lying_servers_beyond_the_margin_lose_a_write() {

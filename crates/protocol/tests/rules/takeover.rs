@@ -6,6 +6,7 @@ use std::sync::Arc;
 use truckee_format::{ProposalBody, ProposalKind, ShareIndex, SignedProposal};
 use truckee_protocol::{AcceptorReport, Takeover, TakeoverStep};
 
+use crate::fast_proposals::{sign_confirmation, sign_fast_proposal};
 use crate::fixtures::*;
 
 fn start_takeover(live: Range<u8>) -> Takeover {
@@ -93,6 +94,17 @@ fn legacy_proposal_that_a_write_quorum_has_accepted_is_not_excluded() {
     assert_eq!(takeover.decide_step(), TakeoverStep::Wait);
     add_reports(&mut takeover, 7..8, Some(&proposal));
     assert!(matches!(takeover.decide_step(), TakeoverStep::Recover { .. }));
+}
+
+/// Seven confirm it. Three of them are lost, and two deny it.
+#[test]
+fn confirmed_proposal_is_not_discarded_beside_lost_and_lying_servers() {
+    let (mut takeover, proposal) = (start_takeover(0..7), sign_fast_proposal(1, 1));
+    let mut report = AcceptorReport { accepted: Some(proposal.clone()), ..Default::default() };
+    report.fast_votes.confirmation = Some(sign_confirmation(&proposal));
+    (0..2).for_each(|index| takeover.add_report(ShareIndex(index), report.clone()));
+    add_reports(&mut takeover, 2..7, None);
+    assert_eq!(takeover.decide_step(), TakeoverStep::Wait);
 }
 
 #[test]
