@@ -7,6 +7,7 @@ mod identity;
 mod randomness;
 mod record;
 mod socket;
+mod source_limit;
 mod stream;
 
 use std::io;
@@ -31,9 +32,13 @@ use addresses::{AddressCache, connect_any_address};
 pub use event_loops::{EventLoops, start_runtime_thread};
 use handshake::{accept_link, connect_link};
 use identity::{create_client_config, create_server_config};
+use source_limit::SourceCounts;
 
 /// Further connections wait in the listen backlog.
-const MAX_HANDSHAKE_COUNT: usize = 1024;
+const MAX_HANDSHAKE_COUNT: usize = 4096;
+/// One source address gets this fraction of the handshakes and of the connections for its handshakes.
+/// Its further connections are closed at once.
+const SOURCE_LIMIT_DIVISOR: usize = 4;
 /// Further connections are closed at once.
 const MAX_CONNECTION_COUNT: usize = 32768;
 /// The descriptors that incoming connections leave to the store and to outgoing connections, if
@@ -122,6 +127,7 @@ impl TlsListener {
     ) {
         let (listeners, budget) = ([self.listener], self.budget);
         let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
+        let source_counts = SourceCounts::default();
         let mut connections = JoinSet::new();
         let mut next_warning_time = Instant::now();
         loop {
@@ -136,6 +142,15 @@ impl TlsListener {
                 }
                 continue;
             }
+            let source_limit = limit.min(MAX_HANDSHAKE_COUNT).div_ceil(SOURCE_LIMIT_DIVISOR);
+            let Some(source_permit) = source_counts.acquire_permit(address.ip(), source_limit)
+            else {
+                if Instant::now() >= next_warning_time {
+                    next_warning_time = Instant::now() + WARNING_INTERVAL;
+                    tracing::warn!(%address, source_limit, "too many TLS handshakes from one address");
+                }
+                continue;
+            };
             // Boxed, so that the handshake's state is freed when it ends.
             let handshake =
                 Box::pin(timeout(HANDSHAKE_TIMEOUT, accept_link(self.config.clone(), stream)));
@@ -143,7 +158,7 @@ impl TlsListener {
             let adapt_link = adapt_link.clone();
             let connection = Box::pin(async move {
                 let accepted = handshake.await.unwrap_or_else(|elapsed| Err(elapsed.into()));
-                drop(permit);
+                drop((permit, source_permit));
                 match accepted {
                     Ok(link) => serve_link(adapt_link(link), roster, handler, budget).await,
                     Err(error) => tracing::debug!(%address, %error, "TLS handshake failed"),

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use rustix::process::{Resource, Rlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
@@ -178,4 +179,33 @@ async fn connections_move_between_event_loops_in_the_middle_of_transfers() {
     assert_eq!(*link_count.lock(), POOL_COUNT);
     task.abort();
     while join_all(send_requests(1)).await.iter().any(Result::is_ok) {}
+}
+
+/// The clock stands still, so no handshake times out.
+#[tokio::test]
+async fn stalled_handshakes_of_one_address_delay_no_other_address() {
+    let limit = rustix::process::getrlimit(Resource::Nofile);
+    rustix::process::setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })
+        .unwrap();
+    let (address, _handler, _task) = start_server("127.0.0.1:0", SERVER).await;
+    // A running blocking task keeps a paused clock from advancing.
+    let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+    let mut watchdog =
+        tokio::task::spawn_blocking(move || receiver.recv_timeout(Duration::from_secs(120)));
+    tokio::time::pause();
+    let connect_clients = async {
+        let mut streams = Vec::new();
+        for _ in 0..1025 {
+            let socket = tokio::net::TcpSocket::new_v4().unwrap();
+            socket.bind("127.0.0.2:0".parse().unwrap()).unwrap();
+            streams.push(socket.connect(address).await.unwrap());
+        }
+        let roster = create_roster_cell(address).get();
+        TlsNetwork::new(create_key(CLIENT)).connect(&roster.servers[0]).await.unwrap();
+        assert_eq!(streams[1024].read(&mut [0]).await.unwrap(), 0, "the last one stays open");
+    };
+    tokio::select! {
+        () = connect_clients => {}
+        _ = &mut watchdog => panic!("the stalled handshakes block another address"),
+    }
 }
