@@ -6,11 +6,9 @@
 
 **Cause.** That raises only `lost_shares_total`, which no rule read.
 
-**Fix.** `TruckeeDamagedData` reads it too.
+**Fix.** At first `TruckeeDamagedData` read that counter too. It still missed a rotten log page, superblock or index page, and a lost share that a move's target replaced before the sweep removed it.
+The store now counts every failed checksum of its metadata and its log, and the alert reads `failed_checksums_total` instead.
 
-**Left.** By the code, no counter rises for a rotten log page, superblock or index page, or for a lost share that a move's target replaces before the sweep removes it.
-A lost share also counts only at its removal, which waits until a write quorum holds its file. The fix is one counter in the store, raised at each failed checksum. It was not tried, and these cases have no test.
+**Cost.** A power loss that tears a superblock raises the alert too.
 
-**Cost.** None.
-
-**Test.** The two cases about restarts in `packaging/prometheus/alerts_test.yml`.
+**Tests.** `failed_checksum_of_every_structure_is_counted`, `log_corruption_never_rolls_a_share_back_silently`, and the two cases about restarts in `packaging/prometheus/alerts_test.yml`.

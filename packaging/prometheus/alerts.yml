@@ -92,8 +92,8 @@ groups:
       - alert: TruckeeDamagedData
         expr: >-
           increase(truckee_server_damaged_ranges_total[1d]) > 0
-          or increase(truckee_server_lost_shares_total[1d]) > 0
-          or ((truckee_server_damaged_ranges_total > 0 or truckee_server_lost_shares_total > 0)
+          or increase(truckee_server_failed_checksums_total[1d]) > 0
+          or ((truckee_server_damaged_ranges_total > 0 or truckee_server_failed_checksums_total > 0)
               unless truckee_server_uptime_seconds >= 86400)
         annotations:
           summary: A server has found damaged data on its disk

@@ -92,7 +92,7 @@ tests:
       - {series: 'truckee_server_rollbacks_total{instance="a"}', values: 1x3100}
       - {series: 'truckee_server_damaged_ranges_total{instance="a"}', values: 1x3100}
       - {series: 'truckee_server_uptime_seconds{instance="b"}', values: *restart}
-      - {series: 'truckee_server_lost_shares_total{instance="b"}', values: 1x3100}
+      - {series: 'truckee_server_failed_checksums_total{instance="b"}', values: 1x3100}
     promql_expr_test:
       - {expr: *firing, eval_time: 1490m, exp_samples: []}
       - expr: *firing
@@ -109,7 +109,7 @@ tests:
       - {series: truckee_manager_roster_serial, values: 1x120}
       - {series: 'truckee_server_uptime_seconds{instance="a"}', values: &late_restart 100000+60x29 0+60x90}
       - {series: 'truckee_server_rollbacks_total{instance="a"}', values: &event 0x9 1x19 0x90}
-      - {series: 'truckee_server_lost_shares_total{instance="a"}', values: *event}
+      - {series: 'truckee_server_failed_checksums_total{instance="a"}', values: *event}
       - {series: 'truckee_server_uptime_seconds{instance="b"}', values: *late_restart}
       - {series: 'truckee_server_rollbacks_total{instance="b"}', values: &old_event 1x29 0x90}
       - {series: 'truckee_server_damaged_ranges_total{instance="b"}', values: *old_event}

@@ -151,6 +151,7 @@ impl Server {
             (Counter, "log_written_bytes", "Bytes written to the log", usage.log_written_bytes),
             (Counter, "data_written_bytes", "Bytes written to shares", usage.data_written_bytes),
             (Counter, "blocking_reads", "Disk reads on the event loop", usage.blocking_read_count),
+            (Counter, "failed_checksums", "Reads of corrupt metadata or log entries", usage.failed_checksum_count),
             (Gauge, "active_repairs", "Shares that sync or copy", repairs.active_repairs.get() as u64),
             (Counter, "failed_repair_steps", "Failed syncs and copies", repairs.failed_steps.get()),
             (Counter, "catch_ups", "Versions copied from peers", repairs.catch_ups.get()),

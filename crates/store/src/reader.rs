@@ -167,6 +167,7 @@ impl Reader {
                 Some(content) => intact = intact.or(Some((content, bytes))),
                 None => {
                     tracing::warn!(?kind, address = copy.address, "found a corrupt block");
+                    self.context.log.failed_checksum_count.add_amount(1);
                     corrupt_address = Some(copy.address);
                 }
             }

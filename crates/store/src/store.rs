@@ -50,6 +50,8 @@ pub struct StoreUsage {
     pub checkpoint_count: u64,
     /// The disk reads that a synchronous call has made on its caller's thread.
     pub blocking_read_count: u64,
+    /// The reads of a corrupt log batch, superblock, header, index page or tile since the store was opened.
+    pub failed_checksum_count: u64,
 }
 
 /// All shares on one disk. Clones are handles to the same store.
@@ -286,6 +288,7 @@ impl Store {
             data_written_bytes: context.records.written_bytes.get_total()
                 + context.metadata.written_bytes.get_total(),
             checkpoint_count: context.checkpoint_count.get_total(),
+            failed_checksum_count: context.log.failed_checksum_count.get_total(),
             blocking_read_count: context.blocking_read_count.get_total(),
             commit_count: context.log.commit_count.load(Ordering::Relaxed),
         }

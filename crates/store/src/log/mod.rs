@@ -34,6 +34,7 @@ use tokio::sync::Notify;
 use truckee_format::{FileId, encode_to_vec};
 
 use crate::block::BlockPointer;
+use crate::counter::Counter;
 use crate::direct_writer::RecentActivity;
 use crate::disk::{Disk, DiskFile, SECTOR_BYTES};
 use crate::error::check_limit;
@@ -187,6 +188,8 @@ pub(crate) struct Log {
     zero_fill_finished: Notify,
     pub written_bytes: AtomicU64,
     pub commit_count: AtomicU64,
+    /// The corrupt log batches, superblocks and blocks that the store has read since it was opened.
+    pub failed_checksum_count: Counter,
 }
 
 impl Log {
@@ -210,6 +213,7 @@ impl Log {
             zero_fill_finished: Notify::new(),
             written_bytes: AtomicU64::new(0),
             commit_count: AtomicU64::new(0),
+            failed_checksum_count: Counter::default(),
         }
     }
 
@@ -417,7 +421,16 @@ impl Log {
 
     /// Returns whether both copies of the superblock are valid. Blocks.
     pub fn verify_superblocks(&self) -> Result<bool> {
-        Ok(Superblock::read_copies(&*self.file)?.iter().all(Option::is_some))
+        // A concurrent write would look like a corrupt copy.
+        let copies = Superblock::read_copies(&**self.superblock_file.lock())?;
+        Ok(self.record_corrupt_superblocks(&copies) == 0)
+    }
+
+    /// Adds the invalid `copies` to `failed_checksum_count`, and returns their number.
+    fn record_corrupt_superblocks(&self, copies: &[Option<Superblock>]) -> u64 {
+        let corrupt_count = copies.iter().filter(|copy| copy.is_none()).count() as u64;
+        self.failed_checksum_count.add_amount(corrupt_count);
+        corrupt_count
     }
 
     pub fn get_data_file_bytes(&self) -> u64 {

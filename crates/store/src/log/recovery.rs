@@ -77,12 +77,15 @@ impl Log {
             result => result?,
         };
         disk.sync_directory("")?;
-        let superblock = (Superblock::read_copies(&*file)?.into_iter().flatten().next())
+        let copies = Superblock::read_copies(&*file)?;
+        let superblock = *(copies.iter().flatten().next())
             .ok_or(StoreError::Corrupt("both copies of the superblock are invalid"))?;
         if file.get_length()? < SUPERBLOCK_BYTES + superblock.ring_bytes {
             return Err(StoreError::Corrupt("the length of the log file is wrong"));
         }
-        Ok(Self::new(file, disk.open_log_file(LOG_PATH)?, superblock))
+        let log = Self::new(file, disk.open_log_file(LOG_PATH)?, superblock);
+        log.record_corrupt_superblocks(&copies);
+        Ok(log)
     }
 
     /// Returns the position up to which `replay_entries` found every entry of the previous open.
@@ -119,11 +122,17 @@ impl Log {
         let (recorded_end, mut discarded_end) = (RecordedEnd::read_from(&**disk, ring.salt)?, None);
         if was_opened {
             let mut scanner = Scanner::new(&ring, state.end_offset, recorded_end);
+            let mut apply_entry = |file_id, position, replayed: Replayed<T>| {
+                let is_corrupt = matches!(replayed, Replayed::Corruption);
+                self.failed_checksum_count.add_amount(is_corrupt.into());
+                apply_entry(file_id, position, replayed)
+            };
             if !state.replay_batches(&ring, &mut scanner, &mut apply_entry)?
                 || recorded_end.may_exceed(state.end_offset)
             {
                 discarded_end = Some(scanner.find_log_end(state.end_offset)?);
                 state.superblock.is_rolled_back = true;
+                self.failed_checksum_count.add_amount(1);
                 let offset = state.end_offset;
                 tracing::error!(
                     offset,

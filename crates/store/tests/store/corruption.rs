@@ -78,6 +78,32 @@ async fn scrubbing_finds_rot_and_installing_heals_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn failed_checksum_of_every_structure_is_counted() {
+    let corruptions: [fn(&MemoryDisk); 5] = [
+        |_| {},
+        |disk| corrupt_block(disk, &list_blocks(disk, BlockKind::Header)[0]),
+        |disk| corrupt_block(disk, &list_blocks(disk, BlockKind::Checkpoint)[0]),
+        |disk| {
+            list_blocks(disk, BlockKind::IndexPage)
+                .iter()
+                .step_by(2)
+                .for_each(|it| corrupt_block(disk, it))
+        },
+        |disk| disk.open_file("log").unwrap().write_at(0, &[0xff; 512]).unwrap(),
+    ];
+    for (index, corrupt_disk) in corruptions.into_iter().enumerate() {
+        let (disk, running, share) = start_store();
+        apply_candidate(&share, Content::default().build_write(0, 2));
+        running.checkpoint_all().await;
+        corrupt_disk(&disk);
+        disk.open_file("log").unwrap().sync_data().unwrap();
+        let running = running.cycle_power(&disk).await;
+        drop(running.store.get_share(FILE_ID));
+        assert_eq!(running.store.get_usage().failed_checksum_count > 0, index > 0, "index={index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn read_reports_a_rotten_tile() {
     let (disk, running, share) = start_store();
     let content = apply_candidate(&share, Content::default().build_write(0, 20));
@@ -225,6 +251,7 @@ async fn log_corruption_never_rolls_a_share_back_silently() {
         let running = RunningStore::open_small(&disk);
         let outcome = [FILE_ID, OTHER_FILE_ID].map(|file_id| is_lost(&running, file_id));
         outcome_counts[usize::from(outcome[0]) + usize::from(outcome[1])] += 1;
+        assert!(running.store.get_usage().failed_checksum_count > 0 || outcome == [false; 2]);
         if !outcome[0] {
             content.verify_version(&running.get_share()).unwrap();
         }
