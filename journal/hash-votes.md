@@ -39,7 +39,7 @@ run found a file that stayed blocked with no liar: three shares had the blocks, 
 adopted the hashes. Five holders were too many to exclude, and two too few to fetch. Hence the rule that N - k + 1 members without
 the blocks exclude a proposal.
 
-That state remains if one of the three holders is lost, since two liars could then be hiding a decision.
+That state [remained](bugs/268-adopted-hashes-beside-a-lost-holder.md) if one of the three holders was lost, since two liars could then be hiding a decision.
 
 ## Checks
 

@@ -205,18 +205,17 @@ impl Takeover {
         if reporters.difference(holders).count_shares() > self.encoding.tolerated_liars() {
             heard_shares = heard_shares.union(self.non_voters);
         }
-        if holders.count_shares() >= self.encoding.needed_shares() {
-            let holders = holders.difference(self.select_shares(|report| report.lacks_blocks));
-            if holders.count_shares() < self.encoding.needed_shares() {
-                return TakeoverStep::Wait;
-            }
-            TakeoverStep::Recover { candidate: candidate.clone(), holders }
+        let suppliers = holders.difference(self.select_shares(|report| report.lacks_blocks));
+        let has_heard_all = self.has_quorum() && self.live.difference(heard_shares).is_empty();
+        if suppliers.count_shares() >= self.encoding.needed_shares() {
+            TakeoverStep::Recover { candidate: candidate.clone(), holders: suppliers }
+        } else if holders.count_shares() >= self.encoding.needed_shares()
+            && (!has_heard_all || self.may_be_decided_by_hashes(candidate))
+        {
+            TakeoverStep::Wait
         } else if suffices_for_late_join(reporters.difference(holders)) {
             TakeoverStep::Proceed
-        } else if self.has_quorum()
-            && self.live.difference(heard_shares).is_empty()
-            && !self.may_be_acknowledged(candidate)
-        {
+        } else if has_heard_all && !self.may_be_acknowledged(candidate) {
             // A decided proposal keeps k holders while lost plus lying servers are at most W - k.
             TakeoverStep::Proceed
         } else {
@@ -230,6 +229,15 @@ impl Takeover {
         let votes = self.get_evidence().collect_votes(&candidate.body);
         votes.may_be_visible(&candidate.body)
             && votes.confirmation.is_some_and(|it| it.get_subject().epoch >= self.epoch)
+    }
+
+    /// Returns whether a holder of `candidate` shows a confirmation or a vote without blocks. Such a decision
+    /// has only k + f copies. The other holders of its hashes have adopted them, which is no vote.
+    fn may_be_decided_by_hashes(&self, candidate: &SignedProposal) -> bool {
+        self.reports.values().filter(|report| report.holds_body(&candidate.body)).any(|report| {
+            report.fast_votes.confirmation.is_some()
+                || (report.lacks_blocks && report.fast_votes.acceptance.is_some())
+        })
     }
 
     /// Returns the reports as evidence about the version after the head.

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use truckee_format::{ProposalBody, ProposalKind, ShareIndex, SignedProposal};
-use truckee_protocol::{AcceptorReport, Takeover, TakeoverStep};
+use truckee_protocol::{AcceptorReport, Epoch, FastVotes, Rank, Takeover, TakeoverStep};
 
 use crate::fast_proposals::{sign_confirmation, sign_fast_proposal};
 use crate::fixtures::*;
@@ -105,6 +105,31 @@ fn confirmed_proposal_is_not_discarded_beside_lost_and_lying_servers() {
     (0..2).for_each(|index| takeover.add_report(ShareIndex(index), report.clone()));
     add_reports(&mut takeover, 2..7, None);
     assert_eq!(takeover.decide_step(), TakeoverStep::Wait);
+}
+
+/// Two shares have the blocks, a third that had them is lost, and three full ones have the hashes.
+#[test]
+fn adopted_hashes_do_not_block_a_takeover_beside_a_lost_holder() {
+    let proposal = sign_fast_proposal(1, 1);
+    let acceptance = Some((Epoch(0), Rank::from(&proposal.ballot)));
+    for (fast_votes, expected) in [
+        (FastVotes::default(), TakeoverStep::Proceed),
+        (FastVotes { acceptance, ..Default::default() }, TakeoverStep::Wait),
+        (
+            FastVotes { confirmation: Some(sign_confirmation(&proposal)), ..Default::default() },
+            TakeoverStep::Wait,
+        ),
+    ] {
+        let (mut takeover, accepted) = (start_takeover(0..9), Some(proposal.clone()));
+        let report =
+            AcceptorReport { accepted, lacks_blocks: true, fast_votes, ..Default::default() };
+        add_reports(&mut takeover, 0..2, Some(&proposal));
+        (2..5).for_each(|index| takeover.add_report(ShareIndex(index), report.clone()));
+        add_reports(&mut takeover, 5..8, None);
+        assert_eq!(takeover.decide_step(), TakeoverStep::Wait);
+        add_reports(&mut takeover, 8..9, None);
+        assert_eq!(takeover.decide_step(), expected);
+    }
 }
 
 #[test]

@@ -71,8 +71,10 @@ struct Tally {
 }
 
 impl ProposalRound {
+    /// Votes without blocks decide only through confirmations, which outlast a handover.
     fn is_fast_quorum(&self, shares: ShareSet) -> bool {
         self.proposal.body.kind != ProposalKind::Confirmed
+            && !self.tally.is_hashes_only
             && self.placement.quorums.is_fast_quorum(&self.placement.encoding, shares)
     }
 
