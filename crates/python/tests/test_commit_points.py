@@ -7,9 +7,11 @@ import logging
 import subprocess
 import sys
 import textwrap
+import zipfile
 from collections.abc import Generator
 
 import fsspec
+import h5py
 import pytest
 
 import truckee
@@ -148,12 +150,52 @@ def test_close_commits_nothing_if_buffered_text_is_refused(path: truckee.Path) -
     assert (result.returncode, path.read_bytes()) == (1, b"take one")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec closes the file normally")
-def test_exception_discards_the_changes_of_an_fsspec_url(path: truckee.Path) -> None:
-    with contextlib.suppress(KeyError), fsspec.open(f"truckee://{path}", "wb") as stream:
-        stream.write(b"half")
+@pytest.mark.parametrize("mode", ["wb", "w", "r+b", "r+", "a"])
+def test_exception_discards_the_changes_of_an_fsspec_url(path: truckee.Path, mode: str) -> None:
+    with pytest.raises(KeyError), fsspec.open(f"truckee://{path}", mode) as stream:
+        stream.write(b"half" if "b" in mode else "half")
         raise KeyError
     assert path.read_bytes() == b"take one"
+
+
+@pytest.mark.parametrize("compression", [None, "gzip", "bz2"])
+def test_exception_discards_the_text_of_fsspec(path: truckee.Path, compression: str | None) -> None:
+    for open_file in [fsspec.open, fsspec.filesystem("truckee").open]:
+        url = f"truckee://{path}"
+        with pytest.raises(KeyError), open_file(url, "wt", compression=compression) as stream:
+            stream.write("half")
+            raise KeyError
+        assert path.read_bytes() == b"take one"
+
+
+def test_exception_handler_saves_through_fsspec(path: truckee.Path) -> None:
+    try:
+        raise KeyError
+    except KeyError:
+        with fsspec.open(f"truckee://{path}", "w") as stream:
+            stream.write("report")
+    assert path.read_bytes() == b"report"
+
+
+def test_exception_handler_flushes_an_earlier_file(path: truckee.Path) -> None:
+    with path.open("w") as stream:
+        with pytest.raises(KeyError), contextlib.ExitStack() as stack:
+            stack.callback(print, "report", end="", file=stream, flush=True)
+            raise KeyError
+        assert path.read_bytes() == b"report"
+
+
+@pytest.mark.parametrize("library", ["h5py", "zipfile"])
+@pytest.mark.parametrize("is_closed", [True, False])
+def test_exception_discards_the_changes_of_a_library(
+    path: truckee.Path, library: str, is_closed: bool
+) -> None:
+    with pytest.raises(KeyError), contextlib.ExitStack() as stack:
+        stream = stack.enter_context(path.open("w+b")) if is_closed else path.open("w+b")
+        stack.enter_context((h5py.File if library == "h5py" else zipfile.ZipFile)(stream, "w"))
+        raise KeyError
+    stream.__del__()
+    assert (stream.closed, path.read_bytes()) == (True, b"take one")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec's text wrapper flushes first")

@@ -15,7 +15,7 @@ from truckee._file import File
 from truckee._outcomes import run_steps
 from truckee._records import Status
 from truckee._streams import AppendStream, ReadStream, Stream, WriteStream
-from truckee._text import TextStream
+from truckee._text import TextWrapper
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
@@ -240,7 +240,7 @@ class Path:
                 binary = BufferedStream(stream, max(buffering, io.DEFAULT_BUFFER_SIZE))
             if "b" in mode:
                 return binary
-            return TextStream(stream, binary, encoding=encoding, errors=errors, newline=newline)
+            return TextWrapper(stream, binary, encoding=encoding, errors=errors, newline=newline)
         except BaseException:
             stream.discard()
             raise

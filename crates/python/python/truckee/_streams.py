@@ -11,6 +11,7 @@ import os
 import sys
 import threading
 from collections.abc import Iterator
+from traceback import walk_stack
 from typing import TYPE_CHECKING, Generic, TypeVar
 
 from truckee import _native
@@ -31,6 +32,24 @@ COMPRESSING_MODULES = frozenset(
     ["gzip", "lz4.frame", "compression.zstd._zstdfile", "backports.zstd._zstdfile", "fsspec.core"]
 )
 
+# The `__exit__` methods of these packages flush or close their file also after an exception.
+CLOSING_PACKAGES = frozenset(["fsspec", "h5py", "zipfile"])
+
+
+def find_library_exception() -> BaseException | None:
+    """Returns the exception for which the `__exit__` of a closing package makes this call."""
+    if (exception := sys.exc_info()[1]) is None:
+        return None
+    for frame, _ in walk_stack(sys._getframe()):
+        name, module = frame.f_code.co_name, frame.f_globals.get("__name__", "")
+        if name == "__del__":
+            break
+        if name == "__exit__" and module.partition(".")[0] in CLOSING_PACKAGES:
+            arguments = [*frame.f_locals.values(), *frame.f_locals.get("args", ())]
+            if any(argument is exception for argument in arguments):
+                return exception
+    return None
+
 
 class Stream(io.RawIOBase, Generic[Source]):
     """Owns a native object until it is closed, or until a commit fails."""
@@ -45,6 +64,8 @@ class Stream(io.RawIOBase, Generic[Source]):
         self._error: BaseException | None = None
         self._is_in_call = False
         self._defers_commits = False
+        # Whether the last `flush` was a library's, after an exception in its `with` block.
+        self._is_abandoned = False
         # The `id` of the outermost wrapper, which may have buffered data. Only its finalizer
         # commits, since the cycle collector runs the inner ones first.
         self._outermost_id = id(self)
@@ -119,15 +140,23 @@ class Stream(io.RawIOBase, Generic[Source]):
                 raise
 
     def flush(self) -> None:
-        """Commits the changes, unless a compressor calls it."""
+        """Commits the changes, unless a compressor calls it, or a library after an exception."""
         caller = sys._getframe().f_back
         is_compressor = caller and caller.f_globals.get("__name__") in COMPRESSING_MODULES
         with self._lock_stream():
             super().flush()
             if not (self._defers_commits or is_compressor):
-                self._run_commit(is_final=False)
+                self._is_abandoned = find_library_exception() is not None
+                if not self._is_abandoned:
+                    self._run_commit(is_final=False)
 
     def close(self) -> None:
+        if (exception := find_library_exception()) is not None:
+            self.__exit__(None, exception, None)
+        else:
+            self._finish_changes()
+
+    def _finish_changes(self) -> None:
         with self._lock_stream():
             try:
                 if not self.closed:
@@ -161,7 +190,7 @@ class Stream(io.RawIOBase, Generic[Source]):
         """Closes `wrapper`, and lets the interpreter print an error that no call has raised."""
         if id(wrapper) != self._outermost_id:
             return
-        if self._source is None or self._is_inherited():
+        if self._source is None or self._is_abandoned or self._is_inherited():
             self._release_source()
         else:
             wrapper.close()

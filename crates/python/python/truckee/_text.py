@@ -63,13 +63,10 @@ class TextWrapper(io.TextIOWrapper):
         if self._stream is not None:
             self._stream._finalize_wrapper(self)
 
-
-class TextStream(TextWrapper):
-    """Discards its changes if its `with` block raises, as a binary file object does."""
-
     def __exit__(
         self, exception_type: object, exception: BaseException | None, traceback: object
     ) -> None:
+        """Discards the changes after an exception, as a binary file object does."""
         if exception is None or self._stream is None:
             self.close()
             return

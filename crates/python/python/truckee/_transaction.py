@@ -25,11 +25,11 @@ class TransactionStream(WriteStream):
         # The text or compressing wrapper from the file system's `open`, which may buffer data.
         self._wrapper: weakref.ref[io.IOBase] | None = None
 
-    def close(self) -> None:
+    def _finish_changes(self) -> None:
         if self._pending_draft:
             self._release_source()
         else:
-            super().close()
+            super()._finish_changes()
 
     def discard(self) -> None:
         self._pending_draft = None
