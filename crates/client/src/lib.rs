@@ -83,13 +83,12 @@ pub use stream::{MAX_UNSTAGED_BYTES, StreamPosition};
 pub use tiers::MIN_CACHED_BYTES;
 pub use tree_level::TreeLevel;
 pub use truckee_format::{
-    Capability, Encoding, FileId, MAX_FILE_BYTES, MAX_METADATA_BYTES, ShareIndex, Version,
+    Capability, Encoding, FileId, MAX_FILE_BYTES, MAX_METADATA_BYTES, MAX_WHOLE_REPLACEMENTS,
+    ShareIndex, Version,
 };
 pub use truckee_protocol::{
     BootTime, CACHE_LEASE_TERM, Catalog, LEASE_LIFETIME, LeaseMode, LockedRanges, Snapshot,
 };
 pub use truckee_quorum::Unavailable;
-pub use versions::{
-    DEFAULT_VERSION_RETENTION, MAX_WHOLE_REPLACEMENTS, RetainedVersion, VersionRecord,
-};
+pub use versions::{DEFAULT_VERSION_RETENTION, RetainedVersion, SaveLimiter, VersionRecord};
 pub use write::expiry::Expiry;

@@ -47,7 +47,8 @@ pub use records::{
 };
 pub use retained::{
     AutomaticRetention, MAX_AUTOMATIC_VERSIONS, MAX_NAMED_VERSIONS, MAX_RETAINED_VERSIONS,
-    MAX_SNAPSHOT_VERSIONS, RetainedEntry, RetainedList, RetainedListError, StampRange,
+    MAX_SNAPSHOT_VERSIONS, MAX_WHOLE_REPLACEMENTS, RetainedEntry, RetainedList, RetainedListError,
+    StampRange,
 };
 pub use segment::{DecodeError, EncodedSegments, SegmentCodec};
 pub use signed_root::{

@@ -6,10 +6,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Hash, SealedName, SignedRoot, Stamp, Version, hash_record};
 
-/// The most entries with an [`AutomaticRetention`] that a writer keeps beside a file's contents.
+/// The most entries with an [`AutomaticRetention`] that a writer keeps beside a file's contents. From
+/// feature level 1 on, whole replacements do not count.
 pub const MAX_AUTOMATIC_VERSIONS: usize = 16;
+/// The most automatic entries that are whole replacements, from feature level 1 on.
+pub const MAX_WHOLE_REPLACEMENTS: usize = 128;
 /// An emptied file can have one more.
-const MAX_AUTOMATIC_ENTRIES: usize = MAX_AUTOMATIC_VERSIONS + 1;
+const MAX_AUTOMATIC_ENTRIES: usize = MAX_AUTOMATIC_VERSIONS + MAX_WHOLE_REPLACEMENTS + 1;
 /// The most entries with a name.
 pub const MAX_NAMED_VERSIONS: usize = 32;
 /// The most entries with a [`StampRange`]: one for each snapshot that a catalog may hold.

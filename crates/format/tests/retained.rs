@@ -31,14 +31,14 @@ fn each_reason_has_its_own_limit() {
         |version| RetainedEntry { automatic: None, name: seal_name("a"), ..build_entry(version) };
     let build_stamped =
         |version| RetainedEntry { automatic: None, stamps: STAMPS, ..build_entry(version) };
-    let entries: Vec<_> = ((1..=17).map(build_entry))
-        .chain((18..=49).map(build_named))
-        .chain((50..=177).map(build_stamped))
+    let entries: Vec<_> = ((1..=145).map(build_entry))
+        .chain((146..=177).map(build_named))
+        .chain((178..=305).map(build_stamped))
         .collect();
     assert_eq!(entries.len(), MAX_RETAINED_VERSIONS);
     let list = RetainedList::new(entries.clone()).unwrap();
     assert_eq!(borsh::from_slice::<RetainedList>(&encode_to_vec(&list)).unwrap(), list);
-    for extra_entry in [build_entry(178), build_named(178), build_stamped(178)] {
+    for extra_entry in [build_entry(306), build_named(306), build_stamped(306)] {
         let result = RetainedList::new([entries.clone(), vec![extra_entry]].concat());
         assert!(matches!(result, Err(RetainedListError::TooManyEntries { .. })), "{result:?}");
     }

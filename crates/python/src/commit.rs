@@ -1,10 +1,10 @@
 //! The one path on which an existing file's contents change.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
+use parking_lot::Mutex;
 use truckee_client::{
-    Edit, Error as ClientError, File, FileStatus, Retention, Version, WriteReceipt,
+    Edit, Error as ClientError, File, FileStatus, Retention, SaveLimiter, Version, WriteReceipt,
 };
 use truckee_directory::{
     Directory, Entry, Error as DirectoryError, check_modifiable, mark_modified,
@@ -48,7 +48,7 @@ pub(crate) struct OpenFile {
     pub(crate) connection: Arc<Connection>,
     pub(crate) file: File,
     pub(crate) required_entry: Option<RequiredEntry>,
-    has_retained: AtomicBool,
+    save_limiter: Mutex<SaveLimiter>,
 }
 
 /// Fails with a conflict unless `current` has the contents of `base`.
@@ -72,7 +72,7 @@ pub(crate) fn describe_contents(receipt: &WriteReceipt) -> FileStatus {
 
 impl OpenFile {
     pub(crate) fn new(connection: Arc<Connection>, file: File) -> Self {
-        Self { connection, file, required_entry: None, has_retained: AtomicBool::new(false) }
+        Self { connection, file, required_entry: None, save_limiter: Mutex::default() }
     }
 
     /// Returns the file, once no interrupted write of this client can change it.
@@ -93,9 +93,9 @@ impl OpenFile {
     /// Returns an edit without steps. It sets the modification time, and retains the replaced version
     /// as a mount does for a descriptor.
     pub(crate) fn start_edit(&self) -> Edit {
-        let retention = match self.has_retained.load(Ordering::Relaxed) {
-            true => Retention::AfterOtherClient,
-            false => Retention::Always,
+        let retention = match self.save_limiter.lock().should_retain() {
+            true => Retention::Always,
+            false => Retention::AfterOtherClient,
         };
         mark_modified(Edit::new().retain_parent(retention))
     }
@@ -121,7 +121,7 @@ impl OpenFile {
                 fence.run_commit(&self.file, commit).await?
             }
         };
-        self.has_retained.fetch_or(receipt.retained_version.is_some(), Ordering::Relaxed);
+        self.save_limiter.lock().record_save(receipt.retained_version.is_some());
         Ok(receipt)
     }
 

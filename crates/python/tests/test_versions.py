@@ -21,14 +21,26 @@ def test_save_can_be_read_and_restored_without_two_racks(
         assert path.read_bytes(version=file.list_versions()[0].version) == b"take two!"
 
 
-def test_only_first_overwrites_retain(path: truckee.Path, rival_path: truckee.Path) -> None:
-    file = path.open_file()
-    file.write(0, b"1")
-    own_version = file.write(0, b"2")
-    rival_version = rival_path.open_file().write(0, b"3")
-    file.write(0, b"4", retry=True)
-    file.write(0, b"5")
-    assert [entry.version for entry in file.list_versions()] == [rival_version, own_version, 1]
+def test_each_save_through_one_object_retains(path: truckee.Path) -> None:
+    with path.open("r+b") as stream:
+        for data in [b"1", b"2"]:
+            stream.write(data)
+            stream.flush()
+    versions = [entry.version for entry in path.open_file().list_versions()]
+    assert [path.read_bytes(version=version) for version in versions] == [b"1ake one", b"take one"]
+
+
+def test_steady_overwrites_retain_only_a_rivals_change(
+    path: truckee.Path, rival_path: truckee.Path
+) -> None:
+    file, rival = path.open_file(), rival_path.open_file()
+    own_version = [file.write(0, b"1") for _ in range(100)][-1]
+    rival_version = rival.write(0, b"2")
+    file.write(0, b"3", retry=True)
+    versions = [entry.version for entry in file.list_versions()]
+    assert versions[:2] == [rival_version, own_version]
+    # A stall of the machine counts as a pause, so a few later writes may have retained.
+    assert sum(16 < version < own_version for version in versions) < 8
 
 
 def test_named_version_lasts_until_deleted(path: truckee.Path) -> None:

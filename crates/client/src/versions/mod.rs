@@ -3,6 +3,7 @@
 mod history_cache;
 mod log;
 mod policy;
+mod save_limiter;
 mod settings;
 
 use std::sync::Arc;
@@ -10,8 +11,8 @@ use std::time::{Duration, SystemTime};
 
 pub(crate) use history_cache::{HistoryCache, convert_to_ms};
 pub use log::VersionRecord;
-pub use policy::MAX_WHOLE_REPLACEMENTS;
-pub(crate) use policy::{Author, ListBuilder, ListChange, Save};
+pub(crate) use policy::{Author, ListBuilder, ListChange, ListLimits, Save};
+pub use save_limiter::SaveLimiter;
 pub use settings::DEFAULT_VERSION_RETENTION;
 pub(crate) use settings::{VersionSettings, get_user_name};
 use truckee_format::{MAX_NAME_BYTES, RetainedEntry, SealedName, SignedRoot, Version};

@@ -8,7 +8,7 @@ use truckee_format::{ProposalBody, RetainedEntry, RetainedUpdate, SignedRoot, St
 
 use super::driver::Driver;
 use super::plan::Plan;
-use crate::versions::{Author, ListBuilder, ListChange, Save, convert_to_ms};
+use crate::versions::{Author, ListBuilder, ListChange, ListLimits, Save, convert_to_ms};
 use crate::{ContentId, Edit, Result, Retention};
 
 /// The runs of own versions that a writer remembers. Earlier ones count as another process's.
@@ -136,12 +136,15 @@ impl Driver {
         if head.size > 0 {
             builder.retain_parent(save);
         }
-        builder.thin_versions(plan.get_size(), history.get_open_version(), |entry| {
-            match (self.host.authorship.is_own_version(entry.version, head), has_own_name(entry)) {
-                (true, _) => Author::ThisClient,
-                (false, true) => Author::SameName,
-                (false, false) => Author::OtherName,
-            }
+        let feature_level = context.remote.get_pool().get_roster().feature_level;
+        let limits = ListLimits::from_feature_level(feature_level);
+        builder.thin_versions(limits, plan.get_size(), history.get_open_version(), |entry| match (
+            self.host.authorship.is_own_version(entry.version, head),
+            has_own_name(entry),
+        ) {
+            (true, _) => Author::ThisClient,
+            (false, true) => Author::SameName,
+            (false, false) => Author::OtherName,
         });
         Ok(to_update(builder.build_list()))
     }

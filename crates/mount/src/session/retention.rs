@@ -9,7 +9,7 @@ use truckee_client::WriteReceipt;
 use super::Session;
 use super::batch::{Batch, BatchKind};
 use super::descriptor::Revision;
-use super::event::Change;
+use super::event::{Change, FlushScope};
 use super::state::State;
 use crate::write::retention::{DestructiveChange, ParentRetention};
 
@@ -45,6 +45,20 @@ impl State {
             && let Some(descriptor) = self.descriptors.get_mut(&handle)
         {
             batch.retention = batch.retention.max(descriptor.retention.record_change(change));
+        }
+    }
+
+    /// Follows a flush of `scope` that has succeeded.
+    pub(super) fn finish_saves(&mut self, scope: FlushScope) {
+        for (handle, descriptor) in &mut self.descriptors {
+            let is_acknowledged = match scope {
+                FlushScope::All => true,
+                FlushScope::Descriptor { handle: flushed, .. } => flushed == *handle,
+                FlushScope::Ready | FlushScope::Process(_) => false,
+            };
+            if is_acknowledged {
+                descriptor.retention.finish_save();
+            }
         }
     }
 

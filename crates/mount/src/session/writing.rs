@@ -330,7 +330,7 @@ impl Session {
                 && self.wait_for_retry(start_time).await
                 && self.inspect_state(|state| state.queue.drop_count == drop_count))
             {
-                return result;
+                return result.inspect(|()| self.state.lock().finish_saves(scope));
             }
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! It depends only on the descriptor and the change, so it holds for every caller.
 
-use truckee_client::{Edit, Retention};
+use truckee_client::{Edit, Retention, SaveLimiter};
 
 /// When a batch retains its parent. A batch has the highest value of its changes.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,20 +35,28 @@ pub(crate) enum DestructiveChange {
 /// What the rule needs to know of one descriptor.
 #[derive(Default)]
 pub(crate) struct RetentionTracker {
-    has_overwritten: bool,
+    /// It is set from an overwrite until its acknowledgement, to whether that save retains.
+    current_save: Option<bool>,
+    limiter: SaveLimiter,
 }
 
 impl RetentionTracker {
     /// Records `change` through the descriptor, and returns what it requires of its batch.
     pub(crate) fn record_change(&mut self, change: DestructiveChange) -> ParentRetention {
-        match change {
-            DestructiveChange::Overwrite => {
-                match std::mem::replace(&mut self.has_overwritten, true) {
-                    true => ParentRetention::AfterOtherClient,
-                    false => ParentRetention::Always,
-                }
-            }
-            DestructiveChange::Shrink => ParentRetention::Always,
+        match (change, self.current_save) {
+            (DestructiveChange::Shrink, _) => ParentRetention::Always,
+            (_, Some(_)) => ParentRetention::AfterOtherClient,
+            (_, None) => match self.current_save.insert(self.limiter.should_retain()) {
+                true => ParentRetention::Always,
+                false => ParentRetention::AfterOtherClient,
+            },
+        }
+    }
+
+    /// Follows a call that has acknowledged the descriptor's changes. Its next overwrite begins a save.
+    pub(crate) fn finish_save(&mut self) {
+        if let Some(has_retained) = self.current_save.take() {
+            self.limiter.record_save(has_retained);
         }
     }
 }

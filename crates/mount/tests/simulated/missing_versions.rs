@@ -1,35 +1,48 @@
-//! Expected failures, in which a user finds no retained version to restore.
+//! Sequences of saves after which a user must still find the version to restore.
 
-use libc::O_RDWR;
+use std::iter::repeat_n;
+use std::time::Duration;
+
+use libc::{O_DSYNC, O_RDWR};
+use tokio::time::sleep;
+use truckee_client::MAX_WHOLE_REPLACEMENTS;
 
 use crate::history::read_versions;
-use crate::page_cache::run_with_page_cache;
+use crate::page_cache::{SECOND, run_with_page_cache};
 use crate::process::Process;
 
 /// Each failed save sends the requests of a complete one.
-#[test]
-#[should_panic(expected = "the last complete version was evicted")]
-fn failed_saves_without_a_kill_keep_the_last_complete_version() {
+fn assert_failed_saves_keep_the_last_complete_version(earlier_count: usize) {
     run_with_page_cache(async |mounts| {
         let saver = Process::new(&mounts.local, 1);
-        for contents in ["a larger version", "complete"] {
+        for contents in repeat_n("earlier save", earlier_count).chain(["the complete"]) {
             saver.write_file("f", contents).await.unwrap();
         }
-        for index in 0..8 {
-            saver.write_file("f", &format!("prefix {index}")).await.unwrap();
+        for index in 1..MAX_WHOLE_REPLACEMENTS {
+            saver.write_file("f", &format!("a prefix {index:03}")).await.unwrap();
         }
         let versions = read_versions(mounts, "f").await;
-        assert!(versions.contains(&"complete".into()), "the last complete version was evicted");
+        assert!(versions.contains(&"the complete".into()), "the last complete version was evicted");
     });
 }
 
 #[test]
-#[should_panic(expected = "the script's own save has evicted a listed version")]
+fn failed_saves_without_a_kill_keep_the_last_complete_version() {
+    assert_failed_saves_keep_the_last_complete_version(1);
+}
+
+#[test]
+#[should_panic(expected = "the last complete version was evicted")]
+fn failed_saves_past_the_limit_keep_the_last_complete_version() {
+    assert_failed_saves_keep_the_last_complete_version(3 * MAX_WHOLE_REPLACEMENTS);
+}
+
+#[test]
 fn listed_versions_survive_a_scripts_header() {
     run_with_page_cache(async |mounts| {
         let script = Process::new(&mounts.local, 1);
-        for contents in ["A", "B", "C", "D", "E"] {
-            script.write_file("f", contents).await.unwrap();
+        for contents in 'A'..='Z' {
+            script.write_file("f", &contents.to_string()).await.unwrap();
         }
         let listed = read_versions(mounts, "f").await;
         script.write_file("f", "#").await.unwrap();
@@ -39,9 +52,7 @@ fn listed_versions_survive_a_scripts_header() {
     });
 }
 
-/// A database commits its transactions with the same requests.
 #[test]
-#[should_panic(expected = "the second save has retained nothing")]
 fn second_save_through_one_descriptor_retains_the_first() {
     run_with_page_cache(async |mounts| {
         let file = Process::new(&mounts.local, 1).open_file("file", O_RDWR).await.unwrap();
@@ -49,8 +60,23 @@ fn second_save_through_one_descriptor_retains_the_first() {
             file.write_bytes(0, contents).await.unwrap();
             mounts.local.sync_file(file.handle).await.unwrap();
         }
+        assert_eq!(read_versions(mounts, "file").await, ["one", "old"]);
+    });
+}
+
+#[test]
+fn steady_overwrites_stop_retaining_until_a_pause() {
+    run_with_page_cache(async |mounts| {
+        let database = Process::new(&mounts.local, 1);
+        let file = database.open_file("file", O_RDWR | O_DSYNC).await.unwrap();
+        for index in 0..100 {
+            file.write_bytes(0, &format!("{index:03}")).await.unwrap();
+            sleep(Duration::from_millis(200)).await;
+        }
         let versions = read_versions(mounts, "file").await;
-        assert_ne!(versions, ["old"], "the second save has retained nothing");
-        assert_eq!(versions, ["one", "old"]);
+        assert_eq!((versions.len(), &versions[0][..]), (16, "014"));
+        sleep(SECOND).await;
+        file.write_bytes(0, "new").await.unwrap();
+        assert_eq!(read_versions(mounts, "file").await[0], "099");
     });
 }

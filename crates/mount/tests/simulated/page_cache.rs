@@ -124,14 +124,24 @@ async fn start_cached_volume(fixture: &Fixture, has_pins: bool) -> (Arc<PageCach
 }
 
 pub fn run_with_page_cache(test: impl AsyncFnOnce(&TwoMounts)) {
+    run_simulation(async { run_on_fixture(Fixture::start().await, test).await });
+}
+
+/// Like [`run_with_page_cache`] at feature level 0, where five whole replacements cause an eviction.
+pub fn run_with_short_version_lists(test: impl AsyncFnOnce(&TwoMounts)) {
     run_simulation(async {
         let fixture = Fixture::start().await;
-        let (pages, local) = start_cached_volume(&fixture, false).await;
-        let remote = fixture.start_volume().await;
-        let mounts = TwoMounts { fixture, pages, local, remote };
-        mounts.create_file("file", "old").await;
-        Box::pin(test(&mounts)).await;
+        fixture.grid.update_roster(|roster| roster.feature_level = 0);
+        run_on_fixture(fixture, test).await;
     });
+}
+
+async fn run_on_fixture(fixture: Fixture, test: impl AsyncFnOnce(&TwoMounts)) {
+    let (pages, local) = start_cached_volume(&fixture, false).await;
+    let remote = fixture.start_volume().await;
+    let mounts = TwoMounts { fixture, pages, local, remote };
+    mounts.create_file("file", "old").await;
+    Box::pin(test(&mounts)).await;
 }
 
 impl TwoMounts {

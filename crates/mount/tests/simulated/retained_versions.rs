@@ -11,18 +11,21 @@ use truckee_mount::ThreadId;
 
 use crate::history::{open_root, read_versions};
 use crate::killed_writers::{KillingKernel, SURVIVOR_PID};
-use crate::page_cache::{SECOND, run_with_page_cache};
+use crate::page_cache::{SECOND, run_with_page_cache, run_with_short_version_lists};
 use crate::process::Process;
 
 #[test]
-fn only_the_first_overwrite_of_a_descriptor_retains_for_any_caller() {
+fn only_the_first_overwrite_of_a_save_retains_for_any_caller() {
     for pid in [1, ThreadId::UNMAPPED.0] {
         run_with_page_cache(async |mounts| {
             let editor = Process::new(&mounts.local, pid);
             editor.write_file("f", "abc").await.unwrap();
             let file = editor.open_file("f", O_RDWR | O_SYNC).await.unwrap();
-            for (offset, data) in [(3, "d"), (0, "X"), (1, "Y")] {
+            file.write_bytes(3, "d").await.unwrap();
+            let file = editor.open_file("f", O_RDWR).await.unwrap();
+            for (offset, data) in [(0, "X"), (1, "Y")] {
                 file.write_bytes(offset, data).await.unwrap();
+                sleep(3 * SECOND).await;
             }
             assert_eq!(read_versions(mounts, "f").await, ["abcd"]);
             editor.write_at("f", O_WRONLY, 2, "Z").await.unwrap();
@@ -78,7 +81,7 @@ fn save_through_an_appending_descriptor_retains_the_old_contents() {
 
 #[test]
 fn killed_saves_that_are_larger_never_evict_the_last_complete_version() {
-    run_with_page_cache(async |mounts| {
+    run_with_short_version_lists(async |mounts| {
         let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
         for contents in ["1", "2", "3", "complete"] {
             Process::new(&volume, SURVIVOR_PID).write_file("f", contents).await.unwrap();
@@ -94,7 +97,7 @@ fn killed_saves_that_are_larger_never_evict_the_last_complete_version() {
 
 #[test]
 fn killed_saves_that_write_everything_twice_never_evict_the_last_complete_version() {
-    run_with_page_cache(async |mounts| {
+    run_with_short_version_lists(async |mounts| {
         let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
         for contents in ["1", "2", "3", "complete"] {
             Process::new(&volume, SURVIVOR_PID).write_file("f", contents).await.unwrap();
@@ -114,7 +117,7 @@ fn killed_saves_that_write_everything_twice_never_evict_the_last_complete_versio
 
 #[test]
 fn killed_saves_through_two_descriptors_never_evict_the_last_complete_version() {
-    run_with_page_cache(async |mounts| {
+    run_with_short_version_lists(async |mounts| {
         let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
         for contents in ["1", "2", "3", "complete"] {
             Process::new(&volume, SURVIVOR_PID).write_file("f", contents).await.unwrap();
@@ -138,7 +141,7 @@ fn killed_saves_through_two_descriptors_never_evict_the_last_complete_version() 
 #[test]
 fn interrupted_saves_that_set_the_size_first_never_evict_the_last_complete_version() {
     for (has_colleague, written_bytes) in [(false, 4), (true, 4), (false, 9 << 20)] {
-        run_with_page_cache(async |mounts| {
+        run_with_short_version_lists(async |mounts| {
             let gateway = Process::new(&mounts.local, 1);
             let author = if has_colleague { Process::new(&mounts.remote, 2) } else { gateway };
             for contents in ["a larger version", "2", "3"] {

@@ -11,7 +11,7 @@ use truckee_mount::{LockKind, LockRequest, ThreadId, Volume};
 use crate::history::read_versions;
 use crate::killed_writers::{KillingKernel, SURVIVOR_PID};
 use crate::lost_locks::isolate_local_mount;
-use crate::page_cache::{SECOND, TwoMounts, run_with_page_cache};
+use crate::page_cache::{SECOND, TwoMounts, run_with_page_cache, run_with_short_version_lists};
 use crate::process::{File, Process};
 use crate::round_trips::count_round_trips;
 use crate::support::ROUND_TRIP;
@@ -241,7 +241,7 @@ fn first_step_of_a_save_retains_the_old_version() {
 
 #[test]
 fn repeated_killed_second_steps_keep_the_complete_version() {
-    run_with_page_cache(async |mounts| {
+    run_with_short_version_lists(async |mounts| {
         let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
         for saver in (1..6).map(|pid| Process::new(&volume, pid)) {
             saver.truncate_path("file").await.unwrap();

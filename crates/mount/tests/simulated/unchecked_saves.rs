@@ -4,10 +4,9 @@
 use fuser::{Errno, LockType};
 use libc::{O_CREAT, O_RDONLY, O_RDWR};
 use tokio::time::sleep;
-use truckee_client::MAX_WHOLE_REPLACEMENTS;
 
 use crate::history::read_versions;
-use crate::page_cache::{SECOND, run_with_page_cache};
+use crate::page_cache::{SECOND, run_with_page_cache, run_with_short_version_lists};
 use crate::process::{Process, run_on_two_mounts};
 
 #[test]
@@ -73,7 +72,7 @@ fn export_succeeds_after_an_unrelated_read() {
 
 #[test]
 fn repeated_saves_after_reads_through_their_descriptors_retain_the_remote_version() {
-    run_with_page_cache(async |mounts| {
+    run_with_short_version_lists(async |mounts| {
         let editor = Process::new(&mounts.local, 2);
         editor.read_file("file").await;
         mounts.write_remotely("file", 0, "remote").await;
@@ -84,7 +83,7 @@ fn repeated_saves_after_reads_through_their_descriptors_retain_the_remote_versio
             file.write_bytes(0, contents).await.and(file.close_file().await).unwrap();
             assert_eq!(read_versions(mounts, "file").await, expected);
             expected.insert(0, contents);
-            if expected.len() > MAX_WHOLE_REPLACEMENTS {
+            if expected.len() > 4 {
                 expected.remove(2);
             }
         }
@@ -146,7 +145,7 @@ fn save_whose_body_has_its_own_descriptor_retains_the_remote_version() {
 
 #[test]
 fn own_versions_do_not_evict_the_remote_version() {
-    run_with_page_cache(async |mounts| {
+    run_with_short_version_lists(async |mounts| {
         let editor = Process::new(&mounts.local, 2);
         editor.read_file("file").await;
         mounts.write_remotely("file", 0, "remote").await;

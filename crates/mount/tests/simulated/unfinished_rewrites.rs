@@ -7,7 +7,7 @@ use truckee_mount::ThreadId;
 
 use crate::history::read_versions;
 use crate::lost_locks::isolate_local_mount;
-use crate::page_cache::{SECOND, run_with_page_cache};
+use crate::page_cache::{SECOND, run_with_page_cache, run_with_short_version_lists};
 use crate::process::Process;
 
 #[test]
@@ -58,7 +58,7 @@ fn retained_version_outlasts_an_outage() {
 
 #[test]
 fn rewrite_outside_the_pid_namespace_retains_the_last_three_versions() {
-    run_with_page_cache(async |mounts| {
+    run_with_short_version_lists(async |mounts| {
         let saver = Process { volume: &mounts.local, caller: ThreadId::UNMAPPED };
         // The mount cannot see whether the process of this `close` was killed.
         saver.write_file("file", "1").await.unwrap();

@@ -8,7 +8,7 @@ use truckee_mount::{ThreadId, Volume};
 use truckee_testkit::run_simulation;
 
 use crate::history::{open_root, read_versions};
-use crate::page_cache::{SECOND, run_with_page_cache};
+use crate::page_cache::{SECOND, run_with_page_cache, run_with_short_version_lists};
 use crate::process::Process;
 use crate::support::Fixture;
 
@@ -38,7 +38,7 @@ pub async fn list_names(volume: &Volume, path: &str) -> Vec<String> {
 
 #[test]
 fn saves_do_not_evict_the_version_that_is_open() {
-    run_with_page_cache(async |mounts| {
+    run_with_short_version_lists(async |mounts| {
         let (volume, saver) = (&mounts.local, Process::new(&mounts.local, 2));
         for contents in ["A", "B", "C", "D", "E"] {
             saver.write_file("f", contents).await.unwrap();

@@ -428,10 +428,17 @@ fn cached_reads_and_edits_follow_random_restores() {
     }
 }
 
+/// Starts a grid at feature level 0, where five whole replacements cause an eviction.
+fn start_grid_with_short_lists() -> SimulatedGrid {
+    let grid = start_grid(10, 0);
+    grid.update_roster(|roster| roster.feature_level = 0);
+    grid
+}
+
 #[test]
 fn failed_saves_evict_neither_colleagues_nor_the_last_complete_version() {
     run_simulation(async {
-        let grid = start_grid(10, 0);
+        let grid = start_grid_with_short_lists();
         let (own, _) = create_filled_file(&grid, 100).await;
         let colleague = reopen_file(&grid, &own).await;
         let rewrite_file = async |file: &File| {
@@ -456,7 +463,7 @@ fn failed_saves_evict_neither_colleagues_nor_the_last_complete_version() {
 #[test]
 fn failed_saves_of_a_file_with_attributes_keep_the_last_complete_version() {
     run_simulation(async {
-        let grid = start_grid(10, 0);
+        let grid = start_grid_with_short_lists();
         let (file, _) = create_filled_file(&grid, 100).await;
         let rewrite_file =
             async || file.commit(start_save().set_size(0).write(0, vec![1; 100])).await.unwrap();
@@ -478,7 +485,7 @@ fn failed_saves_of_a_file_with_attributes_keep_the_last_complete_version() {
 #[test]
 fn emptied_file_is_thinned_at_its_next_write() {
     run_simulation(async {
-        let grid = start_grid(10, 0);
+        let grid = start_grid_with_short_lists();
         let (file, _) = create_filled_file(&grid, 100).await;
         for save_count in 1..8 {
             file.commit(start_save().set_size(0)).await.unwrap();

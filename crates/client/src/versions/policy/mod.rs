@@ -1,19 +1,35 @@
 //! Computes a file's next retained list: expiry, names, deletions and thinning. It does no I/O.
 
 use truckee_format::{
-    AutomaticRetention, Hash, MAX_AUTOMATIC_VERSIONS, MAX_NAMED_VERSIONS, RetainedEntry,
-    RetainedList, SealedName, Version,
+    AutomaticRetention, Hash, MAX_AUTOMATIC_VERSIONS, MAX_NAMED_VERSIONS, MAX_WHOLE_REPLACEMENTS,
+    RetainedEntry, RetainedList, SealedName, Version,
 };
 
 use crate::{Error, Result};
 
-/// The most automatic versions that a save has wholly replaced, each of which takes its full size.
-/// Protected versions can exceed it.
-pub const MAX_WHOLE_REPLACEMENTS: usize = 4;
 /// The newest versions of other clients that a save never evicts.
 const PROTECTED_COLLEAGUE_COUNT: usize = 3;
 /// The newest versions, which are evicted after older ones.
 const RECENT_COUNT: usize = 3;
+
+/// How many automatic versions a list keeps.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ListLimits {
+    /// The versions that a save has wholly replaced. Protected ones can exceed it.
+    max_whole_count: usize,
+    /// How many of those do not count toward [`MAX_AUTOMATIC_VERSIONS`].
+    exempt_whole_count: usize,
+}
+
+impl ListLimits {
+    pub(crate) fn from_feature_level(feature_level: u32) -> Self {
+        let (max_whole_count, exempt_whole_count) = match feature_level {
+            0 => (4, 0),
+            _ => (MAX_WHOLE_REPLACEMENTS, MAX_WHOLE_REPLACEMENTS),
+        };
+        Self { max_whole_count, exempt_whole_count }
+    }
+}
 
 /// Who wrote a version's contents, relative to the client that thins the list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -125,6 +141,7 @@ impl ListBuilder {
     /// `open_version` is being read, and stays.
     pub(crate) fn thin_versions(
         &mut self,
+        limits: ListLimits,
         size: u64,
         open_version: Option<Version>,
         get_author: impl Fn(&RetainedEntry) -> Author,
@@ -136,7 +153,7 @@ impl ListBuilder {
             Some(Candidate { version, size, time_ms, automatic, author, is_open })
         };
         let mut candidates: Vec<_> = self.entries.iter().filter_map(to_candidate).collect();
-        while let Some(index) = choose_eviction(&candidates, usize::from(size == 0)) {
+        while let Some(index) = choose_eviction(&candidates, limits, usize::from(size == 0)) {
             let version = candidates.remove(index).version;
             let evicted = self.entries.iter_mut().filter(|entry| entry.version == version);
             evicted.for_each(|entry| entry.automatic = None);
@@ -195,16 +212,23 @@ fn list_protected_indexes(candidates: &[Candidate]) -> Vec<usize> {
 }
 
 /// Returns the index of the version to evict, if `candidates` exceed a limit by over `extra_count`.
-fn choose_eviction(candidates: &[Candidate], extra_count: usize) -> Option<usize> {
+fn choose_eviction(
+    candidates: &[Candidate],
+    limits: ListLimits,
+    extra_count: usize,
+) -> Option<usize> {
     let now_ms = candidates.last()?.time_ms;
     let mut indexes: Vec<_> = (0..candidates.len()).collect();
     let is_whole = |index: &usize| candidates[*index].automatic.is_whole_replacement;
     let protected_indexes = list_protected_indexes(candidates);
     let whole_count = indexes.iter().copied().filter(is_whole).count();
     indexes.retain(|index| !protected_indexes.contains(index));
-    if whole_count > MAX_WHOLE_REPLACEMENTS + extra_count && indexes.iter().any(is_whole) {
+    let max_count = MAX_AUTOMATIC_VERSIONS + whole_count.min(limits.exempt_whole_count);
+    if whole_count > limits.max_whole_count + extra_count && indexes.iter().any(is_whole) {
         indexes.retain(is_whole);
-    } else if candidates.len() <= MAX_AUTOMATIC_VERSIONS + extra_count {
+    } else if candidates.len() > max_count + extra_count {
+        indexes.retain(|index| !is_whole(index));
+    } else {
         return None;
     }
     // Another client's stale save may have replaced it.
@@ -214,9 +238,9 @@ fn choose_eviction(candidates: &[Candidate], extra_count: usize) -> Option<usize
         let precedes_shrink = size * 7 / 8 >= find_max_later_size(candidates, *index);
         let is_recent =
             index + RECENT_COUNT >= candidates.len() || newest_own_index == Some(*index);
-        (!automatic.is_incomplete, precedes_shrink, is_recent)
+        (!automatic.is_incomplete, precedes_shrink, is_recent, !automatic.may_be_partial)
     };
-    let lowest_rank @ (.., is_recent) = indexes.iter().map(get_rank).min()?;
+    let lowest_rank @ (.., is_recent, _) = indexes.iter().map(get_rank).min()?;
     indexes.retain(|index| get_rank(index) == lowest_rank);
     if is_recent {
         return Some(indexes[0]);

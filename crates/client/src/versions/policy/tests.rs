@@ -5,6 +5,8 @@ use truckee_format::{Entropy, WriteKey};
 
 use super::*;
 
+/// The limit of whole replacements at feature level 0, which short histories reach.
+const INITIAL_WHOLE_LIMIT: usize = 4;
 const HOUR_MS: u64 = 3_600_000;
 const RETENTION_MS: u64 = 7 * 24 * HOUR_MS;
 
@@ -32,6 +34,7 @@ const REWRITE: Step = Step {
 /// One file's history.
 #[derive(Default)]
 struct History {
+    feature_level: u32,
     list: RetainedList,
     now_ms: u64,
     version: u64,
@@ -94,9 +97,12 @@ impl History {
             };
             builder.retain_parent(save);
         }
-        builder.thin_versions(step.size, None, |entry| match self.clients[&entry.version.0] {
-            client if client == step.client => Author::ThisClient,
-            _ => Author::OtherName,
+        let limits = ListLimits::from_feature_level(self.feature_level);
+        builder.thin_versions(limits, step.size, None, |entry| {
+            match self.clients[&entry.version.0] {
+                client if client == step.client => Author::ThisClient,
+                _ => Author::OtherName,
+            }
         });
         self.commit_list(builder, step.client);
         self.size = step.size;
@@ -144,15 +150,38 @@ proptest! {
             prop_assert_eq!(history.has_version(parent), parent_size > 0);
             let max_count = MAX_AUTOMATIC_VERSIONS + usize::from(step.size == 0);
             prop_assert!(history.list.get_entries().len() <= max_count);
-            prop_assert!(history.count_whole_replacements() <= MAX_WHOLE_REPLACEMENTS + 1);
+            prop_assert!(history.count_whole_replacements() <= INITIAL_WHOLE_LIMIT + 1);
         }
     }
 
     #[test]
     fn one_client_keeps_at_most_four_whole_replacements(steps in generate_steps(1)) {
         let history = History::from_steps(&steps);
-        let max_count = MAX_WHOLE_REPLACEMENTS + usize::from(history.size == 0);
+        let max_count = INITIAL_WHOLE_LIMIT + usize::from(history.size == 0);
         prop_assert!(history.count_whole_replacements() <= max_count);
+    }
+
+    #[test]
+    fn whole_replacements_stay_until_they_expire(steps in generate_steps(4)) {
+        let mut history = History { feature_level: 1, ..History::default() };
+        let mut expected = Vec::new();
+        for step in steps {
+            expected.extend((step.is_whole && history.size > 0).then_some(history.version));
+            history.apply_step(step);
+            prop_assert!(expected.iter().all(|version| history.has_version(*version)));
+            let max_count = MAX_AUTOMATIC_VERSIONS + usize::from(step.size == 0);
+            prop_assert!(history.list.get_entries().len() <= expected.len() + max_count);
+        }
+    }
+
+    #[test]
+    fn edits_in_place_evict_no_whole_replacement(steps in generate_steps(4), feature_level in 0..2u32) {
+        let mut history = History { feature_level, ..History::default() };
+        (0..=INITIAL_WHOLE_LIMIT).for_each(|_| _ = history.apply_step(REWRITE));
+        for step in steps {
+            history.apply_step(Step { is_whole: false, ..step });
+            prop_assert_eq!(history.count_whole_replacements(), INITIAL_WHOLE_LIMIT);
+        }
     }
 
     #[test]
@@ -185,7 +214,7 @@ proptest! {
         for step in later {
             history.apply_step(Step { follows_partial: true, ..step });
             prop_assert!(history.has_version(complete_version));
-            prop_assert!(history.count_whole_replacements() <= MAX_WHOLE_REPLACEMENTS + 2);
+            prop_assert!(history.count_whole_replacements() <= INITIAL_WHOLE_LIMIT + 2);
         }
     }
 
@@ -287,4 +316,29 @@ fn slots_beside_colleagues_versions_go_to_the_newest_saves() {
     (0..5).for_each(|_| _ = history.apply_step(REWRITE));
     let versions = history.list.get_entries().iter().map(|entry| entry.version.0);
     assert_eq!(versions.collect::<Vec<_>>(), [1, 2, 5, 6]);
+}
+
+#[test]
+fn list_has_room_for_both_limits_and_an_emptied_file() {
+    let mut history = History { feature_level: 1, ..History::default() };
+    for _ in 0..2 * MAX_WHOLE_REPLACEMENTS {
+        history.apply_step(REWRITE);
+        history.apply_step(Step { is_whole: false, ..REWRITE });
+    }
+    history.apply_step(Step { size: 0, ..REWRITE });
+    assert_eq!(history.count_whole_replacements(), MAX_WHOLE_REPLACEMENTS + 1);
+    assert_eq!(
+        history.list.get_entries().len(),
+        MAX_WHOLE_REPLACEMENTS + MAX_AUTOMATIC_VERSIONS + 1
+    );
+}
+
+#[test]
+fn steps_of_one_session_displace_only_as_many_saves_as_are_recent() {
+    let save = Step { delay_ms: 60_000, is_whole: false, ..REWRITE };
+    let mut history = History::from_steps(&[save; MAX_AUTOMATIC_VERSIONS + 1]);
+    let step = Step { delay_ms: HOUR_MS, follows_partial: true, ..save };
+    (0..40).for_each(|_| _ = history.apply_step(step));
+    let saves = (1..=MAX_AUTOMATIC_VERSIONS as u64).filter(|it| history.has_version(*it));
+    assert_eq!(saves.count(), MAX_AUTOMATIC_VERSIONS - RECENT_COUNT);
 }

@@ -8,7 +8,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use truckee_format::{Hash, RetainedList};
 
-/// The lists of all shares. One of 16 entries takes about 4 KiB.
+/// The lists of all shares. One of 16 entries takes about 4 KiB, and the longest 75 KiB.
 const MAX_LIST_COUNT: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
 pub(crate) struct ReplacedLists(Mutex<LruCache<Hash, Arc<RetainedList>>>);
