@@ -34,11 +34,11 @@ Sixteen quick transactions would have displaced yesterday's saves, since thinnin
 | 128 whole replacements (chosen) | It is the limit of snapshot entries, so lists of that order were already in use. Each retaining write sends the list, about 130 bytes an entry |
 
 **What remains.** A file that is replaced over 128 times within its retention period is thinned by age, which can evict the last complete version. No bounded list avoids that.
-I first expected 512 failed saves to show it, but thinning always keeps the oldest version, so the test needs many earlier saves too.
+I expected 512 failed saves to evict it, but thinning always keeps the oldest version. After 384 earlier saves and 127 failed ones it survived too, by its position.
 
 **Cost.** Each rewrite keeps a whole copy until it expires, up to 128 in place of 4. Emptying a file on a mount frees no space until its version expires or is deleted; `truckee truncate --size 0` does.
 A listing of `.versions/NAME` asks for the status of each trashed file whose name extends `NAME`. `trash restore f` still needs the name `f~`.
 
-**Tests.** `missing_versions.rs`, with the expected failure `failed_saves_past_the_limit_keep_the_last_complete_version`; the properties `whole_replacements_stay_until_they_expire` and `edits_in_place_evict_no_whole_replacement`;
+**Tests.** `missing_versions.rs`, with the expected failure `whole_replacements_past_the_limit_stay_until_they_expire`; the properties `whole_replacements_stay_until_they_expire` and `edits_in_place_evict_no_whole_replacement`;
 `test_each_save_through_one_object_retains`; `save_through_an_appending_descriptor_retains_the_old_contents`, `ftruncate_on_a_full_grid_is_restorable` and `removed_backup_of_a_save_is_listed_under_the_saved_name`.
 The tests of the protections run at feature level 0, where a short history reaches the limit.

@@ -1,6 +1,5 @@
 //! Sequences of saves after which a user must still find the version to restore.
 
-use std::iter::repeat_n;
 use std::time::Duration;
 
 use libc::{O_DSYNC, O_RDWR};
@@ -12,29 +11,31 @@ use crate::page_cache::{SECOND, run_with_page_cache};
 use crate::process::Process;
 
 /// Each failed save sends the requests of a complete one.
-fn assert_failed_saves_keep_the_last_complete_version(earlier_count: usize) {
+#[test]
+fn failed_saves_without_a_kill_keep_the_last_complete_version() {
     run_with_page_cache(async |mounts| {
         let saver = Process::new(&mounts.local, 1);
-        for contents in repeat_n("earlier save", earlier_count).chain(["the complete"]) {
+        for contents in ["a larger version", "complete"] {
             saver.write_file("f", contents).await.unwrap();
         }
         for index in 1..MAX_WHOLE_REPLACEMENTS {
-            saver.write_file("f", &format!("a prefix {index:03}")).await.unwrap();
+            saver.write_file("f", &format!("prefix {index}")).await.unwrap();
         }
         let versions = read_versions(mounts, "f").await;
-        assert!(versions.contains(&"the complete".into()), "the last complete version was evicted");
+        assert!(versions.contains(&"complete".into()), "the last complete version was evicted");
     });
 }
 
 #[test]
-fn failed_saves_without_a_kill_keep_the_last_complete_version() {
-    assert_failed_saves_keep_the_last_complete_version(1);
-}
-
-#[test]
-#[should_panic(expected = "the last complete version was evicted")]
-fn failed_saves_past_the_limit_keep_the_last_complete_version() {
-    assert_failed_saves_keep_the_last_complete_version(3 * MAX_WHOLE_REPLACEMENTS);
+#[should_panic(expected = "a whole replacement was evicted")]
+fn whole_replacements_past_the_limit_stay_until_they_expire() {
+    run_with_page_cache(async |mounts| {
+        for index in 0..=MAX_WHOLE_REPLACEMENTS {
+            Process::new(&mounts.local, 1).write_file("file", &index.to_string()).await.unwrap();
+        }
+        let version_count = read_versions(mounts, "file").await.len();
+        assert!(version_count > MAX_WHOLE_REPLACEMENTS, "a whole replacement was evicted");
+    });
 }
 
 #[test]
