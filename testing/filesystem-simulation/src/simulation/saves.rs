@@ -12,7 +12,7 @@ use futures::future::{join, try_join_all};
 use rustix::fs::OFlags;
 use strum::VariantArray;
 use tempfile::TempDir;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use truckee_client::{Edit, File, Version};
 use truckee_directory::{Attributes, Directories, FileKind};
 use truckee_mount::ThreadId;
@@ -25,6 +25,9 @@ use crate::workload::{COUNTER_NAME, FileSystem, Random};
 
 const MOUNT_COUNT: usize = 3;
 const STEP_COUNT: usize = 60;
+/// The overwrites of a descriptor that retain without a pause of [`MIN_PAUSE`].
+const UNLIMITED_SAVE_COUNT: usize = 16;
+const MIN_PAUSE: Duration = Duration::from_secs(1);
 const MAX_FILE_BYTES: u32 = 1 << 20;
 /// After this time a live mount has committed its change, and a dead one's lease has expired.
 const RECOVERY_DELAY: Duration = Duration::from_secs(60);
@@ -33,6 +36,8 @@ const RECOVERY_DELAY: Duration = Duration::from_secs(60);
 enum Change {
     Append,
     Overwrite,
+    /// [`UNLIMITED_SAVE_COUNT`] saves that keep the contents, and an overwrite.
+    RepeatedOverwrite,
     Shrink,
     TruncateToZero,
     /// `ftruncate` to 0, and a write.
@@ -47,8 +52,11 @@ enum Change {
 struct Saver {
     calls: SystemCalls,
     descriptor: Option<OpenFile>,
-    /// Whether `descriptor` has overwritten bytes.
-    has_overwritten: bool,
+    /// The saves of `descriptor` that have overwritten bytes, and the end of the last one.
+    save_count: usize,
+    last_save_time: Instant,
+    /// Whether the current change has followed a pause, unless that may have ended during its write.
+    follows_pause: Option<bool>,
     /// Whether another mount has changed the file since this one has last retained or emptied it.
     has_foreign_change: bool,
 }
@@ -59,15 +67,24 @@ impl Saver {
         if random.generate_bool(40) {
             calls.caller = ThreadId::UNMAPPED;
         }
-        Self { calls, descriptor: None, has_overwritten: false, has_foreign_change: true }
+        Self {
+            calls,
+            descriptor: None,
+            save_count: 0,
+            last_save_time: Instant::now(),
+            follows_pause: None,
+            has_foreign_change: true,
+        }
     }
 
-    /// Returns whether `change` must retain a non-empty parent. No other change may.
+    /// Returns whether `change` must retain a non-empty parent. Another overwrite does so only after a pause.
     fn must_retain(&self, change: Change) -> bool {
         match change {
             Change::Append => false,
-            Change::Overwrite => {
-                self.descriptor.is_none() || !self.has_overwritten || self.has_foreign_change
+            Change::Overwrite | Change::RepeatedOverwrite => {
+                self.descriptor.is_none()
+                    || self.save_count < UNLIMITED_SAVE_COUNT
+                    || self.has_foreign_change
             }
             Change::Shrink
             | Change::TruncateToZero
@@ -77,16 +94,43 @@ impl Saver {
         }
     }
 
-    async fn edit_file(&self, file: &OpenFile, change: Change, random: &mut Random) -> Result<()> {
+    async fn overwrite_bytes(&mut self, file: &OpenFile, offset: u64, data: Vec<u8>) -> Result<()> {
+        let was_paused = self.last_save_time.elapsed() >= MIN_PAUSE;
+        self.calls.write_file(file, offset, data).await?;
+        let is_paused = self.last_save_time.elapsed() >= MIN_PAUSE;
+        self.follows_pause = (was_paused == is_paused).then_some(is_paused);
+        self.calls.sync_file(file).await?;
+        (self.save_count, self.last_save_time) = (self.save_count + 1, Instant::now());
+        Ok(())
+    }
+
+    async fn edit_file(
+        &mut self,
+        file: &OpenFile,
+        change: Change,
+        random: &mut Random,
+    ) -> Result<()> {
         let (calls, length) = (&self.calls, random.generate_in(16..=9000));
-        let size = calls.read_file(file, MAX_FILE_BYTES / 2).await?.len() as u64;
+        let contents = calls.read_file(file, MAX_FILE_BYTES / 2).await?;
+        let size = contents.len() as u64;
         let (offset, data) = (
             random.generate_in(0..=size.saturating_sub(1)),
             random.generate_bytes(length as usize),
         );
         match change {
             Change::Append | Change::Rewrite => calls.write_file(file, size, data).await?,
-            Change::Overwrite => calls.write_file(file, offset, data).await?,
+            Change::Overwrite | Change::RepeatedOverwrite if size == 0 => {
+                calls.write_file(file, offset, data).await?
+            }
+            Change::Overwrite => return self.overwrite_bytes(file, offset, data).await,
+            Change::RepeatedOverwrite => {
+                for _ in 0..UNLIMITED_SAVE_COUNT {
+                    self.overwrite_bytes(file, 0, vec![contents[0]]).await?;
+                }
+                let result = self.overwrite_bytes(file, offset, data).await;
+                self.follows_pause = None;
+                return result;
+            }
             Change::Shrink => calls.truncate_file(file, offset).await?,
             Change::TruncateToZero | Change::TruncateLog => calls.truncate_file(file, 0).await?,
             Change::TruncateAndWrite => {
@@ -97,13 +141,8 @@ impl Saver {
         Ok(calls.sync_file(file).await?)
     }
 
-    /// Commits `change` as one version. A lock around it ends the lease of a descriptor that stays open.
-    async fn apply_change(
-        &mut self,
-        change: Change,
-        is_empty: bool,
-        mut random: Random,
-    ) -> Result<()> {
+    /// Commits `change`. A lock around it ends the lease of a descriptor that stays open.
+    async fn apply_change(&mut self, change: Change, mut random: Random) -> Result<()> {
         let (path, _) = self.calls.look_up_entry(&self.calls.open_root(), COUNTER_NAME).await?;
         let lock = self.calls.open_file(&path, OFlags::RDWR).await?;
         let change_locked_file = async {
@@ -114,13 +153,14 @@ impl Saver {
                 Change::TruncateLog => OFlags::APPEND,
                 _ => OFlags::empty(),
             };
-            self.has_overwritten &= self.descriptor.is_some();
+            if self.descriptor.is_none() {
+                self.save_count = 0;
+            }
             let file = match self.descriptor.take_if(|_| flags.is_empty()) {
                 Some(file) => file,
                 None => self.calls.open_file(&path, OFlags::RDWR | flags).await?,
             };
             let result = self.edit_file(&file, change, &mut random).await;
-            self.has_overwritten |= change == Change::Overwrite && !is_empty;
             match result.is_ok() && flags.is_empty() && random.generate_bool(85) {
                 true => self.descriptor = Some(file),
                 false => self.calls.close_file(file).await?,
@@ -193,17 +233,13 @@ async fn simulate_saves(seed: u64) -> Result<usize> {
         let (&old_version, old) =
             observations.last_key_value().expect("the first version is observed");
         let must_retain = !old.is_empty() && savers[index].must_retain(change);
+        let may_retain = !old.is_empty() && change != Change::Append;
+        savers[index].follows_pause = None;
         let mut result = None;
         let run_change = machines[index].run_until_killed(async {
             sleep(Duration::from_millis(random.generate_in(0..=400))).await;
-            result = Some(
-                Box::pin(savers[index].apply_change(
-                    change,
-                    old.is_empty(),
-                    random.fork_generator(),
-                ))
-                .await,
-            );
+            result =
+                Some(Box::pin(savers[index].apply_change(change, random.fork_generator())).await);
         });
         let run_fault = async {
             if has_fault {
@@ -227,9 +263,17 @@ async fn simulate_saves(seed: u64) -> Result<usize> {
         let newest =
             Box::pin(check_retained_versions(&file, &observations)).await.context(step.clone())?;
         let (is_applied, is_retained) = (new != *old, newest >= Some(old_version));
-        ensure!(is_retained == (must_retain && is_applied), "{step}: is_retained is {is_retained}");
+        let expected = match (must_retain, may_retain) {
+            // A fault may have followed some of its saves.
+            _ if change == Change::RepeatedOverwrite && !is_applied => None,
+            (false, true) if is_applied => savers[index].follows_pause,
+            _ => Some(must_retain && is_applied),
+        };
+        ensure!(expected != Some(!is_retained), "{step}: is_retained is {is_retained}");
         retained_count += usize::from(is_retained);
-        for (other_index, saver) in savers.iter_mut().enumerate().filter(|_| is_applied) {
+        for (other_index, saver) in
+            savers.iter_mut().enumerate().filter(|_| is_applied || is_retained)
+        {
             saver.has_foreign_change = other_index != index
                 || (saver.has_foreign_change && !is_retained && !old.is_empty());
         }
