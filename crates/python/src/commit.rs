@@ -107,7 +107,7 @@ impl OpenFile {
         edit: Edit,
     ) -> Result<WriteReceipt> {
         let (locks, file) = (&self.connection.locks, self.settle_file().await?);
-        locks.check_other_threads(file)?;
+        let _change = locks.begin_change(Some(file.get_capability().get_file_id()))?;
         let fence = locks.find_fence(file);
         let fenced_id = fence.as_ref().map(|_| file.get_capability().get_file_id());
         let edit = edit.set_expiry(locks.verify_locks(fenced_id).await?);
@@ -144,7 +144,7 @@ impl OpenFile {
     async fn commit_to_file(&self, file: File, edit: Edit) -> Result<WriteReceipt> {
         let (directories, subject) = (self.connection.directories.clone(), self.to_subject());
         let commit = async move { Ok(directories.commit_edit(&file, edit).await?) };
-        Ok(self.connection.unsettled.run_change(subject, commit).await?)
+        Ok(self.connection.run_change(subject, commit).await?)
     }
 
     fn to_subject(&self) -> Subject {
@@ -190,7 +190,7 @@ impl OpenFile {
             let RequiredEntry { parent, parent_names, entry } = required_entry.clone();
             let commit =
                 async move { parent.commit_to_entry(&parent_names, &entry, attempt).await };
-            match self.connection.unsettled.run_change(self.to_subject(), commit).await {
+            match self.connection.run_change(self.to_subject(), commit).await {
                 Err(DirectoryError::Client(ClientError::Conflict { .. }))
                     if retry_count < MAX_RETRY_COUNT =>
                 {

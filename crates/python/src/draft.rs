@@ -169,9 +169,8 @@ impl DraftState {
         };
         match write_contents.await {
             Ok(receipt) => {
-                let (unsettled, subject) =
-                    (&self.path.connection.unsettled, Subject::Directory(parent.clone(), None));
-                let result = unsettled.run_change(subject, creation.link_file()).await;
+                let subject = Subject::Directory(parent.clone(), None);
+                let result = self.path.connection.run_change(subject, creation.link_file()).await;
                 let entry = result.map_err(convert_lost_race)?;
                 open.required_entry = Some(self.path.require_entry(parent, entry));
                 Ok((open, receipt))

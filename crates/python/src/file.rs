@@ -121,7 +121,7 @@ impl File {
         let mode = if is_shared { LeaseMode::Shared } else { LeaseMode::Exclusive };
         let result = self.0.derive_value(python, |open| async move {
             let timeout = timeout.unwrap_or(Duration::MAX);
-            let lock = open.connection.locks.acquire_lock(&open.file, mode, timeout).await?;
+            let lock = open.connection.acquire_lock(&open.file, mode, timeout).await?;
             open.connection.directories.check_lockable(&open.file, lock.get_status()).await?;
             Ok(Some(lock).into())
         });

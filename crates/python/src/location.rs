@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use rustix::io::Errno;
-use truckee_client::{Error as ClientError, FileId, FileStatus};
+use truckee_client::{Error as ClientError, FileStatus, LeaseMode};
 use truckee_directory::{
     Attributes, Directory, Entry, Error as DirectoryError, FileKind, PendingChange, Precondition,
     split_path,
@@ -21,6 +21,7 @@ use crate::commit::{OpenFile, RequiredEntry};
 use crate::draft::{Draft, DraftState};
 use crate::error::{Exception, Result};
 use crate::file::File;
+use crate::lock::check_unlocked;
 use crate::runtime::ProcessBound;
 use crate::status::StatusFields;
 use crate::unsettled::Subject;
@@ -52,19 +53,32 @@ impl GridPath {
     }
 
     /// Runs `change` on the parent directory and the last name, while the client's locks hold. The
-    /// directory `source_id` changes too.
+    /// entry `source` changes too.
     async fn change_entry<T: Send + 'static, F>(
         &self,
-        source_id: Option<FileId>,
+        source: Option<(Directory, Vec<u8>)>,
         change: impl FnOnce(Directory, Vec<u8>) -> F,
     ) -> Result<()>
     where
         F: Future<Output = Result<T, DirectoryError>> + Send + 'static,
     {
         let (parent, name) = self.open_parent().await?;
-        let expiry = self.connection.locks.verify_locks(None).await?;
-        let change = change(parent.to_expiring(expiry), name.to_vec());
-        self.connection.unsettled.run_change(Subject::Directory(parent, source_id), change).await?;
+        let locks = &self.connection.locks;
+        let _change = locks.begin_change(None)?;
+        let mut other_locks = locks.list_other_threads_locks();
+        other_locks.retain(|(_, mode)| *mode == LeaseMode::Exclusive);
+        // Only a rename refuses another client's lock.
+        if let Some((source_parent, source_name)) =
+            source.as_ref().filter(|_| !other_locks.is_empty())
+        {
+            for (directory, name) in [(source_parent, &source_name[..]), (&parent, name)] {
+                let file_id = directory.find_entry(name).await?.map(|entry| entry.file_id);
+                check_unlocked(other_locks.iter().any(|it| Some(it.0) == file_id))?;
+            }
+        }
+        let source_id = source.map(|(directory, _)| directory.get_file_id());
+        let change = change(parent.to_expiring(locks.verify_locks(None).await?), name.to_vec());
+        self.connection.run_change(Subject::Directory(parent, source_id), change).await?;
         Ok(())
     }
 
@@ -279,11 +293,11 @@ impl Location {
         let precondition = if may_replace { Precondition::Any } else { Precondition::Absent };
         self.0.run_operation(python, |source| async move {
             let (parent, name) = source.open_parent().await?;
-            let (source_id, name) = (parent.get_file_id(), name.to_vec());
+            let (source, name) = ((parent.clone(), name.to_vec()), name.to_vec());
             let rename = |new_parent: Directory, new_name: Vec<u8>| async move {
                 parent.rename_entry(&name, &new_parent, &new_name, precondition).await
             };
-            destination.change_entry(Some(source_id), rename).await
+            destination.change_entry(Some(source), rename).await
         })
     }
 }

@@ -1,19 +1,22 @@
 //! Locks on whole files. A lease excludes other clients, and a local lock this client's threads.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::{Arc, Weak};
+use std::iter::repeat;
+use std::sync::{Arc, OnceLock, Weak};
 use std::thread::{self, ThreadId};
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
+use tokio_util::sync::{CancellationToken, DropGuard};
 use truckee_client::{
     Error as ClientError, Expiry, File, FileId, FileStatus, Lease, LeaseMode, WriteReceipt,
 };
 
+use crate::client::Connection;
 use crate::commit::describe_contents;
 use crate::error::{ConflictError, LockedError, Result};
 use crate::runtime::ProcessBound;
@@ -56,6 +59,11 @@ fn check_held(is_held: bool) -> Result<()> {
     is_held.then_some(()).ok_or_else(|| ConflictError::new_err(message).into())
 }
 
+pub(crate) fn check_unlocked(is_locked: bool) -> Result<()> {
+    let message = "conflict: another thread has locked the file; nothing was written";
+    (!is_locked).then_some(()).ok_or_else(|| LockedError::new_err(message).into())
+}
+
 impl Fence {
     /// Runs one `commit` at a time, and passes it the contents that `file` must still have.
     pub(crate) async fn run_commit<F: Future<Output = Result<WriteReceipt>>>(
@@ -93,18 +101,30 @@ impl FileLock {
     }
 }
 
-/// It lasts as long as its [`HeldLock`].
+/// It lasts from before the request for the lease until the release.
 struct Holder {
     thread_id: ThreadId,
-    lease: Weak<Lease>,
+    mode: LeaseMode,
+    claim: OnceLock<(Weak<Lease>, Weak<LocalGuard>)>,
 }
 
-/// It has an entry for each file on which a lock is held or awaited.
+/// A call that may change a file, whose lock it has found free.
+struct RunningChange {
+    thread_id: ThreadId,
+    /// It is `None` for a change of a directory, which may move any file.
+    file_id: Option<FileId>,
+    end: CancellationToken,
+}
+
 #[derive(Default)]
-pub(crate) struct LockTable(parking_lot::Mutex<HashMap<FileId, Arc<FileLock>>>);
+pub(crate) struct LockTable {
+    /// It has an entry for each file on which a lock is held or awaited.
+    locks: parking_lot::Mutex<HashMap<FileId, Arc<FileLock>>>,
+    changes: parking_lot::Mutex<Vec<RunningChange>>,
+}
 
 /// The local part of a held lock.
-struct LocalGuard {
+pub(crate) struct LocalGuard {
     file_lock: Arc<FileLock>,
     _permits: OwnedSemaphorePermit,
 }
@@ -116,8 +136,9 @@ impl Drop for LocalGuard {
 }
 
 pub(crate) struct HeldLock {
+    connection: Arc<Connection>,
     lease: Arc<Lease>,
-    local_guard: LocalGuard,
+    local_guard: Arc<LocalGuard>,
     holder: Arc<Holder>,
 }
 
@@ -130,27 +151,58 @@ impl HeldLock {
 
 impl LockTable {
     pub(crate) fn find_fence(&self, file: &File) -> Option<Arc<Fence>> {
-        self.0.lock().get(&file.get_capability().get_file_id())?.fence.lock().clone()
+        self.locks.lock().get(&file.get_capability().get_file_id())?.fence.lock().clone()
     }
 
-    /// Fails if another thread has locked `file`.
-    pub(crate) fn check_other_threads(&self, file: &File) -> Result<()> {
-        let file_lock = self.0.lock().get(&file.get_capability().get_file_id()).cloned();
-        let holders = file_lock.map_or(Vec::new(), |lock| lock.list_holders());
-        if holders.iter().any(|holder| holder.thread_id != thread::current().id()) {
-            let message = "conflict: another thread has locked the file; nothing was written";
-            return Err(LockedError::new_err(message).into());
-        }
-        Ok(())
+    /// Returns the files that other threads have locked, with the mode of each lock.
+    pub(crate) fn list_other_threads_locks(&self) -> Vec<(FileId, LeaseMode)> {
+        let holders = self.list_holders().into_iter();
+        let others = holders.filter(|(_, holder)| holder.thread_id != thread::current().id());
+        others.map(|(file_id, holder)| (file_id, holder.mode)).collect()
+    }
+
+    /// Fails if another thread has locked `file_id`. Otherwise its lock waits until the guard drops.
+    /// `None` delays the locks of all files, which the caller must then check.
+    pub(crate) fn begin_change(&self, file_id: Option<FileId>) -> Result<DropGuard> {
+        let (thread_id, end) = (thread::current().id(), CancellationToken::new());
+        let guard = end.clone().drop_guard();
+        let mut changes = self.changes.lock();
+        changes.retain(|change| !change.end.is_cancelled());
+        changes.push(RunningChange { thread_id, file_id, end });
+        check_unlocked(self.list_other_threads_locks().iter().any(|it| Some(it.0) == file_id))?;
+        Ok(guard)
+    }
+
+    async fn wait_for_other_threads_changes(&self, file_id: FileId) {
+        let ends: Vec<_> = (self.changes.lock().iter())
+            .filter(|change| change.thread_id != thread::current().id())
+            .filter(|change| change.file_id.is_none_or(|it| it == file_id))
+            .map(|change| change.end.clone().cancelled_owned())
+            .collect();
+        join_all(ends).await;
+    }
+
+    fn list_holders(&self) -> Vec<(FileId, Arc<Holder>)> {
+        let locks = self.locks.lock();
+        let holders = locks.iter().map(|(id, lock)| repeat(*id).zip(lock.list_holders()));
+        holders.flatten().collect()
+    }
+
+    /// Returns references that keep every held lock past its release.
+    pub(crate) fn extend_locks(&self) -> Vec<(Arc<Lease>, Arc<LocalGuard>)> {
+        let upgrade_claim = |(_, holder): (FileId, Arc<Holder>)| {
+            let (lease, local_guard) = holder.claim.get()?;
+            lease.upgrade().zip(local_guard.upgrade())
+        };
+        self.list_holders().into_iter().filter_map(upgrade_claim).collect()
     }
 
     /// Fails if the client has lost a lock, since any lock may protect any file. Otherwise returns the
     /// expiry of a change. It skips the lock of `fenced_id`, which its [`Fence`] checks.
     pub(crate) async fn verify_locks(&self, fenced_id: Option<FileId>) -> Result<Option<Expiry>> {
-        let leases: Vec<_> = (self.0.lock().iter())
-            .filter(|(file_id, _)| Some(**file_id) != fenced_id)
-            .flat_map(|(_, file_lock)| file_lock.list_holders())
-            .filter_map(|holder| holder.lease.upgrade())
+        let leases: Vec<_> = (self.list_holders().into_iter())
+            .filter(|(file_id, _)| Some(*file_id) != fenced_id)
+            .filter_map(|(_, holder)| holder.claim.get()?.0.upgrade())
             .collect();
         let results = try_join_all(leases.iter().map(|lease| lease.verify_with_renewal())).await;
         check_held(!results.map_err(ClientError::into_definite)?.contains(&false))?;
@@ -158,7 +210,7 @@ impl LockTable {
     }
 
     fn get_file_lock(&self, file: &File) -> Arc<FileLock> {
-        let mut locks = self.0.lock();
+        let mut locks = self.locks.lock();
         locks.retain(|_, lock| Arc::strong_count(lock) > 1);
         let build_lock = || {
             let permits = Arc::new(Semaphore::new(PERMIT_COUNT as usize));
@@ -166,21 +218,35 @@ impl LockTable {
         };
         locks.entry(file.get_capability().get_file_id()).or_insert_with(build_lock).clone()
     }
+}
 
+impl Connection {
     pub(crate) async fn acquire_lock(
-        &self,
+        self: &Arc<Self>,
         file: &File,
         mode: LeaseMode,
         wait_timeout: Duration,
     ) -> Result<HeldLock> {
         let deadline = Instant::now().checked_add(wait_timeout);
-        let file_lock = self.get_file_lock(file);
+        let file_lock = self.locks.get_file_lock(file);
         let permit_count = if mode == LeaseMode::Shared { 1 } else { PERMIT_COUNT };
         let acquire_permits = file_lock.permits.clone().acquire_many_owned(permit_count);
         let Ok(Ok(permits)) = timeout(wait_timeout, acquire_permits).await else {
             return Err(LockedError::new_err("conflict: this client has locked the file").into());
         };
-        let local_guard = LocalGuard { file_lock, _permits: permits };
+        let local_guard = Arc::new(LocalGuard { file_lock, _permits: permits });
+        let holder =
+            Arc::new(Holder { thread_id: thread::current().id(), mode, claim: OnceLock::new() });
+        {
+            let mut holders = local_guard.file_lock.holders.lock();
+            holders.retain(|holder| holder.strong_count() > 0);
+            holders.push(Arc::downgrade(&holder));
+        }
+        // Servers admit this client's earlier changes under its lease.
+        let file_id = file.get_capability().get_file_id();
+        self.locks.wait_for_other_threads_changes(file_id).await;
+        self.unsettled.wait_for_interrupted_changes().await;
+        self.unsettled.settle_changes(file_id).await?;
         let lease = Arc::new(file.wait_for_lease(mode, deadline).await?);
         lease.protect_reads();
         if mode == LeaseMode::Exclusive {
@@ -191,14 +257,8 @@ impl LockTable {
             };
             *local_guard.file_lock.fence.lock() = Some(Arc::new(fence));
         }
-        let holder =
-            Arc::new(Holder { thread_id: thread::current().id(), lease: Arc::downgrade(&lease) });
-        {
-            let mut holders = local_guard.file_lock.holders.lock();
-            holders.retain(|holder| holder.strong_count() > 0);
-            holders.push(Arc::downgrade(&holder));
-        }
-        Ok(HeldLock { lease, local_guard, holder })
+        holder.claim.get_or_init(|| (Arc::downgrade(&lease), Arc::downgrade(&local_guard)));
+        Ok(HeldLock { connection: self.clone(), lease, local_guard, holder })
     }
 }
 
@@ -218,7 +278,10 @@ impl Lock {
 
     fn release_lock(&self, python: Python) -> Result<()> {
         self.0.run_operation(python, |lock| async {
-            if let Some(HeldLock { lease, local_guard, holder }) = lock.lock().await.take() {
+            if let Some(HeldLock { connection, lease, local_guard, holder }) =
+                lock.lock().await.take()
+            {
+                connection.unsettled.wait_for_interrupted_changes().await;
                 drop((holder, local_guard));
                 // If another thread's commit still has the lease, its end releases it.
                 if let Some(lease) = Arc::into_inner(lease) {

@@ -4,11 +4,12 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, Shared, join_all};
 use parking_lot::Mutex;
 use truckee_client::{File, FileId};
 use truckee_directory::{Directory, Error as DirectoryError, PendingChange};
 
+use crate::client::Connection;
 use crate::error::{Result, UnavailableError};
 
 type ChangeResult<T> = Result<T, DirectoryError>;
@@ -55,9 +56,9 @@ struct Change {
 pub(crate) struct UnsettledChanges(Mutex<Vec<Arc<Change>>>);
 
 /// Continues `future` in the background if a signal handler's exception drops it. A drop would not
-/// cancel a write that is already queued.
+/// cancel a write that is already queued. The client keeps its locks until that write has ended.
 struct InterruptionGuard<'a, T: Send + 'static> {
-    changes: &'a UnsettledChanges,
+    connection: &'a Connection,
     subject: &'a Subject,
     future: Option<BoxFuture<'static, ChangeResult<T>>>,
 }
@@ -65,9 +66,33 @@ struct InterruptionGuard<'a, T: Send + 'static> {
 impl<T: Send + 'static> Drop for InterruptionGuard<'_, T> {
     fn drop(&mut self) {
         if let Some(future) = self.future.take() {
-            let task = tokio::spawn(future.map(|result| result.err()?.get_pending_change()));
-            self.changes.insert_change(self.subject, task.map(|result| result.ok()?).boxed());
+            let locks = self.connection.locks.extend_locks();
+            let task = tokio::spawn(future.map(|result| {
+                drop(locks);
+                result.err()?.get_pending_change()
+            }));
+            let pending = task.map(|result| result.ok()?).boxed();
+            self.connection.unsettled.insert_change(self.subject, pending);
         }
+    }
+}
+
+impl Connection {
+    /// Runs `change`. It stays unsettled if it is interrupted, or is an indeterminate one of a directory.
+    pub(crate) async fn run_change<T: Send + 'static>(
+        &self,
+        subject: Subject,
+        change: impl Future<Output = ChangeResult<T>> + Send + 'static,
+    ) -> ChangeResult<T> {
+        let mut guard = InterruptionGuard { connection: self, subject: &subject, future: None };
+        let result = guard.future.insert(change.boxed()).await;
+        guard.future = None;
+        if let (Subject::Directory(..), Err(error)) = (&subject, &result)
+            && let pending @ Some(_) = error.get_pending_change()
+        {
+            self.unsettled.insert_change(&subject, std::future::ready(pending).boxed());
+        }
+        result
     }
 }
 
@@ -77,21 +102,10 @@ impl UnsettledChanges {
         self.0.lock().push(Arc::new(change));
     }
 
-    /// Runs `change`. It stays unsettled if it is interrupted, or is an indeterminate one of a directory.
-    pub(crate) async fn run_change<T: Send + 'static>(
-        &self,
-        subject: Subject,
-        change: impl Future<Output = ChangeResult<T>> + Send + 'static,
-    ) -> ChangeResult<T> {
-        let mut guard = InterruptionGuard { changes: self, subject: &subject, future: None };
-        let result = guard.future.insert(change.boxed()).await;
-        guard.future = None;
-        if let (Subject::Directory(..), Err(error)) = (&subject, &result)
-            && let pending @ Some(_) = error.get_pending_change()
-        {
-            self.insert_change(&subject, std::future::ready(pending).boxed());
-        }
-        result
+    /// Returns once no earlier change continues in the background.
+    pub(crate) async fn wait_for_interrupted_changes(&self) {
+        let changes: Vec<_> = self.0.lock().iter().map(|change| change.pending.clone()).collect();
+        join_all(changes).await;
     }
 
     /// Decides the unsettled changes of the file or directory `file_id`.

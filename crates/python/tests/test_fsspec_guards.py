@@ -85,6 +85,8 @@ def test_existing_name_is_no_pattern(
     assert filesystem.cat(f"{root}/plate[1]") == b"plate[1]"
     tree = [f"{root}/take[1]{name}" for name in ["", "/frame", "/other"]]
     assert filesystem.expand_path([tree[0], f"{root}/absent*"], recursive=True) == tree
+    assert filesystem.glob(f"{root}/take[1]/*") == tree[1:]
+    assert [file.path for file in fsspec.open_files(f"truckee://{root}/take[1]/f*")] == [tree[1]]
     filesystem.rm(f"{root}/take[1]/f*")
     filesystem.rm(f"{root}/take[1]", recursive=True)
     filesystem.rm([f"{root}/plate?"])

@@ -1,5 +1,7 @@
 """Locks among clients and among threads."""
 
+import contextlib
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -96,6 +98,52 @@ def test_lock_refuses_writes_of_other_threads(path: truckee.Path, is_shared: boo
             file.write(0, b"T")
         pool.submit(file.write, 5, b"two").result()
     assert path.read_bytes() == b"Take two"
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_lock_waits_for_the_write_of_another_thread(path: truckee.Path, is_shared: bool) -> None:
+    file, is_finished = path.open_file(), threading.Event()
+
+    def append_records() -> None:
+        while not is_finished.wait(0.001):
+            with contextlib.suppress(truckee.LockedError):
+                file.append(b"x")
+
+    with ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as stack:
+        appender = pool.submit(append_records)
+        stack.callback(is_finished.set)
+        for _ in range(40):
+            size = file.stat().size
+            while file.stat().size == size:
+                assert not appender.done(), appender.result()
+            with file.lock(shared=is_shared):
+                assert len({file.stat().size for _ in range(10)}) == 1
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+@pytest.mark.parametrize("change", ["rename", "replace", "unlink"])
+def test_other_threads_change_a_locked_name_as_other_clients_do(
+    directory: truckee.Path, change: str, is_shared: bool
+) -> None:
+    def is_refused(parent: truckee.Path, name: str) -> bool:
+        try:
+            if change == "rename":
+                (parent / name).rename(parent / f"{name}.moved")
+            elif change == "replace":
+                (parent / f"{name}.new").replace(parent / name)
+            else:
+                (parent / name).unlink()
+        except truckee.LockedError:
+            return True
+        return False
+
+    outcomes = []
+    rival_directory = truckee.Client().get_path(str(directory))
+    for name, parent in [("thread", directory), ("client", rival_directory)]:
+        (directory / f"{name}.new").write_bytes(b"new")
+        with (directory / name).create_file(1).lock(shared=is_shared), ThreadPoolExecutor() as pool:
+            outcomes.append(pool.submit(is_refused, parent, name).result())
+    assert outcomes[0] == outcomes[1]
 
 
 @pytest.mark.parametrize("is_shared", [False, True])

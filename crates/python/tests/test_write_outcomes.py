@@ -191,6 +191,28 @@ def test_read_shows_an_interrupted_write(grid: LocalGrid, path: truckee.Path) ->
     assert file.stat().size == size + 1
 
 
+@pytest.mark.parametrize("is_released", [True, False])
+def test_interrupted_write_ends_before_its_lock(
+    path: truckee.Path, rival_path: truckee.Path, is_released: bool
+) -> None:
+    file, data = path.open_file(), random.randbytes(30 << 20)
+    lock = (path.parent / "lock").create_file(1).lock()
+    rival_lock_file = (rival_path.parent / "lock").open_file()
+
+    def interrupt_write() -> None:
+        raise KeyboardInterrupt
+
+    with contextlib.suppress(KeyboardInterrupt), schedule_signal_handler(interrupt_write):
+        while True:
+            file.write(0, data)
+    if is_released:
+        lock.release()
+    del lock
+    with rival_lock_file.lock():
+        version = rival_path.stat().version
+        assert file.stat().version == version
+
+
 @pytest.mark.parametrize("resolves_first", [False, True])
 def test_indeterminate_removal_has_a_final_outcome(
     grid: LocalGrid, path: truckee.Path, resolves_first: bool

@@ -144,6 +144,12 @@ class TruckeeFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 escaped_names[index] = glob.escape(name)
         return "/".join(escaped_names)
 
+    def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
+        """The leading names that exist are no patterns."""
+        suffix = "/" if str(path).endswith("/") else ""
+        pattern = self._escape_existing_names(self._strip_protocol(path))
+        return super().glob(pattern + suffix, maxdepth, **options)
+
     def expand_path(
         self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any
     ) -> list[str]:
@@ -152,7 +158,7 @@ class TruckeeFileSystem(AbstractFileSystem):  # type: ignore[misc]
             return cast(list[str], super().expand_path(path, recursive, maxdepth, **options))
         paths = self._strip_protocol([path] if isinstance(path, str | os.PathLike) else list(path))
         literals = {item for item in paths if has_magic(item) and self.exists(item)}
-        patterns = [self._escape_existing_names(item) for item in paths if item not in literals]
+        patterns = [item for item in paths if item not in literals]
         matches: set[str] = set()
         find_options = {"withdirs": True, **options}
         for literal in literals:
