@@ -3,10 +3,10 @@
 mod common;
 
 use std::fs;
-use std::net::TcpStream;
 
 use common::{Grid, Server, generate_data, wait_until};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use tokio::net::TcpSocket;
 
 const DESCRIPTOR_LIMIT: u64 = 200;
 /// The other servers are one short of a write quorum.
@@ -25,8 +25,12 @@ async fn excess_connections_leave_descriptors_to_the_store() {
         let pid = Pid::from_raw(server.pid.unwrap().cast_signed());
         let limit = Some(DESCRIPTOR_LIMIT);
         prlimit(pid, Resource::Nofile, Rlimit { current: limit, maximum: limit }).unwrap();
-        connections
-            .extend((0..DESCRIPTOR_LIMIT).map(|_| TcpStream::connect(&server.address).unwrap()));
+        // One source address would meet its own limit first.
+        for host_index in 1..=DESCRIPTOR_LIMIT as u8 {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 0, 0, host_index], 0).into()).unwrap();
+            connections.push(socket.connect(server.address.parse().unwrap()).await.unwrap());
+        }
     }
     file.write(0, data.clone()).await.unwrap();
     let read_log = |server: &Server| {
