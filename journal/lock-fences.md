@@ -28,4 +28,4 @@ A transaction's decision is a protected change like any other. A holder that mee
 
 ## What is not checked
 
-The rule has simulated mount tests, but no family in the model check. Digests omit the count, so a share that returns with an old disk may not learn it, and counts against f.
+The model's rounds are atomic, and it has no moves. Digests omit the count, so a share that returns with an old disk may not learn it, and counts against f.

@@ -9,6 +9,8 @@
 | After such a pause, a gateway's overwrite kept no version | The same | The proposal expires with its stamp, by each server's clock. The writer then stamps it again |
 | A write to a removed file got no period | The purge trusted the writer's change time, and took its distance in either direction | A time in the future is recent. A writer that is behind stores the servers' time |
 
+A removal with a fast clock also scheduled a purge far ahead, which that client took to cover its later removals. A scheduled purge now covers only the entries that expire after it.
+
 **Rejected.** Storing the file's version in the trash record covers no tree: its files are not read at the removal. An expiry on a removal's proposal would fail the whole batch, and needs a new ballot each minute.
 
 **A wrong first version.** Every attempt expired. With a short period and silent liars each took over 3 s, and seed 2000000699 committed empty versions for ever. Only the first attempt expires now.

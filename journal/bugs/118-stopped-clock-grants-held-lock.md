@@ -6,14 +6,16 @@
 
 **Cause.** Each answer rested on the age of a round, by a clock that had not run.
 
-**Fix.** A mount renews its lease before it grants a further lock from it, and so does the client before a second acquisition.
+| Answer | Fix | Cost |
+|---|---|---|
+| A further lock | The mount renews its lease first, and so does the client before a second acquisition | One round trip for each lock, where only a file's first lock took one |
+| A lease continued after a rival had come and gone | Each renewal looks for a rival's ballot, and a shared one for new contents. Only a late one had | A refused rival's ballot ends a live lease if restarts spread it to over N - R shares between two renewals |
+| Names and attributes | A mount uses cache leases only with `read_leases` | In the simulation, a missing name at depth 9 takes 18 round trips instead of 0 or 1, and `ls -l` of 200 directories 708 instead of 6 |
 
-**Open.** Names still use cache leases by default, and a proposal's stamp still rests on the age of a round. The expected failures are
-`lookup_after_a_pause_of_the_clock_finds_a_new_name` and `write_after_a_pause_of_the_clock_does_not_enter_an_earlier_snapshot`.
+**Rejected for renewals.** A share could say that it had no record of the lease, and only such replies would be checked. That needs durable state, since the reply can be lost, and a delayed acquisition
+recreates the record without it. It would spare only the case under Cost, in which a restart of over 4 s loses the lease anyway.
 
-A renewal also looks for a rival's ballot only if its own clock shows the lease as old. So the lease can continue after a rival has come and gone, if the shares have forgotten it:
-`lease_that_another_client_has_held_during_a_stop_of_the_clock_is_lost`. Always looking was not tried. It must not end a live lease for a refused rival's ballot that a sync has spread.
+**Open.** A proposal's stamp still rests on the age of a round: `write_after_a_pause_of_the_clock_does_not_enter_an_earlier_snapshot` is an expected failure.
 
-**Cost.** One round trip for each lock, where only a file's first lock took one.
-
-**Test.** `lock_is_not_granted_from_a_lease_that_a_stopped_clock_shows_as_valid`.
+**Tests.** `lock_is_not_granted_from_a_lease_that_a_stopped_clock_shows_as_valid`, `lease_that_another_client_has_held_during_a_stop_of_the_clock_is_lost`,
+`lookup_after_a_pause_of_the_clock_finds_a_new_name`, and the model's `renewal_after_a_stop_of_the_clock_finds_every_rival`.

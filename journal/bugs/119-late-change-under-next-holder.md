@@ -17,4 +17,6 @@ It has no key with which to decide the version, so the change can still apply on
 One inspection for each lease under which another file is read. Renames and removals under a lock are not forwarded. After a holder's death, each client commits one empty version to each
 file that it reads under that lock, if it can. An unlock with an undecided change leaves the lease to expire.
 
-**Tests.** `lock_fences` in the mount's simulation, whose controls show the late change without a lock, and `fence_stops_a_proposal_that_arrives_before_its_expiry`.
+A mount's `create`, `mkdir` and `symlink` were not protected at first. They now are, except by a lost lock, which forbids no creation. Each takes one more round trip under a lock, and is not forwarded.
+
+**Tests.** The model's `earlier_holders_change_never_applies_after_a_read_under_the_lock`, `lock_fences` in the mount's simulation, whose controls show the late change without a lock, and `fence_stops_a_proposal_that_arrives_before_its_expiry`.

@@ -4,7 +4,7 @@ use truckee_client::Client;
 
 #[derive(clap::Args)]
 pub struct ReadLeaseOptions {
-    /// Reads cached data with no round trip, as read_leases = true does. Not for a virtual machine
+    /// Reads cached names and data with no round trip, as read_leases = true does. Not for a virtual machine
     /// that may be paused
     // It is off by default because freshness then depends on the clock: see journal/cache-leases.md.
     #[arg(long)]

@@ -64,6 +64,7 @@ pub(crate) struct ClientState {
     pub(crate) observer: ObserverCell,
     files: Mutex<HandleCache<FileId, SharedFile>>,
     lock_registry: Arc<LockRegistry>,
+    allows_cached_handles: Arc<AtomicBool>,
     cache: Arc<ReadCache>,
     pub(crate) tiers: Arc<CacheTiers>,
     asks_spare_share: Arc<AtomicBool>,
@@ -93,6 +94,7 @@ pub(crate) struct SharedFile {
     pub(crate) version_settings: Arc<VersionSettings>,
     pub(crate) lease_slot: Arc<LeaseSlot>,
     pub(crate) lock_fence: LockFenceState,
+    pub(crate) allows_cached_handles: Arc<AtomicBool>,
     pub(crate) snapshot: Option<Arc<Snapshot>>,
     pub(crate) uses_read_leases: bool,
     pub(crate) cache: Arc<ReadCache>,
@@ -116,6 +118,7 @@ impl SharedFile {
             version_settings: self.version_settings.clone(),
             lease_slot: Arc::default(),
             lock_fence: LockFenceState::new(Arc::default()),
+            allows_cached_handles: Arc::default(),
             snapshot: None,
             uses_read_leases: false,
             cache: self.cache.clone(),
@@ -183,6 +186,7 @@ impl Client {
             observer,
             files: Mutex::new(HandleCache::new(MAX_CLOSED_FILES)),
             lock_registry: Arc::default(),
+            allows_cached_handles: Arc::new(true.into()),
             cache,
             bypassed_servers: Mutex::default(),
             unfinished_creations: Default::default(),
@@ -220,6 +224,12 @@ impl Client {
     pub fn with_read_leases(self, is_enabled: bool) -> Self {
         self.0.uses_read_leases.store(is_enabled, Ordering::Relaxed);
         self
+    }
+
+    /// Makes the handles from [`File::to_cached`] use cache leases only after [`Self::with_read_leases`].
+    pub fn restrict_cache_leases(&self) {
+        let is_allowed = self.0.uses_read_leases.load(Ordering::Relaxed);
+        self.0.allows_cached_handles.store(is_allowed, Ordering::Relaxed);
     }
 
     /// Returns the client's connections, with their roster and traffic counters.
@@ -307,6 +317,7 @@ impl Client {
             )),
             lease_slot: Arc::default(),
             lock_fence: LockFenceState::new(self.0.lock_registry.clone()),
+            allows_cached_handles: self.0.allows_cached_handles.clone(),
             snapshot: self.0.snapshot.as_ref().map(|(binding, _)| binding.get_snapshot().clone()),
             uses_read_leases: self.0.uses_read_leases.load(Ordering::Relaxed),
             cache: self.0.cache.clone(),

@@ -36,6 +36,11 @@ impl Directory {
         Ok(self.fetch_recent_time().await?.get_stamp_ms().min(MAX_TIME_MS))
     }
 
+    /// Returns the time by the servers alone, for work that a fast clock of this client must not delay.
+    pub(crate) async fn fetch_server_time_ms(&self) -> Result<u64> {
+        Ok(self.fetch_recent_time().await?.servers.latest_ms.min(MAX_TIME_MS))
+    }
+
     /// With a recent reading it takes no round trip.
     async fn fetch_recent_time(&self) -> Result<GridTime> {
         match self.directories.get_clock().extrapolate_time() {

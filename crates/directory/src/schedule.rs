@@ -143,10 +143,12 @@ impl Directory {
 
     /// Makes the root's schedule cover the trash entry `id` of this directory.
     ///
-    /// A purge that is still in the future covers it, since that purge schedules the next one.
+    /// A purge that is still in the future, and not after its expiry, covers it, since that purge schedules the
+    /// next one.
     pub(crate) async fn schedule_purge(&self, id: TrashId) -> Result<()> {
         let scheduled_ms = &self.shared.scheduled_purge_ms;
-        if self.fetch_time_ms().await? >= scheduled_ms.load(Ordering::Relaxed) {
+        let covered_times_ms = self.fetch_time_ms().await? + 1..=id.get_expiry_ms();
+        if !covered_times_ms.contains(&scheduled_ms.load(Ordering::Relaxed)) {
             // The random part keeps a purge from removing a record that was added while it ran.
             let suffix: [u8; 8] = self.get_entropy().generate_bytes();
             self.add_to_schedule(build_schedule_key(id.get_expiry_ms(), &suffix)).await?;
@@ -172,7 +174,7 @@ impl Directory {
 
     /// Makes a collector give the directories below this one the state that it has by then.
     pub(crate) async fn schedule_closure(&self) -> Result<()> {
-        let due_ms = self.fetch_time_ms().await? + CLOSURE_DELAY_MS;
+        let due_ms = self.fetch_server_time_ms().await? + CLOSURE_DELAY_MS;
         self.add_to_schedule(self.build_closure_key(due_ms)).await
     }
 

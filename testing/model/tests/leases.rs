@@ -5,8 +5,8 @@ use std::fmt::Debug;
 use clap::ValueEnum;
 use rayon::prelude::*;
 use truckee_model::{
-    LeaseRunResult, check_cache_leases, check_lock_leases, check_paused_cache_leases,
-    check_renewals_as_stamp_rounds,
+    LeaseRunResult, check_cache_leases, check_lock_fences, check_lock_leases,
+    check_paused_cache_leases, check_paused_lock_leases, check_renewals_as_stamp_rounds,
 };
 
 const SEED_COUNT: u64 = 50_000;
@@ -46,4 +46,14 @@ fn cache_leases_that_clocks_confirm_after_a_pause_are_never_stale() {
 #[test]
 fn writer_that_only_renews_its_lease_knows_every_created_snapshot() {
     check_machines_and_mutations(check_renewals_as_stamp_rounds);
+}
+
+#[test]
+fn renewal_after_a_stop_of_the_clock_finds_every_rival() {
+    check_machines_and_mutations(check_paused_lock_leases);
+}
+
+#[test]
+fn earlier_holders_change_never_applies_after_a_read_under_the_lock() {
+    check_machines_and_mutations(check_lock_fences);
 }

@@ -13,7 +13,7 @@ use truckee_directory::{Attributes, Directory, FileKind, Precondition};
 use super::tree::open_parent;
 
 pub(super) enum FileSystem {
-    /// The root. Lookups and sizes use cache leases, as a mount's do.
+    /// The root. Lookups and sizes use cache leases with `read_leases`, as a mount's do.
     Library(Directory),
     /// The mount point.
     Mount(PathBuf),

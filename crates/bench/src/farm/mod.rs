@@ -88,7 +88,9 @@ async fn run_nodes(
             let file_system = match mount_point {
                 Some(path) => FileSystem::Mount(path),
                 None => {
-                    FileSystem::Library(connect_directories(&create_client).open_root(&root).await?)
+                    let directories = connect_directories(&create_client);
+                    directories.get_client().restrict_cache_leases();
+                    FileSystem::Library(directories.open_root(&root).await?)
                 }
             };
             // This opens the first connections before the measurement.

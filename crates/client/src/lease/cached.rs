@@ -1,6 +1,7 @@
 //! Reads under a cache lease, which need no freshness round.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use truckee_format::{MAX_FILE_BYTES, SignedRoot};
@@ -26,8 +27,12 @@ impl File {
     /// After one round trip they need no freshness round for about 2 s, and are still never stale:
     /// another client's write waits until this one has dropped its lease. Call
     /// [`crate::Client::flush_requests`] before the process exits, or that write waits for the expiry.
+    /// See also [`crate::Client::restrict_cache_leases`].
     pub fn to_cached(&self) -> Self {
-        self.to_cache_scope(CacheScope::Attributes)
+        match self.shared.allows_cached_handles.load(Ordering::Relaxed) {
+            true => self.to_cache_scope(CacheScope::Attributes),
+            false => self.to_uncached(),
+        }
     }
 
     /// Returns a handle that uses no cache lease, even after [`crate::Client::with_read_leases`].

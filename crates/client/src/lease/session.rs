@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::task::{AbortHandle, JoinHandle};
 use tokio::time::{Instant, sleep, timeout};
-use truckee_format::{FileId, SigningKey, Version};
+use truckee_format::{FileId, SignedRoot, SigningKey, Version};
 use truckee_protocol::machine::lease::{
     LeaseAction, LeaseEvent, LeaseRound, LeaseSession, LeaseTerms, RenewalVerdict,
 };
@@ -265,7 +265,7 @@ impl SessionDriver {
         let judge_reply = |reply: &_| match self.shared.identity.holds_version_fence() {
             // Other clients may use the file beside a version fence.
             true => RenewalVerdict::Unused,
-            false => self.state.lock().machine.judge_renewal_reply(reply, self.get_time()),
+            false => self.state.lock().machine.judge_renewal_reply(reply),
         };
         let outcome =
             run_judged_round(&self.shared, request, key.as_ref(), Duration::ZERO, judge_reply)
@@ -286,11 +286,22 @@ impl SessionDriver {
     /// despite `round`. A shared lease preempts no ballot, so an earlier writer may have needed no new one.
     async fn has_missed_write(&self, terms: &LeaseTerms, round: &LeaseRound) -> Result<bool> {
         let leased_content = &self.shared.identity.leased_content;
-        if terms.mode != LeaseMode::Shared
-            || self.state.lock().machine.is_valid(self.get_time())
-            || leased_content.lock().is_none()
-        {
+        if terms.mode != LeaseMode::Shared || leased_content.lock().is_none() {
             return Ok(false);
+        }
+        let (remote, deadline) = (&self.shared.remote, Instant::now() + self.shared.timeout);
+        let has_other_content = |root: Option<Arc<SignedRoot>>| {
+            let content_id = root.map(|root| ContentId::from_root(&root));
+            leased_content.lock().is_some_and(|leased| Some(leased) != content_id)
+        };
+        if self.is_valid() {
+            // The clock may have stopped. Other clients may write beside a version fence.
+            if self.shared.identity.holds_version_fence() {
+                return Ok(false);
+            } else if round.has_root_above(remote.get_highest_version()) {
+                Box::pin(remote.refresh_highest_root(deadline)).await?;
+            }
+            return Ok(has_other_content(remote.get_highest_root()));
         }
         let fence_version = round.get_fence_version();
         let mut proposals = round.list_open_proposals(fence_version);
@@ -299,15 +310,13 @@ impl SessionDriver {
         {
             return Ok(true);
         }
-        let deadline = Instant::now() + self.shared.timeout;
-        let root = Box::pin(self.shared.remote.read_latest(None, deadline)).await?.root;
+        let root = Box::pin(remote.read_latest(None, deadline)).await?.root;
         if get_root_version(root.as_ref()) < fence_version
             && terms.fence_version != LeaseClaim::NO_FENCE
         {
             return Err(build_fence_error(round));
         }
-        let content_id = root.map(|root| ContentId::from_root(&root));
-        Ok(leased_content.lock().is_some_and(|leased| Some(leased) != content_id))
+        Ok(has_other_content(root))
     }
 
     /// Returns whether the lease is held, after renewing it if its grant is old or lacks a range.

@@ -206,3 +206,25 @@ fn trash_of_feature_level_zero_has_no_versions_and_is_ordered_by_time() {
         assert_eq!(Vec::from_iter(trash.iter().map(|trashed| trashed.entry.file_id)), file_ids);
     });
 }
+
+#[test]
+fn removal_with_a_fast_clock_delays_no_purge_of_a_later_one() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let shots = create_directory(&fixture.root, "shots").await;
+        let (_, file) = (create_file(&shots, "first").await, create_file(&shots, "second").await);
+        let (remover, root) = connect_shifted_client(&fixture, MONTH_SECONDS).await;
+        // The purge of the creation records would visit the directory too.
+        fixture.grid.get_wall_clock().advance_time(DAY);
+        tokio::time::sleep(Duration::from_secs(100)).await;
+        purge_trash(&fixture.root).await;
+        let shots = open_path(&root, "shots").await;
+        shots.remove_file(b"first", Any).await.unwrap();
+        fixture.grid.get_network().set_clock_offset(remover.process.get_node(), 0);
+        shots.remove_file(b"second", Any).await.unwrap();
+        fixture.grid.get_wall_clock().advance_time(LONG_RETENTION + DAY);
+        let (_collector, root) = fixture.connect_client(LONG_RETENTION).await;
+        assert_eq!(purge_trash(&root).await, 1);
+        assert!(is_deleted(&file).await);
+    });
+}

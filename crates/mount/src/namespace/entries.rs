@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fuser::{Errno, FileAttr, INodeNo, Owner};
-use truckee_client::Lease;
-use truckee_directory::{Attributes, Entry, Error, FileKind, Precondition};
+use truckee_client::{Error as ClientError, Expiry, Lease};
+use truckee_directory::{Attributes, Directory, Entry, Error, FileKind, Precondition};
 
 use crate::errno::Result;
 use crate::inode::contents::Contents;
@@ -61,9 +61,16 @@ impl Volume {
             is_blind_write: is_save && self.is_blind_save(&parent.locate_child(name), saver, None),
             ..self.build_new_attributes(&parent, kind, creation.mode, creation.owner)
         };
-        let pending = parent.get_directory()?.begin_creation(name, kind, precondition).await?;
-        let lease = is_save.then(|| pending.get_file().lease_new_file()).transpose()?;
-        let (entry, file, status) = pending.write_and_link(attributes, data).await?;
+        let create_file = |directory: Directory| {
+            let data = data.clone();
+            async move {
+                let pending = directory.begin_creation(name, kind, precondition).await?;
+                let lease = is_save.then(|| pending.get_file().lease_new_file()).transpose()?;
+                Ok((pending.write_and_link(attributes, data).await?, lease))
+            }
+        };
+        let ((entry, file, status), lease) =
+            self.create_under_locks(&parent, creation, create_file).await?;
         let contents = Contents::new(entry.file_id, &status);
         self.record_insertion(&parent.locate_child(name), saver, contents, is_save);
         let created = (entry, Content { kind, file, directory: None }, (&status).into());
@@ -71,12 +78,39 @@ impl Volume {
         Ok((node, file_attr, lease))
     }
 
+    /// Runs `create` on `parent`, so that a next holder of the locks that may protect `creation` can fence it.
+    async fn create_under_locks<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        parent: &Node,
+        creation: &Creation,
+        create: impl Fn(Directory) -> F,
+    ) -> Result<T> {
+        let (process, path) = (
+            self.kernel.get_process_id(creation.caller),
+            &parent.locate_child(&creation.name).path,
+        );
+        let mut expiry = Box::pin(self.write_back.find_creation_expiry(process, path)).await;
+        loop {
+            let is_protected = expiry.is_some();
+            match create(parent.get_directory()?.to_expiring(expiry.take())).await {
+                // A lock is lost, which forbids no creation.
+                Err(Error::Client(ClientError::Rejected { reason: Expiry::REASON }))
+                    if is_protected => {}
+                result => return Ok(result?),
+            }
+        }
+    }
+
     /// Creates an empty directory.
     pub async fn create_directory(&self, creation: &Creation) -> Result<FileAttr> {
         let (parent, name) = (self.get_node(creation.parent)?, &creation.name);
         let attributes =
             self.build_new_attributes(&parent, FileKind::Directory, creation.mode, creation.owner);
-        let (entry, directory) = parent.get_directory()?.create_directory(name, attributes).await?;
+        let create_directory = |directory: Directory| async move {
+            directory.create_directory(name, attributes).await
+        };
+        let (entry, directory) =
+            self.create_under_locks(&parent, creation, create_directory).await?;
         self.write_back.bases.lock().record_placement(entry.file_id);
         let view = directory.get_file().get_newest_view().ok_or(Errno::ESTALE)?;
         let created = (entry, directory.into(), view.get_status().into());

@@ -143,6 +143,21 @@ impl WriteBack {
         Ok(build_expiry(&locked_files))
     }
 
+    /// Returns the expiry of the creation of `path` by `process`. A lost lock forbids no creation, so that a
+    /// program can save a copy.
+    pub(crate) async fn find_creation_expiry(
+        &self,
+        process: ProcessId,
+        path: &str,
+    ) -> Option<Expiry> {
+        let scope =
+            ChangeScope { pids: &[process.pid].into(), files: &[(path, None)], own_file_id: None };
+        let mut locked_files = self.locked_files.select_files(scope);
+        _ = verify_locks(locked_files.clone(), Renewal::IfInvalid).await;
+        locked_files.retain(|file| file.has_valid_lease());
+        build_expiry(&locked_files)
+    }
+
     pub(crate) async fn reserve_memory(&self, byte_count: usize) -> OwnedSemaphorePermit {
         let permit = self.budget.clone().acquire_many_owned(byte_count as u32).await;
         permit.expect("the semaphore is never closed")

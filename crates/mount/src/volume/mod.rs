@@ -127,6 +127,7 @@ impl Volume {
         kernel: Arc<dyn Kernel>,
     ) -> Self {
         let (directories, mut nodes) = (root.get_directories().clone(), NodeTable::default());
+        directories.get_client().restrict_cache_leases();
         let location = Location {
             directory: None,
             directory_version: root.get_newest_version(),

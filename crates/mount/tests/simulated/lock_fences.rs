@@ -225,7 +225,6 @@ fn lock_is_not_granted_from_a_lease_that_a_stopped_clock_shows_as_valid() {
 }
 
 #[test]
-#[should_panic(expected = "the lookup has missed an acknowledged creation")]
 fn lookup_after_a_pause_of_the_clock_finds_a_new_name() {
     run_simulation(async {
         let Scenario { fixture, first, first_node, second } = &Scenario::start(10).await;
@@ -316,4 +315,37 @@ fn read_only_mount_commits_nothing_after_a_holder_has_died() {
         let new_version = scenario.fetch_file_version().await;
         assert_eq!(new_version, version, "a read-only mount has committed a version");
     });
+}
+
+#[test]
+fn unfinished_creation_does_not_apply_under_the_next_holder() {
+    for call in ["create", "mkdir"] {
+        let mut late_counts = [0; 2];
+        for (round_trip_count, has_lock) in (0..12).flat_map(|it| [(it, false), (it, true)]) {
+            run_simulation(async {
+                let scenario = Scenario::start(5).await;
+                let (_lock_file, process) =
+                    (lock_file(&scenario.first).await, Process::new(&scenario.first, 1));
+                let change = async {
+                    match call {
+                        "create" => process.create_file("new", O_RDWR).await.map(drop),
+                        _ => process.create_directory("new").await,
+                    }
+                };
+                let delay = ROUND_TRIP * round_trip_count + ROUND_TRIP * 3 / 4;
+                scenario.interrupt_change(delay, change).await;
+                let lock = Descriptor::open_file(&scenario.second, "lock", O_RDWR).await;
+                if has_lock {
+                    lock.set_lock(1, Write).await.unwrap();
+                }
+                let had_entry = has_entry(&scenario.second, "new").await;
+                let third = scenario.fixture.start_volume().await;
+                Descriptor::create_file(&third, "unrelated", O_RDWR).await.release_file().await;
+                let is_late = has_entry(&scenario.second, "new").await != had_entry;
+                late_counts[usize::from(has_lock)] += usize::from(is_late);
+            });
+        }
+        assert!(late_counts[0] > 0, "no {call} is unfinished");
+        assert_eq!(late_counts[1], 0, "a {call} has applied under the next holder");
+    }
 }

@@ -92,8 +92,19 @@ impl Fixture {
 
     /// Also returns the volume's client.
     pub async fn start_observed_volume(&self) -> (Volume, SimulatedClient) {
+        self.start_volume_with_leases(false).await
+    }
+
+    /// Like [`Self::start_observed_volume`], with `read_leases` set to `uses_read_leases`.
+    pub async fn start_volume_with_leases(
+        &self,
+        uses_read_leases: bool,
+    ) -> (Volume, SimulatedClient) {
         let client = self.grid.create_client();
-        let directories = Directories::new((*client).clone(), Default::default());
+        let directories = Directories::new(
+            (*client).clone().with_read_leases(uses_read_leases),
+            Default::default(),
+        );
         (self.start_volume_on_client(directories, Arc::new(EmptyKernel), |_| {}).await, client)
     }
 

@@ -47,8 +47,11 @@ impl Machine {
         let grid_client = grid.create_client();
         let clock = grid.get_wall_clock().clone();
         let clock = Arc::new(move || clock.get_time());
-        let directories =
-            Directories::with_clock((*grid_client).clone(), DirectoryOptions::default(), clock);
+        // Half of the mounts use cache leases.
+        let client = (*grid_client)
+            .clone()
+            .with_read_leases(grid_client.key.get_public_key().0[0].is_multiple_of(2));
+        let directories = Directories::with_clock(client, DirectoryOptions::default(), clock);
         let root = directories.open_root(capability).await?;
         let options = MountOptions {
             recovery_directory: recovery_directory.into(),

@@ -71,6 +71,13 @@ pub enum LockMutation {
     RenewalIgnoresRivals,
 }
 
+/// An unsafe variant of renewals after a pause that has stopped the holder's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum PauseMutation {
+    /// A renewal looks for rivals' ballots only if the holder's clock shows the lease as old.
+    ValidRenewalIgnoresRivals,
+}
+
 #[derive(Clone, Copy)]
 enum Step {
     Deliver,
@@ -139,10 +146,15 @@ struct Client {
     change_count: u64,
     /// When the lease was last acquired.
     grant_time: Option<BootTime>,
+    /// How far `now` is behind the shares' clocks.
+    clock_lag: Duration,
+    /// The last round before its clock stopped, until a later one has granted the lease.
+    pause_round_id: Option<usize>,
 }
 
 struct Run {
     mutation: Option<LockMutation>,
+    pause_mutation: Option<PauseMutation>,
     placement: Arc<SignedPlacement>,
     shares: Shares,
     clients: [Client; CLIENT_COUNT],
@@ -291,6 +303,7 @@ impl Run {
                     *state = Client {
                         generation: state.generation + 1,
                         now: state.now,
+                        clock_lag: state.clock_lag,
                         ..Client::default()
                     };
                     self.rounds.retain(|round| round.client != client);
@@ -302,9 +315,10 @@ impl Run {
     }
 
     fn acquire_lease(&mut self, client: usize, mode: LeaseMode) {
-        let Client { session, held_modes, now, .. } = &self.clients[client];
+        let Client { session, held_modes, now, pause_round_id, .. } = &self.clients[client];
         // The driver renews a lease that is not valid before it acquires another mode.
         if held_modes.contains(&mode)
+            || pause_round_id.is_some()
             || (session.get_granted_mode().is_some() && !session.is_valid(*now))
             || self.rounds.iter().any(|round| round.client == client && round.is_acquisition)
         {
@@ -343,11 +357,12 @@ impl Run {
                 };
                 let OpenRound { tally, client, is_acquisition, .. } = &mut self.rounds[position];
                 let Client { session, now, .. } = &self.clients[*client];
-                let is_checked =
-                    !*is_acquisition && self.mutation != Some(LockMutation::RenewalIgnoresRivals);
+                let is_checked = !*is_acquisition
+                    && self.mutation != Some(LockMutation::RenewalIgnoresRivals)
+                    && !(self.pause_mutation.is_some() && session.is_valid(*now));
                 match *response {
                     Ok(reply) if is_checked => {
-                        let verdict = session.judge_renewal_reply(&reply, *now);
+                        let verdict = session.judge_renewal_reply(&reply);
                         tally.record_judged_reply(index, reply, verdict)
                     }
                     Ok(reply) => tally.record_judged_reply(index, reply, RenewalVerdict::Unused),
@@ -381,9 +396,8 @@ impl Run {
         } else if tally.has_quorum() {
             // The driver's read follows the round.
             let has_open_change = tally.get_fence_version() > self.shares.version;
-            let has_missed_write = is_late
-                && terms.fence_version != LeaseClaim::NO_FENCE
-                && (has_open_change || *change_count != self.shares.change_count);
+            let has_missed_write = terms.fence_version != LeaseClaim::NO_FENCE
+                && ((is_late && has_open_change) || *change_count != self.shares.change_count);
             match has_missed_write {
                 true => LeaseEvent::Lost,
                 false => LeaseEvent::Granted(terms.clone(), tally.list_rivals()),
@@ -393,6 +407,9 @@ impl Run {
         } else {
             LeaseEvent::RenewalFailed(*now)
         };
+        if let LeaseEvent::Granted(..) = event {
+            self.clients[*client].pause_round_id.take_if(|id| *id < round.id);
+        }
         self.apply_event(*client, event);
     }
 
@@ -438,10 +455,11 @@ impl Run {
         rivals: KnownRivals,
         change_count: u64,
     ) {
-        let mode = terms.mode;
+        let (mode, request_time) =
+            (terms.mode, terms.request_time + self.clients[client].clock_lag);
         for state in &mut self.clients {
             // A rival's grant that is older than this request has been replaced.
-            if state.grant_time.is_some_and(|time| time < terms.request_time) {
+            if state.grant_time.is_some_and(|time| time < request_time) {
                 state.rival_mode = state.rival_mode.max(Some(mode));
             }
         }
@@ -450,7 +468,7 @@ impl Run {
             state.change_count = change_count;
         }
         state.held_modes.push(mode);
-        (state.grant_time, state.rival_mode) = (Some(state.now), None);
+        (state.grant_time, state.rival_mode) = (Some(state.now + state.clock_lag), None);
         self.apply_event(client, LeaseEvent::Granted(terms, rivals));
     }
 
@@ -463,14 +481,39 @@ impl Run {
         }
     }
 
+    /// Stops the clock of a `client` that acquires nothing. It relies on its lease again only after a renewal.
+    fn stop_clock(&mut self, client: usize, duration: Duration) {
+        if self.rounds.iter().any(|round| round.client == client && round.is_acquisition) {
+            return;
+        }
+        self.advance_clocks(duration, Some(client));
+        let state = &mut self.clients[client];
+        state.clock_lag += duration;
+        state.pause_round_id = state.session.get_granted_mode().map(|_| self.last_round_id);
+    }
+
     /// Returns the clients that rely on a lease now.
     fn list_holders(&self) -> impl Iterator<Item = &Client> {
-        self.clients.iter().filter(|client| client.session.is_valid(client.now))
+        self.clients.iter().filter(|it| it.session.is_valid(it.now) && it.pause_round_id.is_none())
     }
 }
 
 /// Runs three clients that acquire, upgrade, downgrade, renew and release leases of one file.
 pub fn check_lock_leases(seed: u64, mutation: Option<LockMutation>) -> LeaseRunResult {
+    run_clients(seed, mutation, false, None)
+}
+
+/// Like [`check_lock_leases`], and a hypervisor stops the clients' clocks.
+pub fn check_paused_lock_leases(seed: u64, mutation: Option<PauseMutation>) -> LeaseRunResult {
+    run_clients(seed, None, true, mutation)
+}
+
+fn run_clients(
+    seed: u64,
+    mutation: Option<LockMutation>,
+    stops_clocks: bool,
+    pause_mutation: Option<PauseMutation>,
+) -> LeaseRunResult {
     use Step::*;
     let weights = [
         (Deliver, 80),
@@ -498,6 +541,7 @@ pub fn check_lock_leases(seed: u64, mutation: Option<LockMutation>) -> LeaseRunR
     let placement = replace_quorums(&Placement { encoding, ..placement.placement.clone() }, |_| {});
     let mut run = Run {
         mutation,
+        pause_mutation,
         placement: replace_quorums(&placement, |quorums| {
             quorums.write -= u8::from(mutation == Some(LockMutation::SmallerExclusiveQuorum));
             quorums.read -= u8::from(mutation == Some(LockMutation::SmallerSharedQuorum));
@@ -528,6 +572,7 @@ pub fn check_lock_leases(seed: u64, mutation: Option<LockMutation>) -> LeaseRunR
             TimeOut if !run.rounds.is_empty() => run.finish_round(0),
             Tick => run.advance_clocks(Duration::from_secs(2), None),
             Lose => drop(scheduler.take_message(&mut run.network)),
+            Suspend if stops_clocks => run.stop_clock(client, Duration::from_secs(7)),
             Suspend => {
                 let is_stopped = mutation == Some(LockMutation::MonotonicClock);
                 run.advance_clocks(Duration::from_secs(7), is_stopped.then_some(client));

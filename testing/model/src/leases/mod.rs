@@ -4,6 +4,7 @@
 //! have several kinds at once. Messages are lost, duplicated, delayed and reordered.
 
 mod caches;
+mod lock_fences;
 mod lock_shares;
 mod locks;
 mod stamps;
@@ -19,7 +20,8 @@ use truckee_protocol::{Epoch, Incarnation, Member, Placement, Quorums, ShareSet,
 pub use self::caches::{
     CacheMutation, ClockMutation, check_cache_leases, check_paused_cache_leases,
 };
-pub use self::locks::{LockMutation, check_lock_leases};
+pub use self::lock_fences::{FenceMutation, check_lock_fences};
+pub use self::locks::{LockMutation, PauseMutation, check_lock_leases, check_paused_lock_leases};
 pub use self::stamps::{StampMutation, check_renewals_as_stamp_rounds};
 use crate::records::{FILE_ID, build_server_id, replace_quorums};
 

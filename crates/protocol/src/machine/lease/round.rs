@@ -164,6 +164,12 @@ impl LeaseRound {
         self.replies.values().filter(is_confirmation).count() >= self.placement.quorums.read.into()
     }
 
+    /// Returns whether a granting share claims a root above `version`.
+    pub fn has_root_above(&self, version: Version) -> bool {
+        let is_above = |reply: &Reply| matches!(reply, Reply::LeaseUpdated { latest_version, .. } if *latest_version > version);
+        self.replies.values().any(is_above)
+    }
+
     /// Returns the lease refusals.
     pub fn get_refusals(&self) -> &LeaseRefusals {
         &self.refusals

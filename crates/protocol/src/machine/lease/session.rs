@@ -126,17 +126,15 @@ impl LeaseSession {
         self.grant.as_ref().map_or_else(BootTime::default, |grant| grant.request_time + duration)
     }
 
-    /// Judges a share's `reply` to a renewal, received at `now`. A share that has forgotten an expired
-    /// lease grants its renewal.
-    pub fn judge_renewal_reply(&self, reply: &Reply, now: BootTime) -> RenewalVerdict {
+    /// Judges a share's `reply` to a renewal. A share that has forgotten an expired lease grants its renewal,
+    /// and a clock that a hypervisor has stopped does not show the expiry.
+    pub fn judge_renewal_reply(&self, reply: &Reply) -> RenewalVerdict {
         let Reply::LeaseUpdated { rival_ballot, shared_ballot, .. } = reply else {
             return RenewalVerdict::Unused;
         };
         if self.is_lost {
             // A concurrent renewal has found that out.
             RenewalVerdict::Superseded
-        } else if self.is_valid(now) {
-            RenewalVerdict::Unused
         } else if self.get_granted_mode() == Some(LeaseMode::Exclusive)
             && shared_ballot.is_some_and(|ballot| self.rivals.is_superseded_by(ballot))
         {

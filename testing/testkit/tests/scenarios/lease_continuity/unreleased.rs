@@ -88,7 +88,6 @@ fn shares_store_no_count_at_feature_level_0() {
 }
 
 #[test]
-#[should_panic(expected = "the lease has continued after another client held it")]
 fn lease_that_another_client_has_held_during_a_stop_of_the_clock_is_lost() {
     run_simulation(async {
         let fixture = Fixture::start(3).await;
@@ -99,5 +98,25 @@ fn lease_that_another_client_has_held_during_a_stop_of_the_clock_is_lost() {
         fixture.rival.acquire_lease(Exclusive).await.unwrap().release().await;
         let is_held = lease.verify_with_renewal().await.unwrap();
         assert!(!is_held, "the lease has continued after another client held it");
+    });
+}
+
+#[test]
+fn shared_lease_is_lost_after_a_write_under_an_earlier_ballot_during_a_stop_of_the_clock() {
+    run_simulation(async {
+        let fixture = Fixture::start(3).await;
+        let lease = fixture.holder.acquire_lease(truckee_client::LeaseMode::Shared).await.unwrap();
+        let (network, node) = (fixture.grid.get_network(), fixture.client.process.get_node());
+        fixture.set_holder_paused(true);
+        let start_time = fixture.client.get_pool().get_boot_time();
+        sleep(24 * SECOND).await;
+        fixture.rival.write(0, "next").await.unwrap();
+        fixture.lose_tables(super::TableLoss::Restart).await;
+        network.rewind_boot_clock(
+            node,
+            fixture.client.get_pool().get_boot_time().get_duration_since(start_time),
+        );
+        fixture.set_holder_paused(false);
+        assert!(!lease.verify_with_renewal().await.unwrap());
     });
 }
