@@ -56,6 +56,8 @@ mod salvage;
 mod server_status;
 mod server_time;
 mod snapshots;
+#[doc(hidden)]
+pub mod spill_file;
 mod stream;
 mod tiers;
 mod tree_level;

@@ -1,15 +1,17 @@
 //! A file object's uncommitted changes, in an unnamed sparse temporary file.
 
+use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::{fs, io};
 
 use bytes::Bytes;
 use rangemap::RangeMap;
 use truckee_client::RangeList;
+use truckee_client::spill_file::SpillFile;
 
 /// The most bytes that one extent holds in memory.
 const MAX_EXTENT_BYTES: u64 = 1 << 20;
+/// It is small because writes reach the temporary file unbuffered.
+const CHECKSUM_BLOCK_BYTES: u64 = 16 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Content {
@@ -22,7 +24,7 @@ enum Content {
 pub(crate) type Extent = (Range<u64>, Option<Bytes>);
 
 pub(crate) struct Overlay {
-    temporary_file: fs::File,
+    temporary_file: SpillFile,
     /// All lie below `size`. The base version has every other byte below `size`.
     changes: RangeMap<u64, Content>,
     size: u64,
@@ -33,7 +35,8 @@ pub(crate) struct Overlay {
 impl Overlay {
     pub(crate) fn new(base_size: u64) -> io::Result<Self> {
         Ok(Self {
-            temporary_file: tempfile::tempfile()?,
+            temporary_file: SpillFile::new(tempfile::tempfile()?)
+                .with_block_bytes(CHECKSUM_BLOCK_BYTES),
             changes: RangeMap::new(),
             size: base_size,
             is_damaged: false,
@@ -64,7 +67,7 @@ impl Overlay {
     /// `data` must not be empty.
     pub(crate) fn write_data(&mut self, offset: u64, data: &[u8]) -> io::Result<()> {
         let end = offset + data.len() as u64;
-        self.temporary_file.write_all_at(data, offset).inspect_err(|_| {
+        self.temporary_file.write_pieces([(offset, data)].into_iter()).inspect_err(|_| {
             let mut overlaps = self.changes.overlapping(offset..end);
             self.is_damaged |= overlaps.any(|(_, content)| *content == Content::Data);
         })?;
@@ -98,7 +101,7 @@ impl Overlay {
     pub(crate) fn clear_changes(&mut self) {
         self.changes.clear();
         // A failure only keeps the space until the file object is closed.
-        let _ = self.temporary_file.set_len(0);
+        let _ = self.temporary_file.clear_data();
     }
 
     /// Returns the smallest range with all of `bytes` that come from the base version.
@@ -113,7 +116,7 @@ impl Overlay {
             let (start, end) = (range.start.max(bytes.start), range.end.min(bytes.end));
             let part = &mut buffer[(start - offset) as usize..(end - offset) as usize];
             match content {
-                Content::Data => self.temporary_file.read_exact_at(part, start)?,
+                Content::Data => part.copy_from_slice(&self.read_data(start..end)?),
                 Content::Zeros => part.fill(0),
             }
         }
@@ -131,11 +134,11 @@ impl Overlay {
     }
 
     fn read_extent(&self, bytes: Range<u64>, content: Content) -> io::Result<Extent> {
-        if content == Content::Zeros {
-            return Ok((bytes, None));
-        }
-        let mut data = vec![0; (bytes.end - bytes.start) as usize];
-        self.temporary_file.read_exact_at(&mut data, bytes.start)?;
-        Ok((bytes, Some(data.into())))
+        let data = (content == Content::Data).then(|| self.read_data(bytes.clone()));
+        Ok((bytes, data.transpose()?))
+    }
+
+    fn read_data(&self, bytes: Range<u64>) -> io::Result<Bytes> {
+        Ok(self.temporary_file.read_range(bytes, u64::MAX)?.expect("no generation is later"))
     }
 }

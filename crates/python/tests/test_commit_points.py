@@ -139,6 +139,24 @@ def test_failed_write_is_not_partly_committed(path: truckee.Path) -> None:
     assert "has damaged the uncommitted changes" in result.stderr
 
 
+def test_corrupted_temporary_file_is_neither_read_nor_committed(path: truckee.Path) -> None:
+    program = """
+        import contextlib, os
+        with path.open("w+b") as stream:
+            stream.write(b"A" * 100_001)
+            for descriptor in range(3, 1024):
+                with contextlib.suppress(OSError):
+                    if os.fstat(descriptor).st_size == 100_001:
+                        os.pwrite(descriptor, bytes(4096), 8192)
+            stream.seek(0)
+            with contextlib.suppress(OSError):
+                print(stream.read().count(0))
+    """
+    result = run_program(path, program)
+    assert (result.stdout, path.read_bytes()) == ("", b"take one")
+    assert "the local disk has corrupted" in result.stderr
+
+
 def test_close_commits_nothing_if_buffered_text_is_refused(path: truckee.Path) -> None:
     program = """
         import resource

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
 use tempfile::TempPath;
 use truckee_client::Client;
 use truckee_config::{create_secret_file, get_user_directory};
@@ -105,7 +106,7 @@ impl Arguments {
             let address = listeners[0].local_addr()?;
             // Another user may take the port after an exit and receive the token, so the default
             // token lasts for one run.
-            let (token_path, _token_guard) = match &self.token_file {
+            let (token_path, token_guard) = match &self.token_file {
                 Some(path) => (path.clone(), None),
                 None => {
                     let path = get_user_directory()?.join(format!("http-{}.token", address.port()));
@@ -136,6 +137,8 @@ impl Arguments {
                 token_path.display()
             ));
             let gateway = Gateway::new(self.trash.build_directories(&client), settings);
+            // The port is free while the last requests finish, and its next gateway reuses the path.
+            let shutdown = shutdown.map(|_| drop(token_guard));
             gateway.serve_connections(listeners, shutdown).await;
             client.flush_requests().await;
             Ok(())

@@ -10,7 +10,7 @@ mod versions;
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::Shutdown;
+use std::net::{Shutdown, TcpStream};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 
 use common::{Grid, generate_data, send_signal, wait_until};
@@ -169,6 +169,20 @@ fn browsers_and_other_users_are_refused_and_logs_hold_no_capability() {
     assert!(gateway.child.wait().unwrap().success());
     assert!(!gateway.read_log().contains(&capability[5..25]));
     assert!(!fs::exists(&gateway.token_path).unwrap());
+}
+
+#[test]
+fn stopping_gateway_leaves_the_token_of_its_successor() {
+    let mut gateway = Gateway::start(&[]);
+    let line = format!("PUT /cap/{}", gateway.grid.put_data(b"original"));
+    let mut upload = gateway.send_head(&line, &["Content-Length: 3", "Expect: 100-continue"]);
+    upload.read_exact(&mut [0]).unwrap();
+    send_signal(gateway.child.id(), Signal::TERM);
+    wait_until("the port is free", || TcpStream::connect(&gateway.address).is_err());
+    fs::write(&gateway.token_path, "successor").unwrap();
+    upload.write_all(b"new").unwrap();
+    assert!(gateway.child.wait().unwrap().success());
+    assert_eq!(fs::read_to_string(&gateway.token_path).unwrap(), "successor");
 }
 
 #[test]

@@ -4,4 +4,5 @@ pub(crate) mod attribute_change;
 pub(crate) mod changes;
 pub(crate) mod extended_attributes;
 pub(crate) mod retention;
-pub(crate) mod spill_file;
+
+pub(crate) use truckee_client::spill_file;

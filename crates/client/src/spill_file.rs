@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use tokio::runtime::{Handle, RuntimeFlavor};
 
-/// The aligned range that one checksum covers.
+/// The default of [`SpillFile::with_block_bytes`].
 const BLOCK_BYTES: u64 = 64 << 10;
 
 type Checksum = [u8; 16];
@@ -30,42 +30,65 @@ struct Block {
     generation: u64,
 }
 
-pub(crate) struct SpillFile {
+/// A sparse file with a checksum in memory for each written block.
+pub struct SpillFile {
     /// It is `None` only during the drop.
     file: Option<File>,
     /// The written blocks, by offset. The lock is held during disk operations.
     blocks: RwLock<BTreeMap<u64, Block>>,
     generation: AtomicU64,
+    block_bytes: u64,
 }
 
 fn compute_checksum(data: &[u8]) -> Checksum {
     *blake3::hash(data).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
-/// Yields the offset of each block that `bytes` overlaps, and the overlap.
-fn split_into_blocks(bytes: Range<u64>) -> impl Iterator<Item = (u64, Range<u64>)> {
-    (bytes.start - bytes.start % BLOCK_BYTES..bytes.end)
-        .step_by(BLOCK_BYTES as usize)
-        .map(move |start| (start, bytes.start.max(start)..bytes.end.min(start + BLOCK_BYTES)))
-}
-
-pub(super) fn to_indexes(bytes: &Range<u64>, origin: u64) -> Range<usize> {
+/// Returns the indexes of `bytes` in a buffer that starts at the offset `origin`.
+pub fn to_indexes(bytes: &Range<u64>, origin: u64) -> Range<usize> {
     (bytes.start - origin) as usize..(bytes.end - origin) as usize
 }
 
 impl SpillFile {
     /// `file` must be empty.
-    pub(crate) fn new(file: File) -> Self {
-        Self { file: Some(file), blocks: RwLock::default(), generation: AtomicU64::new(0) }
+    pub fn new(file: File) -> Self {
+        Self {
+            file: Some(file),
+            blocks: RwLock::default(),
+            generation: AtomicU64::new(0),
+            block_bytes: BLOCK_BYTES,
+        }
     }
 
-    pub(crate) fn get_file(&self) -> &File {
+    /// Sets the aligned range that one checksum covers, before any write. A write hashes its blocks twice.
+    pub fn with_block_bytes(mut self, block_bytes: u64) -> Self {
+        self.block_bytes = block_bytes;
+        self
+    }
+
+    /// Removes all data. It blocks.
+    pub fn clear_data(&mut self) -> io::Result<()> {
+        self.get_file().set_len(0)?;
+        self.blocks.get_mut().clear();
+        Ok(())
+    }
+
+    /// Returns the file, whose own reads and writes bypass the checksums.
+    pub fn get_file(&self) -> &File {
         self.file.as_ref().expect("the file is open until the drop")
     }
 
     /// Returns how many calls of [`Self::write_pieces`] have begun. It does not block.
-    pub(super) fn get_generation(&self) -> u64 {
+    pub fn get_generation(&self) -> u64 {
         self.generation.load(Ordering::SeqCst)
+    }
+
+    /// Yields the offset of each block that `bytes` overlaps, and the overlap.
+    fn split_into_blocks(&self, bytes: Range<u64>) -> impl Iterator<Item = (u64, Range<u64>)> {
+        let block_bytes = self.block_bytes;
+        (bytes.start - bytes.start % block_bytes..bytes.end)
+            .step_by(block_bytes as usize)
+            .map(move |start| (start, bytes.start.max(start)..bytes.end.min(start + block_bytes)))
     }
 
     /// Fills the zeroed `buffer` with the verified bytes of the block at `offset`.
@@ -95,19 +118,15 @@ impl SpillFile {
 
     /// Returns the verified `bytes`, or `None` if one of their blocks was written after `max_generation`.
     /// It blocks.
-    pub(super) fn read_range(
-        &self,
-        bytes: Range<u64>,
-        max_generation: u64,
-    ) -> io::Result<Option<Bytes>> {
-        let (blocks, origin) = (self.blocks.read(), bytes.start - bytes.start % BLOCK_BYTES);
-        let mut buffer = vec![0; (bytes.end.next_multiple_of(BLOCK_BYTES) - origin) as usize];
-        for (offset, _) in split_into_blocks(bytes.clone()) {
+    pub fn read_range(&self, bytes: Range<u64>, max_generation: u64) -> io::Result<Option<Bytes>> {
+        let (blocks, origin) = (self.blocks.read(), bytes.start - bytes.start % self.block_bytes);
+        let mut buffer = vec![0; (bytes.end.next_multiple_of(self.block_bytes) - origin) as usize];
+        for (offset, _) in self.split_into_blocks(bytes.clone()) {
             let block = blocks.get(&offset);
             if block.is_some_and(|block| block.generation > max_generation) {
                 return Ok(None);
             }
-            let indexes = to_indexes(&(offset..offset + BLOCK_BYTES), origin);
+            let indexes = to_indexes(&(offset..offset + self.block_bytes), origin);
             self.read_block(offset, block, &mut buffer[indexes])?;
         }
         Ok(Some(Bytes::from(buffer).slice(to_indexes(&bytes, origin))))
@@ -115,20 +134,21 @@ impl SpillFile {
 
     /// Writes each of `pieces`, an offset and its data, in order. After a failure all other ranges
     /// stay readable. It blocks.
-    pub(super) fn write_pieces<'a>(
+    pub fn write_pieces<'a>(
         &self,
         pieces: impl Iterator<Item = (u64, &'a [u8])>,
     ) -> io::Result<()> {
         let generation = self.generation.fetch_add(1, Ordering::SeqCst) + 1;
         let mut block_writes: BTreeMap<u64, Vec<_>> = BTreeMap::new();
         for (origin, data) in pieces {
-            for (offset, bytes) in split_into_blocks(origin..origin + data.len() as u64) {
+            for (offset, bytes) in self.split_into_blocks(origin..origin + data.len() as u64) {
                 let part = &data[to_indexes(&bytes, origin)];
                 block_writes.entry(offset).or_default().push((bytes, part));
             }
         }
         for (offset, writes) in block_writes {
-            let (mut blocks, mut buffer) = (self.blocks.write(), vec![0; BLOCK_BYTES as usize]);
+            let (mut blocks, mut buffer) =
+                (self.blocks.write(), vec![0; self.block_bytes as usize]);
             let block = blocks.get(&offset);
             if writes.iter().all(|(_, part)| part.len() < buffer.len()) {
                 self.read_block(offset, block, &mut buffer)?;
@@ -152,9 +172,9 @@ impl SpillFile {
     }
 
     /// Returns whether the file itself has all that [`Self::read_range`] returns for `bytes`. It blocks.
-    pub(crate) fn has_stored_range(&self, bytes: Range<u64>) -> bool {
+    pub fn has_stored_range(&self, bytes: Range<u64>) -> bool {
         let blocks = self.blocks.read();
-        let mut selected = blocks.range(bytes.start - bytes.start % BLOCK_BYTES..bytes.end);
+        let mut selected = blocks.range(bytes.start - bytes.start % self.block_bytes..bytes.end);
         selected.all(|(_, block)| matches!(block.contents, BlockContents::Stored(_)))
     }
 }
