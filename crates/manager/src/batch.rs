@@ -6,7 +6,9 @@ use std::sync::Arc;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use truckee_format::{FileId, PublicKey};
-use truckee_protocol::{FileRequest, PlacementCertificate, Reply, Request, SignedPlacement};
+use truckee_protocol::{
+    FileRequest, PlacementCertificate, Reply, Request, ServerId, SignedPlacement,
+};
 use truckee_transport::Lane;
 
 use crate::file::{FileKind, FileState};
@@ -110,7 +112,12 @@ impl Manager {
             let inspection = self.inspect_file(&remote, &[]).await;
             return self.check_handover(&remote, &inspection).await.map(|()| false);
         }
+        let voters =
+            Vec::from_iter(file.select_voters().iter().map(|index| file.get_server(index)));
         let result = Box::pin(self.repair_file(&mut file, goal)).await;
+        if goal == Goal::Recover && result.is_ok() {
+            self.check_retained_versions(&file, &voters).await?;
+        }
         if let Goal::Resign(key) = goal
             && file.is_signed_by(key)
         {
@@ -120,6 +127,35 @@ impl Manager {
             return if is_movable { result.and(Err(MoveError::NoTarget)) } else { Ok(false) };
         }
         result.map(|()| file.placement.epoch > epoch)
+    }
+
+    /// Fails if fewer than k servers can have a retained version of `file`. A move does not wait for those.
+    /// `earlier_voters` are the servers that voted before the move.
+    async fn check_retained_versions(
+        &self,
+        file: &FileState,
+        earlier_voters: &[ServerId],
+    ) -> Result<(), MoveError> {
+        if file.retained_versions.is_empty() {
+            return Ok(());
+        }
+        let inspection = self.inspect_file(&self.open_remote_file(&file.placement), &[]).await;
+        let servers = earlier_voters.iter().chain(&file.former_holders);
+        let former_count =
+            servers.filter(|it| inspection.placement.find_share_index(it).is_none()).count();
+        let needed_count = file.placement.encoding.needed_shares();
+        for version in file.retained_versions.iter().map(|retained| retained.version) {
+            let holder_count =
+                inspection.select_version_holders(version).count_shares() + former_count;
+            if holder_count < needed_count {
+                return Err(MoveError::TooFewVersionHolders {
+                    version,
+                    holder_count,
+                    needed_count,
+                });
+            }
+        }
+        Ok(())
     }
 
     async fn run_batch(&self, goal: Goal, is_selected: impl Fn(&FileState) -> bool) -> BatchReport {

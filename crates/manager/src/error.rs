@@ -56,6 +56,18 @@ pub enum MoveError {
         /// k.
         needed_count: usize,
     },
+    /// The file is recovered, except for a retained version.
+    #[error(
+        "{holder_count} servers store the retained version {version}, and it needs {needed_count}"
+    )]
+    TooFewVersionHolders {
+        /// The version.
+        version: truckee_format::Version,
+        /// The reachable members that store it, and the former members that may.
+        holder_count: usize,
+        /// k.
+        needed_count: usize,
+    },
     /// No choice of targets gives a valid placement.
     #[error("too few usable servers have room in racks that the rack rule allows")]
     NoTarget,

@@ -221,8 +221,12 @@ impl Manager {
         if is_done {
             return Ok(false);
         }
-        let intact_count = file.select_voters().union(file.select_lagging()).count_shares()
-            + file.former_holders.len();
+        let mut intact_shares = file.select_voters().union(file.select_lagging());
+        // A survivor that k others cannot bring up to date cannot supply a target either.
+        if goal == Goal::Recover {
+            intact_shares = intact_shares.difference(file.select_shares(&[ShareCondition::Behind]));
+        }
+        let intact_count = intact_shares.count_shares() + file.former_holders.len();
         let needed_count = current.encoding.needed_shares();
         if intact_count < needed_count && file.has_data() && file.has_data_or_upload {
             return Err(MoveError::TooFewShares { intact_count, needed_count });

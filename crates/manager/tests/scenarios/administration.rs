@@ -395,3 +395,38 @@ fn status_answers_no_while_a_file_is_only_on_stopped_servers() {
         );
     });
 }
+
+/// Nine shares of an 8-of-14 file survive, and two of them have missed version 2.
+#[test]
+fn recovery_names_an_archive_whose_survivors_lack_a_version() {
+    for is_retained in [false, true] {
+        run_simulation(async {
+            let grid = start_grid(19, 19, 0);
+            let encoding = Encoding::new(8, 14, 2, 4096).unwrap();
+            let file = grid.create_client().allocate_file(encoding).await.unwrap();
+            file.write(0, vec![1; 65536]).await.unwrap();
+            let holders = grid.list_holders(&file);
+            sleep(Duration::from_secs(1)).await;
+            holders[12..].iter().for_each(|server| grid.kill_server(*server));
+            file.write(0, vec![2; 65536]).await.unwrap();
+            if is_retained {
+                file.keep_version("delivery").await.unwrap();
+                file.set_size(0).await.unwrap();
+            }
+            sleep(Duration::from_secs(1)).await;
+            holders[..5].iter().for_each(|server| grid.kill_server(*server));
+            holders[12..].iter().for_each(|server| grid.start_server(*server));
+            set_server_states(&grid, &holders[..5], ServerState::Lost).await;
+
+            let start_time = tokio::time::Instant::now();
+            let report = SimulatedManager::create(&grid, Default::default()).recover_files().await;
+            let is_named = match report.failures[..] {
+                [(_, MoveError::TooFewShares { intact_count: 7, .. })] => !is_retained,
+                [(_, MoveError::TooFewVersionHolders { holder_count: 7, .. })] => is_retained,
+                _ => false,
+            };
+            assert!(is_named, "{report:?}");
+            assert!(start_time.elapsed() < Duration::from_secs(60), "simulated time to the report");
+        });
+    }
+}
