@@ -13,7 +13,7 @@
 | Option | Why not |
 |---|---|
 | Wait for all nine | A server that replaces a dead one often has that one as a witness, and a new grid would need every rack or a confirmation on each host |
-| Require one answer from an established store | It keeps replacements working, and is the best next step. A new grid without two racks would still need confirmations, and the reply needs a new field |
+| Require one answer from an established store | It keeps replacements working. But no store of a new grid is established, so one of ten servers with a single dead host would never start by itself. That is far more common than this loss |
 
 **Cost.** A new server waits while three witnesses in three racks are down, until they are marked lost or its disk is confirmed.
 
