@@ -102,8 +102,8 @@ impl Directories {
 }
 
 impl Directory {
-    /// Fails with [`ClientError::Leased`] if another client holds any lease on a file that `entry` owns,
-    /// or on a main file of its name, for [`crate::DirectoryOptions::busy_timeout`].
+    /// Fails with [`ClientError::Leased`] if another client holds any lease on the file of `entry`,
+    /// on one that it owns, or on a main file of its name, for [`crate::DirectoryOptions::busy_timeout`].
     pub async fn check_unused(&self, entry: &Entry) -> Result<()> {
         self.wait_until_unused(&entry.name, Some(entry)).await
     }
@@ -128,7 +128,8 @@ impl Directory {
     /// One attempt of [`Self::check_unused`].
     pub(crate) async fn check_any_lease(&self, name: &[u8], entry: Option<&Entry>) -> Result<()> {
         let main_files = self.list_main_files(name).await?;
-        for entry in main_files.iter().chain(entry).filter(|entry| !entry.is_link()) {
+        let entry = entry.filter(|entry| !entry.is_link() || entry.kind == FileKind::File);
+        for entry in main_files.iter().chain(entry) {
             match self.check_owned_files(entry).await {
                 Err(error) if error.is_deleted() => {}
                 // A forked file can be moved aside.
@@ -156,7 +157,7 @@ impl Directory {
 
     /// Returns the regular files whose names `name` extends. A lock on a database protects its journal,
     /// which has no lock of its own. The command has just listed the directory, so cached pages suffice.
-    async fn list_main_files(&self, name: &[u8]) -> Result<Vec<Entry>> {
+    pub(crate) async fn list_main_files(&self, name: &[u8]) -> Result<Vec<Entry>> {
         let read_entries = |tree: &Tree| {
             let mut entries = Vec::new();
             for length in (1..name.len()).filter(|it| SUFFIX_SEPARATORS.contains(&name[*it])) {

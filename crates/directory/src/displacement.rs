@@ -128,6 +128,7 @@ pub(crate) struct Displacement {
     precondition: Precondition,
     pub(crate) purpose: Purpose,
     pub(crate) descendants: Option<Arc<TreePreconditions>>,
+    is_finished_journal: bool,
     removal_time_ms: u64,
     trash_id: TrashId,
     /// The entry whose file the transaction has checked or has a step for.
@@ -153,6 +154,7 @@ impl Displacement {
             precondition,
             purpose,
             descendants: None,
+            is_finished_journal: false,
             removal_time_ms: 0,
             trash_id,
             participant,
@@ -215,6 +217,9 @@ impl Displacement {
         transaction.uses_reserve = !matches!(self.purpose, Purpose::Replace(_));
         (self.removal_time_ms, self.trash_id) = self.directory.stamp_removal().await?;
         self.participant = None;
+        // A main file that cannot be read has no program at work, and must not prevent the removal.
+        self.is_finished_journal = self.purpose == Purpose::RemoveFile
+            && Box::pin(self.directory.is_journal_of_own_lock(&self.name)).await.unwrap_or(false);
         if let Some(target) = &target {
             self.check_entry(Some(&target.stored))?;
             if self.needs_participant(&target.stored) {
@@ -278,6 +283,7 @@ impl Displacement {
             TrashedEntry::new(self.trash_id, entry.clone(), remover, self.removal_time_ms);
         trashed.directory_version = (self.directory.directories.get_feature_level() >= 1)
             .then(|| tree.get_planning_version());
+        trashed.is_finished_journal = self.is_finished_journal;
         tree.put_trashed_entry(&trashed, &self.sealer)?;
         *self.trashed.lock() = Some(entry);
         Ok(())

@@ -37,6 +37,7 @@ mod file_intent;
 mod file_leases;
 mod grid_time;
 mod intent;
+mod journals;
 mod lineage;
 mod marker;
 mod name;

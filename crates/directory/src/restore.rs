@@ -103,10 +103,15 @@ impl Directory {
         Ok(trash)
     }
 
-    /// Like [`Directory::list_restorable_entries`], without the copies of overwritten contents.
+    /// Like [`Directory::list_restorable_entries`], without the copies of overwritten contents, and without
+    /// the names of journals that their databases have last removed.
     pub async fn list_removed_entries(&self) -> Result<Vec<TrashedEntry>> {
         let mut trash = self.list_restorable_entries().await?;
-        trash.retain(|trashed| !trashed.is_copy);
+        let mut finished_names = BTreeSet::new();
+        trash.retain(|trashed| {
+            finished_names.extend(trashed.is_finished_journal.then(|| trashed.entry.name.clone()));
+            !trashed.is_copy && !finished_names.contains(&trashed.entry.name)
+        });
         Ok(trash)
     }
 

@@ -30,6 +30,11 @@ impl SyncTag {
         Self { version_bits: version.0 as u32 ^ entry_digest, source }
     }
 
+    /// Returns the `entry_digest` of a tag for version 0, as a directory has.
+    pub fn get_entry_digest(&self) -> u32 {
+        self.version_bits
+    }
+
     /// Splits the tag from the `fields` that follow the attributes.
     fn split_fields(fields: &[u8]) -> (Option<Self>, &[u8]) {
         let mut other_fields = fields;

@@ -16,6 +16,9 @@ use crate::{Directory, Entry, Error, MAX_LIST_ENTRIES, Result};
 /// The longest description of a remover. A trash record then fits a page's limit inside an intent.
 const MAX_REMOVER_BYTES: usize = 190;
 
+const COPY_FLAG: u8 = 1;
+const FINISHED_JOURNAL_FLAG: u8 = 2;
+
 /// Names one entry in a directory's trash: its expiry time and 64 random bits. Its text form is
 /// 32 hexadecimal digits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,15 +66,17 @@ pub struct TrashedEntry {
     pub is_copy: bool,
     /// The credential and host that removed it, as that client states them. Format 1 has none.
     pub remover: Option<String>,
+    /// Whether it is a database's journal that the holder of the database's lock has removed.
+    pub(crate) is_finished_journal: bool,
     pub(crate) removal_time_ms: u64,
     /// The version of the directory on which the removal was planned. Feature level 0 has none.
     pub(crate) directory_version: Option<Version>,
 }
 
-/// The last fields of a trash record. Format 1 lacks the remover. Only a copy, or a record with a version, has the flag.
+/// The last fields of a trash record. Format 1 lacks the remover. Only a copy, or a record with a version, has the flags.
 struct RecordSuffix {
     remover: Option<String>,
-    is_copy: bool,
+    flags: u8,
     directory_version: Option<Version>,
 }
 
@@ -79,8 +84,8 @@ impl BorshSerialize for RecordSuffix {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
         self.remover.serialize(writer)?;
         match self.directory_version {
-            Some(version) => (self.is_copy, version).serialize(writer),
-            None if self.is_copy => true.serialize(writer),
+            Some(version) => (self.flags, version).serialize(writer),
+            None if self.flags & COPY_FLAG != 0 => COPY_FLAG.serialize(writer),
             None => Ok(()),
         }
     }
@@ -92,9 +97,9 @@ impl BorshDeserialize for RecordSuffix {
         reader.read_to_end(&mut bytes)?;
         let rest = &mut &bytes[..];
         let remover = if rest.is_empty() { None } else { BorshDeserialize::deserialize(rest)? };
-        let is_copy = !rest.is_empty() && BorshDeserialize::deserialize(rest)?;
+        let flags = if rest.is_empty() { 0 } else { u8::deserialize(rest)? };
         let directory_version = (!rest.is_empty()).then(|| borsh::from_slice(rest)).transpose()?;
-        Ok(Self { remover, is_copy, directory_version })
+        Ok(Self { remover, flags, directory_version })
     }
 }
 
@@ -113,6 +118,7 @@ impl TrashedEntry {
             entry,
             is_purging: false,
             is_copy: false,
+            is_finished_journal: false,
             remover,
             removal_time_ms,
             directory_version: None,
@@ -154,8 +160,19 @@ impl TrashedEntry {
             RecordSuffix,
         ) = sealer.unseal_value(value)?;
         let entry = Entry::new(&name, stored, Some(sealer.clone()))?;
-        let RecordSuffix { remover, is_copy, directory_version } = suffix;
-        Ok(Self { id, entry, is_purging, is_copy, remover, removal_time_ms, directory_version })
+        let RecordSuffix { remover, flags, directory_version } = suffix;
+        let [is_copy, is_finished_journal] =
+            [COPY_FLAG, FINISHED_JOURNAL_FLAG].map(|it| flags & it != 0);
+        Ok(Self {
+            id,
+            entry,
+            is_purging,
+            is_copy,
+            is_finished_journal,
+            remover,
+            removal_time_ms,
+            directory_version,
+        })
     }
 }
 
@@ -179,13 +196,15 @@ impl Tree<'_> {
             entry,
             is_purging,
             is_copy,
+            is_finished_journal,
             remover,
             removal_time_ms,
             directory_version,
         } = trashed;
         let suffix = RecordSuffix {
             remover: remover.clone(),
-            is_copy: *is_copy,
+            flags: (COPY_FLAG * u8::from(*is_copy))
+                | (FINISHED_JOURNAL_FLAG * u8::from(*is_finished_journal)),
             directory_version: *directory_version,
         };
         let value =

@@ -18,7 +18,7 @@ pub struct LeasedFile {
 /// Returns a regular file of `directory` on which another client holds a lease.
 pub async fn find_leased_file(directory: &Directory) -> Result<Option<LeasedFile>> {
     let mut entries = Vec::from_iter(list_entries(directory).await?.into_values());
-    entries.retain(|entry| entry.kind == FileKind::File && !entry.is_link());
+    entries.retain(|entry| entry.kind == FileKind::File);
     let check_entry = async |entry: Entry| match directory.check_unused(&entry).await {
         Err(source @ Error::Client(ClientError::Leased { .. })) => {
             Err(LeasedFile { name: entry.name, source }.into())

@@ -220,3 +220,38 @@ fn sync_from_a_mounted_snapshot_removes_no_scratch_data_and_no_copy_of_it() {
     fixture.run_line(&line).expect_text();
     assert_eq!(fixture.run_script("ls backup/tmp"), "d");
 }
+
+#[test]
+fn restore_puts_attributes_without_a_version_in_the_trash() {
+    let fixture = Fixture::start(|fixture| _ = fixture.run_script("mkdir show; touch show/empty"));
+    for path in ["show", "show/empty"] {
+        xattr::set(fixture.mount.get_path(path), "user.status", path.as_bytes()).unwrap();
+    }
+    fixture.assert_restore("main:show", "copied");
+    for (name, path) in [("directory", "show"), ("empty", "show/empty")] {
+        let get_value =
+            |path: &str| xattr::get(fixture.mount.get_path(path), "user.status").unwrap();
+        assert_eq!(get_value(path), None);
+        let trashed_path = format!("show/{name}.displaced-attributes");
+        fixture.run_line(&format!("trash restore main:{trashed_path}")).expect_text();
+        assert_eq!(get_value(&trashed_path).unwrap(), path.as_bytes());
+    }
+}
+
+#[test]
+fn sync_reverts_no_change_of_a_directory_on_the_grid() {
+    let fixture = Fixture::start(|fixture| _ = fixture.run_script("mkdir -p show/shots"));
+    let (line, path) = ("sync main:show main:copy", fixture.mount.get_path("copy/shots"));
+    fixture.run_line(line).expect_text();
+    xattr::set(&path, "user.status", b"approved").unwrap();
+    fixture.run_line(line).expect_failure(3, "conflict");
+    xattr::remove(&path, "user.status").unwrap();
+    fixture.run_script("chmod 700 copy/shots");
+    fixture.run_line(line).expect_failure(3, "conflict");
+    fixture.run_line(&format!("{line} --force")).expect_text();
+    for mode in ["705", "750", "755"] {
+        fixture.run_script(&format!("chmod {mode} show/shots"));
+        fixture.run_line(line).expect_text();
+        assert_eq!(fixture.run_script("stat -c %a copy/shots").trim(), mode);
+    }
+}

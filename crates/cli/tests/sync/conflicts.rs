@@ -224,3 +224,57 @@ fn local_copy_that_is_extended_with_zeros_is_refused() {
     run_lines(&grid, &["sync main: output --force"]);
     assert_eq!(fs::read(grid.get_path("output/image")).unwrap(), [0; 8192]);
 }
+
+#[test]
+fn files_of_a_moved_directory_are_neither_deleted_nor_overwritten() {
+    let grid = start_grid();
+    for name in ["show/scene", "delivery/deep/final", "delivery/deep/notes"] {
+        write_file(&grid, name, name);
+    }
+    run_lines(
+        &grid,
+        &[
+            "sync show main:show",
+            "sync delivery main:incoming",
+            "mv main:incoming main:show/delivery",
+        ],
+    );
+    run_line(&grid, "sync --delete show main:show").expect_failure(3, "conflict");
+    write_file(&grid, "show/delivery/deep/notes", "delivery/deep/notes");
+    run_lines(&grid, &["sync show main:show"]);
+    // The directory has been synced at its new path, which must not adopt its other files.
+    run_line(&grid, "sync --delete show main:show").expect_failure(3, "conflict");
+    write_file(&grid, "show/delivery/deep/final", "other");
+    run_line(&grid, "sync show main:show").expect_failure(3, "conflict");
+    grid.assert_contents("main:show/delivery/deep/final", b"delivery/deep/final");
+    run_lines(&grid, &["sync --force show main:show", "mv main:show main:renamed"]);
+    write_file(&grid, "show/delivery/deep/final", "later");
+    run_lines(&grid, &["sync show main:renamed"]);
+    grid.assert_contents("main:renamed/delivery/deep/final", b"later");
+}
+
+#[test]
+fn changed_attributes_and_mode_of_a_local_directory_are_not_reverted() {
+    let grid = start_grid();
+    write_file(&grid, "tree/shots/scene", "scene");
+    let [source, copy] = ["tree/shots", "output/shots"].map(|path| grid.get_path(path));
+    let set_mode = |path, mode| {
+        std::fs::set_permissions(path, std::os::unix::fs::PermissionsExt::from_mode(mode)).unwrap()
+    };
+    let lines = ["sync tree main:", "sync main: output"];
+    xattr::set(&source, "user.status", b"draft").unwrap();
+    set_mode(&source, 0o705);
+    run_lines(&grid, &lines);
+    xattr::remove(&source, "user.status").unwrap();
+    set_mode(&source, 0o750);
+    run_lines(&grid, &lines);
+    assert_eq!(xattr::get(&copy, "user.status").unwrap(), None);
+
+    xattr::set(&copy, "user.status", b"approved").unwrap();
+    run_line(&grid, lines[1]).expect_failure(3, "conflict");
+    xattr::remove(&copy, "user.status").unwrap();
+    set_mode(&copy, 0o700);
+    run_line(&grid, lines[1]).expect_failure(3, "conflict");
+    run_lines(&grid, &["sync --force main: output"]);
+    assert_equal_trees(&grid, "tree", "output");
+}

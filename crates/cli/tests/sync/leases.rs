@@ -100,3 +100,20 @@ fn restore_removes_nothing_beside_or_above_a_locked_file() {
     run_lines(&grid, &["snapshot restore first main:"]);
     assert_eq!(list_names(&grid, "main:"), "data");
 }
+
+#[test]
+fn sync_neither_replaces_a_locked_link_nor_deletes_beside_it() {
+    let grid = start_grid();
+    write_file(&grid, "tree/a", "first");
+    write_file(&grid, "tree/links/journal", "journal");
+    std::fs::hard_link(grid.get_path("tree/a"), grid.get_path("tree/links/b")).unwrap();
+    run_lines(&grid, &["sync tree main:"]);
+    let lock = SharedLock::acquire(&grid, "main:links/b");
+    std::fs::remove_file(grid.get_path("tree/links/journal")).unwrap();
+    run_line(&grid, "sync --delete tree main:").expect_failure(3, "'b' in the same");
+    std::fs::remove_file(grid.get_path("tree/links/b")).unwrap();
+    write_file(&grid, "tree/links/b", "saved by rename");
+    run_line(&grid, "sync tree main:").expect_failure(3, "refused entries: 1");
+    grid.assert_contents("main:links/b", b"first");
+    lock.release();
+}

@@ -252,3 +252,17 @@ fn link_to_a_directory_replaces_a_file() {
     run_lines(&grid, &["rm main:show/latest", "ln main:show/take main:show/latest"]);
     assert_changes(&grid, "main:show main:copy", &["link latest"]);
 }
+
+#[test]
+fn link_whose_owner_an_earlier_sync_has_displaced_is_not_refused() {
+    let grid = start_grid();
+    write_file(&grid, "tree/library/a", "first");
+    fs::hard_link(grid.get_path("tree/library/a"), grid.get_path("tree/z")).unwrap();
+    run_lines(&grid, &["sync tree/library main:tree/library", "sync tree main:tree"]);
+    fs::remove_file(grid.get_path("tree/library/a")).unwrap();
+    fs::remove_file(grid.get_path("tree/z")).unwrap();
+    write_file(&grid, "tree/z", "later");
+    // This leaves the destination as a kill does after the owner's removal.
+    run_lines(&grid, &["sync --delete tree/library main:tree/library", "sync tree main:tree"]);
+    grid.assert_contents("main:tree/z", b"later");
+}

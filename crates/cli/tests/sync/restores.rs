@@ -221,3 +221,24 @@ fn link_outlasts_a_restore_after_the_servers_forget_the_first_version_of_a_copy(
     run_lines(&grid, &["snapshot restore first main:show", "trash purge --all main:"]);
     grid.assert_contents("main:link", &[0; 1 << 20]);
 }
+
+#[test]
+fn link_to_a_file_in_the_trash_is_named_until_that_is_restored() {
+    let grid = start_grid();
+    run_lines(
+        &grid,
+        &["mkdir -p main:show/library", "mkdir main:show/shots", "put - main:show/library/tree"],
+    );
+    run_lines(&grid, &["ln main:show/library/tree main:show/shots/tree", "snapshot create first"]);
+    run_lines(&grid, &["rm -r main:show/library main:show/shots"]);
+    for _ in 0..2 {
+        run_line(&grid, "snapshot restore first main:show/shots")
+            .expect_failure(1, "for 'show/library'");
+    }
+    run_lines(
+        &grid,
+        &["trash restore main:show/library", "snapshot restore first main:show/shots"],
+    );
+    run_lines(&grid, &["trash purge --all main:"]);
+    grid.assert_contents("main:show/shots/tree", b"input");
+}

@@ -315,3 +315,29 @@ fn write_after_a_removal_stays_restorable_for_a_whole_retention_period() {
         });
     }
 }
+
+#[test]
+fn restored_tree_has_a_journal_only_if_its_database_has_not_removed_it() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (_client, root) = fixture.connect_client(LONG_RETENTION).await;
+        let tree = create_directory(&root, "tree").await;
+        for name in ["committed", "crashed"] {
+            let (database, journal_name) =
+                (create_file(&tree, name).await, format!("{name}-journal"));
+            let lease = database.acquire_lease(truckee_client::LeaseMode::Exclusive).await.unwrap();
+            create_file(&tree, &journal_name).await;
+            tree.remove_file(journal_name.as_bytes(), Any).await.unwrap();
+            if name == "crashed" {
+                create_file(&tree, &journal_name).await;
+            }
+            lease.release().await;
+        }
+        for name in ["crashed-journal", "crashed", "committed"] {
+            tree.remove_file(name.as_bytes(), Any).await.unwrap();
+        }
+        root.remove_directory(b"tree").await.unwrap();
+        root.restore_tree(root.list_trash().await.unwrap()[0].id, b"tree").await.unwrap();
+        assert_eq!(list_names(&tree).await, ["committed", "crashed", "crashed-journal"]);
+    });
+}

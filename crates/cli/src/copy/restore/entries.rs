@@ -203,7 +203,9 @@ impl Restorer {
         let fetch_final_version =
             async { Ok(pair.parent.open_file(&pair.source).await?.get_final_metadata().await?) };
         if description.is_none() && ignore_deleted(fetch_final_version.await)?.is_none() {
-            bail!(LostFile("the grid's administrator has deleted the file, also from snapshots"));
+            bail!(LostFile(
+                "the grid's administrator has deleted the file, also from snapshots".into()
+            ));
         }
         Ok(description)
     }

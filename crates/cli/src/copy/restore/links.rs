@@ -8,6 +8,7 @@ use truckee_client::Error;
 use truckee_directory::{Directory, Entry, FileKind, NewEntry};
 
 use super::locations::ignore_absent_file;
+use super::trashed_files::find_trashed_files;
 use super::{LostFile, Pair, Restorer};
 use crate::copy::predecessors::fetch_predecessors;
 use crate::copy::{Ancestors, Node, Walk};
@@ -67,7 +68,7 @@ impl Restorer {
             let status = file.get_status().await?;
             match pair.parent.get_directories().check_not_recoded(&file, &status).await {
                 Err(Error::Replaced) => {
-                    bail!(LostFile("`recode` has replaced the link's file; link it again"))
+                    bail!(LostFile("`recode` has replaced the link's file; link it again".into()))
                 }
                 result => Ok(result?),
             }
@@ -75,10 +76,25 @@ impl Restorer {
         if ignore_deleted(check_file.await)?.is_none() {
             let node = self.to_snapshot_node(&pair.source);
             if ignore_absent_file(node.fetch_description().await)?.is_some() {
-                bail!(LostFile("the link's file is deleted; copy it with `cp --snapshot`"));
+                bail!(LostFile("the link's file is deleted; copy it with `cp --snapshot`".into()));
             }
         }
         Ok(())
+    }
+
+    /// Fails if the file of the link `pair.source` is in a trash, whose purge would end the link.
+    async fn check_not_trashed(&self, pair: &Pair<'_>) -> Result<()> {
+        if self.owned_linked_ids.lock().contains(&pair.source.file_id) {
+            return Ok(());
+        }
+        let paths =
+            self.trashed_paths.get_or_init(|| find_trashed_files(pair.parent.get_root())).await;
+        let Some(path) = paths.get(&pair.source.file_id) else { return Ok(()) };
+        let message = format!(
+            "the link's file is in the trash; run `trash restore` for '{}' first",
+            escape_path(path)
+        );
+        bail!(LostFile(message.into()))
     }
 
     pub(super) async fn restore_link(&self, pair: &Pair<'_>) -> Result<()> {
@@ -112,6 +128,7 @@ impl Restorer {
             Some(capability) => capability.to_read().expect("a write capability has a read key"),
             None => {
                 self.check_linked_file(pair).await?;
+                Box::pin(self.check_not_trashed(pair)).await?;
                 source.get_capability()?
             }
         };

@@ -7,7 +7,9 @@ mod entries;
 mod links;
 mod locations;
 mod successors;
+mod trashed_files;
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fmt::Display;
@@ -19,6 +21,7 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 use truckee_client::{Capability, FileId};
 use truckee_directory::{Attributes, BulkOperation, Directories, Directory, Entry, FileKind};
 
@@ -26,6 +29,7 @@ use self::locations::{Locations, build_displaced_name, build_displaced_prefix};
 use self::successors::Successors;
 use super::directory::restrict_grid_directory;
 use super::leased_files::find_leased_file;
+use super::node::Description;
 use super::{Ancestors, Engine, Node, Omissions};
 use crate::exit::{AppliedSteps, describe_error, is_outage};
 use crate::output::{escape_path, print_line, print_message};
@@ -44,7 +48,7 @@ enum Pass {
 /// The failure of an entry whose file no later run can restore. It prevents no removal.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-struct LostFile(&'static str);
+struct LostFile(Cow<'static, str>);
 
 /// An entry of the snapshot, and the live directory that must have it.
 struct Pair<'a> {
@@ -68,6 +72,10 @@ struct Restorer {
     copies: Mutex<HashMap<FileId, Capability>>,
     /// The files that the snapshot's links lead to.
     linked_ids: Mutex<HashSet<FileId>>,
+    /// Those of `linked_ids` whose owners the snapshot has in the target.
+    owned_linked_ids: Mutex<HashSet<FileId>>,
+    /// The files in a trash below the target's capability. The first new link to any other file causes their scan.
+    trashed_paths: OnceCell<HashMap<FileId, PathBuf>>,
     failed_paths: Mutex<BTreeSet<PathBuf>>,
     lost_file_count: AtomicUsize,
     steps: AppliedSteps,
@@ -95,6 +103,8 @@ pub async fn restore_target(
     let restorer = Restorer {
         parent_names,
         linked_ids: Mutex::default(),
+        owned_linked_ids: Mutex::default(),
+        trashed_paths: OnceCell::new(),
         lost_file_count: AtomicUsize::default(),
         engine: Engine::new(Progress::start("Restoring", None), Omissions::default(), None),
         snapshot,
@@ -263,6 +273,15 @@ impl Restorer {
             Pair { path: path.join(OsStr::from_bytes(&name)), source, parent, existing }
         };
         let pairs = source_entries.into_iter().map(build_pair);
+        let pairs = pairs.inspect(|pair| {
+            let file_id = pair.source.file_id;
+            if pass == Pass::Files
+                && !pair.source.is_link()
+                && self.linked_ids.lock().contains(&file_id)
+            {
+                self.owned_linked_ids.lock().insert(file_id);
+            }
+        });
         let (subdirectories, files) = pairs.partition(|pair| is_owned_directory(&pair.source));
         let visit_file = async |pair: Pair| {
             let result = match (pass, pair.source.is_link()) {
@@ -305,6 +324,9 @@ impl Restorer {
         self.remove_new_entries((path, parent), &node, new_entries.into_values().collect()).await?;
         let file = (parent.get_directories(), parent.get_file().clone());
         let description = node.fetch_description().await?;
+        let current = Description::fetch_latest(file.1.clone()).await?;
+        Box::pin(self.trash_dropped_attributes((parent, b"directory"), &current, &description))
+            .await?;
         Box::pin(self.revert_file(&path.join(""), &description, file, None)).await
     }
 

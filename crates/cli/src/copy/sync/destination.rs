@@ -15,6 +15,7 @@ use tokio::task::spawn_blocking;
 use truckee_directory::{Directories, Directory, Error, SourceFingerprint};
 
 use super::content_digest::{ContentDigest, compute_content_digest};
+use super::directory_records::find_grid_record;
 use super::file::compute_local_fingerprint;
 use super::grid_records::{compute_entry_digest, fetch_grid_history};
 use super::local_records::LocalRecords;
@@ -63,6 +64,10 @@ pub struct DestinationDirectory {
     pub is_local: bool,
     /// The names that lead to it from the capability of a destination on a grid.
     pub names: Vec<Vec<u8>>,
+    /// The digest of its own entry on a grid, without a salt.
+    pub entry_digest: u32,
+    /// See [`super::directory_records`].
+    salt: u32,
     steps: Arc<AppliedSteps>,
     /// Whether this sync creates the directory.
     is_new: bool,
@@ -177,6 +182,8 @@ impl DestinationDirectory {
             location: Location::Missing,
             is_local: target.to_local_path().is_some(),
             names: Vec::new(),
+            entry_digest: compute_entry_digest(None, &[]),
+            salt: 0,
             steps,
             is_new: false,
             initial_state: None,
@@ -201,6 +208,7 @@ impl DestinationDirectory {
         let mut directory = target.open_names(directories, &[]).await?;
         root.names = target.list_names()?;
         for name in root.names.clone() {
+            root.entry_digest = compute_entry_digest(Some(&directory), &name);
             directory = match directory.find_entry(&name).await? {
                 Some(entry) => directory.open_directory(&entry).await?,
                 None if is_dry_run => return Ok(Self { is_new: true, ..root }),
@@ -213,7 +221,8 @@ impl DestinationDirectory {
         check_directory(&directory).await?;
         let denial = truckee_client::Error::PermissionDenied { required: "write" };
         ensure!(directory.is_writable() || is_dry_run, Error::Client(denial));
-        root.open_grid(directory, source_mode).await
+        // The user has named this directory, wherever it has been.
+        Ok(Self { salt: 0, ..root.open_grid(directory, source_mode).await? })
     }
 
     /// Opens the subdirectory `name`, or creates it if `existing` is `None`. With `source_mode`, it
@@ -229,6 +238,7 @@ impl DestinationDirectory {
             path,
             location: Location::Missing,
             names: [&self.names[..], &[name.as_bytes().into()]].concat(),
+            entry_digest: compute_entry_digest(self.get_grid_directory(), name.as_bytes()),
             steps: self.steps.clone(),
             is_new,
             initial_state: None,
@@ -279,8 +289,10 @@ impl DestinationDirectory {
         {
             self.steps.record_step();
         }
+        let salt = self.salt
+            ^ find_grid_record(&state).map_or(0, |(digest, _)| digest ^ self.entry_digest);
         let initial_state = (!self.is_new).then_some(state);
-        Ok(Self { location: Location::Grid(directory), initial_state, ..self })
+        Ok(Self { location: Location::Grid(directory), initial_state, salt, ..self })
     }
 
     /// Frees the descriptor of the records until [`Self::reopen_directory`].
@@ -377,7 +389,7 @@ impl DestinationDirectory {
 
     /// Returns the value that binds a [`SyncTag`] to the entry `name`.
     pub fn compute_entry_digest(&self, name: &OsStr) -> u32 {
-        compute_entry_digest(self.get_grid_directory(), name.as_bytes())
+        compute_entry_digest(self.get_grid_directory(), name.as_bytes()) ^ self.salt
     }
 
     /// Returns the history of the file `name`, whose current state is `description`.

@@ -80,15 +80,21 @@ impl Synchronizer {
         let (Node::Grid(directories, origin), true) = (node, node.is_link()) else {
             return Ok(false);
         };
-        let fetch_status = async { Ok(origin.open_file(directories).await?.get_status().await?) };
-        if ignore_deleted(fetch_status.await)?.is_none() {
-            return Ok(false);
-        }
+        let fetch_status = async {
+            let file = origin.open_file(directories).await?;
+            Ok((file.get_status().await?, file))
+        };
+        let Some((status, file)) = ignore_deleted(fetch_status.await)? else { return Ok(false) };
         let is_upload = matches!(self.source_root, Node::Local(..));
         if !self.source_root.is_directory()
             || (is_upload && (node.is_directory() || node.is_read_only_link()))
         {
             return Ok(true);
+        }
+        // A sync that was killed may have displaced the owner.
+        match directories.check_lockable(&file, &status).await {
+            Err(truckee_client::Error::Replaced) => return Ok(false),
+            result => result?,
         }
         let links = &self.destination_links;
         let scan_owners = || self.scan_destination(async |root| find_primary_paths(&root).await);

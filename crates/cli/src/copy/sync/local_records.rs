@@ -22,11 +22,15 @@ use truckee_format::encode_to_vec;
 
 use super::content_digest::ContentDigest;
 use super::destination::History;
+use super::directory_records::RecordedProperties;
 use super::file::compute_digest;
 use crate::copy::node::{Description, ignore_not_found};
 
 /// The other directories whose records the log of one path keeps, such as disks that share a mount point.
 const MAX_OTHER_DIRECTORIES: usize = 7;
+
+/// The name of the record of the directory itself.
+const DIRECTORY_NAME: &str = ".";
 
 type Digest = SourceFingerprint;
 /// The records of each name.
@@ -272,6 +276,30 @@ impl LocalRecords {
         })
     }
 
+    /// Returns the properties with which the last sync has left the directory.
+    pub fn find_directory_properties(&self) -> Option<RecordedProperties> {
+        let record = self.files.get(&compute_digest(&DIRECTORY_NAME.as_bytes()))?.last()?;
+        Some(RecordedProperties(record.source))
+    }
+
+    pub fn record_directory_properties(
+        &mut self,
+        properties: RecordedProperties,
+    ) -> io::Result<()> {
+        if self.find_directory_properties() == Some(properties) {
+            return Ok(());
+        }
+        self.append_entry(LogEntry::File(FileRecord {
+            name: compute_digest(&DIRECTORY_NAME.as_bytes()),
+            source: properties.0,
+            status: Digest::default(),
+            change_time: None,
+            attributes: None,
+            contents: None,
+            is_pending: false,
+        }))
+    }
+
     /// Closes the log of the directory, whose entries now have `names`, and compacts it if most of it is
     /// obsolete. No record may follow.
     pub fn finish_log(&mut self, names: &BTreeSet<OsString>) -> io::Result<()> {
@@ -282,8 +310,8 @@ impl LocalRecords {
             entries.extend(files.into_values().flatten().map(LogEntry::File));
         }
         entries.push(LogEntry::Directory(self.directory));
-        let records =
-            names.iter().filter_map(|it| self.files.remove(&compute_digest(&it.as_bytes())));
+        let names = names.iter().map(|name| name.as_bytes()).chain([DIRECTORY_NAME.as_bytes()]);
+        let records = names.filter_map(|name| self.files.remove(&compute_digest(&name)));
         entries.extend(records.flatten().map(LogEntry::File));
         if self.entry_count <= 2 * entries.len() {
             return log.sync_data();

@@ -5,6 +5,7 @@
 mod content_digest;
 mod deferred;
 mod destination;
+mod directory_records;
 mod extra_links;
 mod file;
 mod grid_records;

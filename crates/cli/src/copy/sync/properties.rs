@@ -8,7 +8,7 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt, lchown};
 use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::fs::{AtFlags, CWD, OFlags, Timespec, Timestamps, utimensat};
 use truckee_client::{Edit, ExtendedAttributes};
 use truckee_directory::{Attributes, FileKind, SyncTag};
@@ -16,11 +16,13 @@ use xattr::FileExt;
 
 use super::Synchronizer;
 use super::destination::{DestinationDirectory, Location};
+use super::directory_records::{RecordedProperties, build_directory_tag, find_grid_record};
 use super::report::Action;
 use crate::copy::extended_attributes::USER_PREFIX;
 use crate::copy::local_names::list_names;
 use crate::copy::node::Description;
 use crate::copy::omissions::{Omissions, Property};
+use crate::exit::ChangedDestination;
 use crate::transfer::mode::{OWNER_READ_WRITE, SET_ID_BITS};
 
 /// The properties that a copy must have.
@@ -87,6 +89,21 @@ impl Properties {
     pub fn drops_extended_attribute(&self, existing: &Description) -> bool {
         let mut attributes = existing.extended_attributes.iter();
         attributes.any(|(name, value)| self.extended_attributes.get(name) != Some(value))
+    }
+
+    /// Returns whether these properties would undo someone else's change of the directory `existing`.
+    fn reverts_directory_change(
+        &self,
+        existing: &Description,
+        record: Option<RecordedProperties>,
+    ) -> bool {
+        let current = RecordedProperties::from_description(existing);
+        let drops_attribute = self.drops_extended_attribute(existing);
+        record.map_or(drops_attribute, |record| {
+            (drops_attribute && !record.has_extended_attributes_of(current))
+                || (!self.has_owner_of(&existing.attributes) && !record.has_owner_of(current))
+                || record.is_restriction_reverted(current, self.attributes.mode)
+        })
     }
 
     pub fn matches_description(&self, existing: &Description) -> bool {
@@ -210,17 +227,44 @@ impl Synchronizer {
         }
         let existing = node.fetch_description().await?;
         let mut is_changed = !properties.matches_description(&existing);
+        let grid_record = find_grid_record(&existing);
+        let record = match &directory.location {
+            Location::Local(local) => local.records.lock().find_directory_properties(),
+            _ => grid_record.map(|(_, record)| record),
+        };
+        ensure!(
+            self.options.force || !properties.reverts_directory_change(&existing, record),
+            ChangedDestination::default()
+        );
         match &directory.location {
             Location::Local(local) if !self.options.dry_run => {
                 let names = list_names(&local.path)?;
                 is_changed =
                     self.apply_local_properties(&properties, (&path, &local.path), &existing)?;
                 directory.flush_directory().await?;
-                local.records.lock().finish_log(&names)?;
+                let finished = Description::from_local(&local.path, local.path.metadata()?)?;
+                let mut records = local.records.lock();
+                records
+                    .record_directory_properties(RecordedProperties::from_description(&finished))?;
+                records.finish_log(&names)?;
             }
-            Location::Grid(grid) if !self.options.dry_run && is_changed => {
-                self.report.steps.record_step();
-                let edit = properties.build_edit(Some(&existing), SyncTag::default(), false);
+            Location::Grid(grid)
+                if !self.options.dry_run
+                    && (is_changed
+                        || record.is_none_or(|it| {
+                            it != RecordedProperties::from_description(&existing)
+                        })) =>
+            {
+                if is_changed {
+                    self.report.steps.record_step();
+                }
+                let entry_digest = grid_record.map_or(directory.entry_digest, |(digest, _)| digest);
+                let expected =
+                    Properties::from_source(if is_changed { source } else { &existing }, false);
+                let new_record =
+                    RecordedProperties::new(&expected.attributes, &expected.extended_attributes);
+                let tag = build_directory_tag(entry_digest, new_record);
+                let edit = expected.build_edit(Some(&existing), tag, false);
                 #[expect(
                     clippy::disallowed_methods,
                     reason = "a directory has no versions, and is never marked as replaced"

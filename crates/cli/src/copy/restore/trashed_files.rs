@@ -1,0 +1,60 @@
+//! Finds the files that a purge below a root will delete.
+
+use std::collections::{HashMap, HashSet};
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::PathBuf;
+
+use futures::{StreamExt, stream};
+use truckee_client::FileId;
+use truckee_directory::{Directory, Entry};
+
+use super::{is_owned_directory, list_entries};
+
+const MAX_CONCURRENT_DIRECTORIES: usize = 32;
+
+/// An entry below the root.
+struct Item {
+    parent: Directory,
+    entry: Entry,
+    path: PathBuf,
+    /// The path of the first trash entry on the way to it.
+    removed_path: Option<PathBuf>,
+}
+
+async fn list_items(
+    directory: Directory,
+    path: PathBuf,
+    removed_path: Option<PathBuf>,
+) -> anyhow::Result<Vec<Item>> {
+    let entries = list_entries(&directory).await?.into_values().map(|entry| (entry, false));
+    let trash = directory.list_trash().await?.into_iter().map(|trashed| (trashed.entry, true));
+    let build_item = |(entry, is_trashed): (Entry, bool)| {
+        let path = path.join(OsStr::from_bytes(&entry.name));
+        let removed_path = removed_path.clone().or(is_trashed.then(|| path.clone()));
+        Item { parent: directory.clone(), entry, path, removed_path }
+    };
+    Ok(entries.chain(trash).filter(|(entry, _)| !entry.is_link()).map(build_item).collect())
+}
+
+/// Returns the path of the trash entry that has each such file. It skips the directories that it cannot read.
+pub(super) async fn find_trashed_files(root: Directory) -> HashMap<FileId, PathBuf> {
+    let (mut paths, mut visited) = (HashMap::new(), HashSet::from([root.get_file_id()]));
+    let mut items = list_items(root, PathBuf::new(), None).await.unwrap_or_default();
+    while !items.is_empty() {
+        paths.extend(
+            items.iter().filter_map(|it| Some((it.entry.file_id, it.removed_path.clone()?))),
+        );
+        items.retain(|it| is_owned_directory(&it.entry) && visited.insert(it.entry.file_id));
+        let listings =
+            stream::iter(items).map(async |Item { parent, entry, path, removed_path }| {
+                list_items(parent.open_directory(&entry).await?, path, removed_path).await
+            });
+        items = listings
+            .buffered(MAX_CONCURRENT_DIRECTORIES)
+            .map(Result::unwrap_or_default)
+            .concat()
+            .await;
+    }
+    paths
+}
