@@ -13,3 +13,5 @@ Found by a model tester (admitted bugs).
 **Cost.** Each read decrypts the metadata. A read by path that races with the replacement can fail with a conflict, and so does an open Python file or a read-only export. `stat` through an old link still shows the old attributes. A `recode` that dies between its decision and its last write leaves the old file readable, except on a writable mount.
 
 **Tests.** `link_that_the_search_misses_gives_no_old_bytes`, `links_follow_the_copy_and_old_capabilities_are_refused`, `lost_files_are_named_and_prevent_no_removal`.
+
+**Open.** `recode_that_crashes_at_any_point_leaves_no_replaced_file_readable` is an expected failure. Refusing every read of an undecided mark would make a live file unreadable after an abort. Next: give `recode` a [public record](155-bulk-commands-displace-files-in-use.md#a-lock-or-a-save-just-after-the-check), and let the client's read look up its outcome.

@@ -32,7 +32,9 @@ the mode, the owner and the extended attributes. That also detects a `chmod` of 
 Parsing `mountinfo` would find the mount, but not which of its directories a mount of a subtree or a directory link shows. A mount's inode numbers already derived from the file's identifier,
 except for its root and below a directory link. Now 44 bits of each do, so `Node::is_same_file` compares a local path with a grid's file, and all overlap checks use it. A snapshot's nodes have other numbers.
 `cp main:f /mnt/f` and `get` replaced their own source by a new file, since only uploads had the check. Every download now has it, unless it reads a snapshot or a retained version.
-An SMB or NFS export that renumbers inodes still hides an overlap.
+
+An SMB or NFS export renumbers inodes. Times do not identify a directory there, because Samba reports the modification time as the change time. So `sync` looks for directories with the names of the other side's root,
+creates a temporary file in the destination's one, and looks it up in the source's. An ordinary run has no such pair, and creates nothing. `sync_refuses_an_overlap_through_an_export` uses an overlay of a mount in place of an export.
 
 ## A link to a replaced file
 

@@ -34,6 +34,14 @@ pub fn find_custom_encoding(node: &Node, description: &Description) -> Option<En
     Some(file.get_encoding()).filter(|encoding| Some(*encoding) != default)
 }
 
+/// Returns whether `encoding` is weak on the roster of `client`, although the default is not.
+pub(super) fn is_weaker_than_default(client: &truckee_client::Client, encoding: Encoding) -> bool {
+    let layout = RackLayout::from_roster(&client.get_pool().get_roster());
+    let default = client.resolve_encoding(Encoding::default());
+    !layout.is_fully_durable(&encoding)
+        && default.is_ok_and(|default| layout.is_fully_durable(&default))
+}
+
 impl Engine {
     /// Returns the encoding of a new file of `size` bytes at `path`, in `parent`. It keeps
     /// the `custom` one of its source or predecessor if the grid can place it.
@@ -50,12 +58,7 @@ impl Engine {
         }
         if let Some(custom) = custom {
             let layout = RackLayout::from_roster(&client.get_pool().get_roster());
-            let default = client.resolve_encoding(Encoding::default());
-            // An encoding that is weak on this roster is kept only if the default is weak too.
-            if layout.is_fully_durable(&custom)
-                || (layout.compute_quorums(&custom).is_ok()
-                    && !default.is_ok_and(|default| layout.is_fully_durable(&default)))
-            {
+            if layout.compute_quorums(&custom).is_ok() && !is_weaker_than_default(client, custom) {
                 return Ok(custom);
             }
             self.omissions.record_omission(Property::Encoding, path);

@@ -16,6 +16,7 @@ mod credentials;
 mod disk_cache;
 mod environments;
 mod exits;
+mod exports;
 mod extended_attributes;
 mod fast_reads;
 mod faults;

@@ -61,3 +61,17 @@ fn copy_of_a_weak_file_gets_the_default_encoding() {
         );
     }
 }
+
+#[test]
+fn recode_names_the_directories_and_symbolic_links_that_stay_weak() {
+    let grid = start_grid();
+    run_lines(&grid, &["mkdir main:show", "put - main:show/weak", "ln -s weak main:show/latest"]);
+    for index in 1..=6 {
+        run_lines(&grid, &[&format!("admin set server-{:02} --rack rack-{index:02}", index + 6)]);
+    }
+    let errors = run_line(&grid, "recode -r main:show --profile default")
+        .expect_failure(1, "weak entries: 2");
+    assert!(errors.contains("'main:show/latest' stays weak"), "{errors}");
+    run_lines(&grid, &["sync main:show main:copy"]);
+    run_line(&grid, "recode -r main:copy --profile default").expect_failure(0, "recoded files: 0");
+}

@@ -149,8 +149,18 @@ fn later_store_to_a_dirty_mapped_page_is_synced() {
 }
 
 #[test]
-#[should_panic(expected = "the contents differ")]
 fn later_store_to_a_mapped_page_of_tmpfs_is_synced() {
     let directory = tempfile::tempdir_in("/dev/shm").unwrap();
     assert_mapped_stores_are_synced(&start_grid(), directory.path());
+}
+
+#[test]
+fn later_store_to_a_mapped_page_of_an_overlay_is_synced() {
+    let grid = start_grid();
+    let script = "truncate -s 16M image; mkfs.ext4 -q image; mkdir layers; mount -o loop image layers
+        mkdir layers/lower layers/upper layers/work
+        mount -t overlay overlay -o lowerdir=layers/lower,upperdir=layers/upper,workdir=layers/work disk";
+    let _layers = Disk(grid.get_path("layers"));
+    let Some(disk) = Disk::mount(&grid, script) else { return };
+    assert_mapped_stores_are_synced(&grid, &disk.0);
 }

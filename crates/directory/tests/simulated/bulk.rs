@@ -306,3 +306,53 @@ fn tree_removal_of_feature_level_zero_leaves_no_marks() {
         assert_eq!(shot.scene.get_status().await.unwrap().version, status.version);
     });
 }
+
+/// Bug 165: the mark of a `recode` that died after its decision is still an intent.
+#[test]
+#[should_panic(expected = "the recoded file is readable")]
+fn recode_that_crashes_at_any_point_leaves_no_replaced_file_readable() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        for write_count in (0..).step_by(5) {
+            let directory = create_directory(&fixture.root, &write_count.to_string()).await;
+            let file = create_file(&directory, "scene").await;
+            create_file(&directory, "copy").await;
+            let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+            let root = open_bulk_root(&root, BulkOperation::Recode).await;
+            let parent = open_path(&root, &write_count.to_string()).await;
+            let replace = async move { parent.rename_entry(b"copy", &parent, b"scene", Any).await };
+            let has_finished = run_until_crash(&fixture, &client, write_count, replace).await;
+            let is_replaced = directory.find_settled_entry(b"copy").await.unwrap().is_none();
+            assert_eq!(file.read(0, 1).await.is_err(), is_replaced, "the recoded file is readable");
+            if has_finished {
+                break;
+            }
+        }
+    });
+}
+
+async fn replace_file_and_write(metadata: Vec<u8>, uses_directories: bool) {
+    let fixture = Fixture::start(0).await;
+    let (root, file) = (&fixture.root, create_file(&fixture.root, "scene").await);
+    file.commit(Edit::new().set_metadata(metadata)).await.unwrap();
+    create_file(root, "saved").await;
+    root.rename_entry(b"saved", root, b"scene", Any).await.unwrap();
+    let edit = Edit::new().write(0, "late").retry_on_conflict();
+    let result = match uses_directories {
+        true => root.get_directories().commit_edit(&file, edit).await,
+        false => file.commit(edit).await,
+    };
+    assert!(matches!(result, Err(ClientError::Replaced)), "the write went to the trash");
+}
+
+#[test]
+#[should_panic(expected = "the write went to the trash")]
+fn replaced_file_with_long_foreign_metadata_refuses_writes() {
+    run_simulation(replace_file_and_write(vec![1; 101], true));
+}
+
+#[test]
+#[should_panic(expected = "the write went to the trash")]
+fn replaced_file_refuses_a_plain_commit() {
+    run_simulation(replace_file_and_write(Vec::new(), false));
+}

@@ -341,3 +341,35 @@ fn restored_tree_has_a_journal_only_if_its_database_has_not_removed_it() {
         assert_eq!(list_names(&tree).await, ["committed", "crashed", "crashed-journal"]);
     });
 }
+
+/// No other change decides the removal before the purge.
+#[test]
+fn undecided_removal_frees_no_listed_file_and_misses_no_purge() {
+    for seed in 0..6 {
+        run_simulation(async {
+            let mut outcomes = std::collections::BTreeSet::new();
+            for write_count in (seed..).step_by(6) {
+                let fixture = Fixture::start(write_count).await;
+                let directory = create_directory(&fixture.root, "shots").await;
+                let file = create_file(&directory, "scene").await;
+                let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+                let parent = open_path(&root, "shots").await;
+                let remove = async move { parent.remove_file(b"scene", Any).await };
+                let has_finished =
+                    crate::faults::run_until_crash(&fixture, &client, write_count, remove).await;
+                let (_collector, later_root) = fixture.connect_later_client(LONG_RETENTION).await;
+                purge_trash(&later_root).await;
+                tokio::time::sleep(Duration::from_secs(100)).await;
+                create_file(&directory, "other").await;
+                purge_trash(&later_root).await;
+                let is_removed = directory.find_entry(b"scene").await.unwrap().is_none();
+                assert_eq!(is_deleted(&file).await, is_removed, "after {write_count} writes");
+                outcomes.insert(is_removed);
+                if has_finished {
+                    break;
+                }
+            }
+            assert_both_outcomes(outcomes);
+        });
+    }
+}

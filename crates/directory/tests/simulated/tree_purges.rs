@@ -298,3 +298,30 @@ fn resumed_purge_keeps_a_file_that_was_locked_after_its_check() {
         });
     }
 }
+
+#[test]
+fn purge_that_an_outage_interrupts_is_incomplete_only_if_it_has_claimed_the_entry() {
+    run_simulation(async {
+        let mut incomplete_count = 0;
+        for delay_ms in (0..300).step_by(20) {
+            let fixture = Fixture::start(0).await;
+            let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+            create_files(&create_directory(&root, "tree").await, 3).await;
+            root.remove_tree(b"tree", Any).await.unwrap();
+            let (network, node) = (fixture.grid.get_network(), client.process.get_node());
+            network.set_extra_delay(node, Duration::from_millis(10));
+            let id = root.list_trash().await.unwrap()[0].id;
+            let start_outage = async {
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                network.isolate_nodes(&[node]);
+            };
+            if let Err(Error::Incomplete(_)) =
+                tokio::join!(biased; root.purge_entry(id), start_outage).0
+            {
+                assert_error!(fixture.root.restore_entry(id, b"tree").await, Error::NotFound(_));
+                incomplete_count += 1;
+            }
+        }
+        assert!(incomplete_count > 0, "no outage has followed the claim");
+    });
+}

@@ -1,7 +1,7 @@
 //! Makes and records the calls that a mount lacks: those of `truckee ln`, `cp`, `rm -r` and `trash`.
 
 use rustix::io::Errno;
-use truckee_client::{Edit, Error as ClientError, File};
+use truckee_client::{Edit, File};
 use truckee_directory::{
     Attributes, Directory, Entry, Error, FileKind, NewEntry, Precondition, TrashId,
 };
@@ -24,10 +24,6 @@ pub(super) struct CommandClient {
 
 fn convert_error(error: Error) -> Errno {
     Errno::from_raw_os_error(Failure::from(error).0.code())
-}
-
-fn is_outage(error: &Error) -> bool {
-    matches!(error, Error::Client(ClientError::Unavailable(_)))
 }
 
 /// Returns the model's identifier for the file of `entry`.
@@ -110,8 +106,6 @@ impl CommandClient {
     async fn purge_entry(&self, parent: &OpenDirectory, object: Id, id: TrashId) -> Result<()> {
         let request = |_| async {
             match parent.1.purge_entry(id).await {
-                // After an outage, even a forwarded claim of the entry may not be applied.
-                Err(Error::Incomplete(cause)) if is_outage(&cause) => Err(Error::Incomplete(cause)),
                 // In the model a purge takes effect when it begins, and frees its files at any later time.
                 Ok(true) | Err(Error::Incomplete(_)) => Ok(()),
                 Ok(false) => Err(Error::NotFound(Vec::new())),

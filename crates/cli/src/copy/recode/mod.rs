@@ -15,11 +15,13 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use parking_lot::Mutex;
+use truckee_client::File;
 use truckee_directory::{BulkOperation, Directories, Directory, Entry, FileKind, Profile};
 
 pub use self::search::SearchOptions;
 use self::search::{References, describe_target};
 use super::restore::{is_owned_directory, list_entries};
+use super::upload::is_weaker_than_default;
 use super::{Ancestors, Engine, Node, Omissions};
 use crate::directories::purge_expired_trash;
 use crate::exit::{AppliedSteps, UsageError, describe_error, ignore_deleted, is_outage};
@@ -37,6 +39,7 @@ struct Recoder {
     version_retention: Mutex<Duration>,
     recoded_count: AtomicU64,
     failure_count: AtomicU64,
+    weak_count: AtomicU64,
     steps: AppliedSteps,
 }
 
@@ -97,6 +100,7 @@ pub async fn recode_target(
         version_retention,
         recoded_count,
         failure_count,
+        weak_count: AtomicU64::default(),
         steps,
     });
     let result = match &entry {
@@ -116,6 +120,9 @@ impl Recoder {
         parent: &Directory,
         entry: &Entry,
     ) -> Result<()> {
+        if entry.kind == FileKind::Symlink && !entry.is_link() {
+            self.report_if_weak(path, parent, &parent.open_file(entry).await?);
+        }
         if entry.kind == FileKind::File
             && !entry.is_link()
             && self.replace_file(parent, entry).await?
@@ -125,6 +132,18 @@ impl Recoder {
             _ = self.engine.progress.get_bar().suspend(|| print_line(escape_path(path)));
         }
         Ok(())
+    }
+
+    /// Names the directory or symbolic link `file`, which cannot be recoded, if a new one would be more durable.
+    fn report_if_weak(&self, path: &Path, directory: &Directory, file: &File) {
+        if is_weaker_than_default(directory.get_directories().get_client(), file.get_encoding()) {
+            self.weak_count.fetch_add(1, Ordering::Relaxed);
+            let message = format!(
+                "error: '{}' stays weak, because it is not a regular file",
+                escape_path(path)
+            );
+            self.engine.progress.get_bar().suspend(|| print_message(message));
+        }
     }
 
     /// Recodes all that `directory` owns. The profile is set before the listing, so that it also
@@ -140,6 +159,7 @@ impl Recoder {
             self.steps.record_step();
             directory.set_profile(self.profile).await?;
         }
+        self.report_if_weak(path, directory, directory.get_file());
         let recode_entry = async |entry: Entry| {
             let path = join_name(path, &entry.name);
             let recode = async {
@@ -195,6 +215,11 @@ impl Recoder {
         ensure!(
             failure_count == 0,
             "the recode is incomplete; run it again to resume; failed entries: {failure_count}"
+        );
+        let weak_count = self.weak_count.load(Ordering::Relaxed);
+        ensure!(
+            weak_count == 0,
+            "the regular files are recoded; create the others again, or copy the tree with `sync`; weak entries: {weak_count}"
         );
         Ok(())
     }

@@ -31,7 +31,7 @@ use crate::output::escape_path;
 use crate::target::Target;
 use crate::transfer::sync_parent;
 
-const TEMPORARY_PREFIX: &str = ".truckee-partial-";
+pub const TEMPORARY_PREFIX: &str = ".truckee-partial-";
 
 /// What has happened to a file of the destination since a sync wrote it.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -17,10 +17,10 @@ use truckee_directory::{
 };
 use truckee_format::encode_to_vec;
 
-use super::content_digest::{ContentHasher, compute_content_digest};
+use super::content_digest::{ContentDigest, ContentHasher, compute_content_digest};
 use super::destination::{DestinationDirectory, History, LocalDirectory, Location};
 use super::links::LINK_FINGERPRINT;
-use super::mappings::write_protect_mappings;
+use super::mappings::{compute_tmpfs_digest, write_protect_mappings};
 use super::properties::{Properties, convert_time};
 use super::report::{Action, UnsupportedType};
 use super::{Pair, Synchronizer};
@@ -159,6 +159,8 @@ struct Attempt<'a> {
     synchronizer: &'a Synchronizer,
     parent: &'a DestinationDirectory,
     pair: &'a Pair,
+    /// The source's contents before the attempt, if its times do not show every change.
+    source_digest: Option<ContentDigest>,
 }
 
 impl Synchronizer {
@@ -210,7 +212,9 @@ impl Synchronizer {
         pair: &Pair,
         source: &OpenFile,
     ) -> Result<()> {
-        Attempt { synchronizer: self, parent, pair }.write_new_file(source, None).await
+        Attempt { synchronizer: self, parent, pair, source_digest: None }
+            .write_new_file(source, None)
+            .await
     }
 
     /// Returns the change, or `None` if the copy was up to date.
@@ -223,7 +227,11 @@ impl Synchronizer {
         self.record_source_omissions(&parent.path.join(&pair.name), &pair.source)?;
         let mut attempt_count = 1;
         loop {
-            match (Attempt { synchronizer: self, parent, pair: &pair }).run_attempt().await {
+            let source_digest = Box::pin(compute_tmpfs_digest(&pair.source)).await?;
+            match (Attempt { synchronizer: self, parent, pair: &pair, source_digest })
+                .run_attempt()
+                .await
+            {
                 Err(error) if attempt_count < MAX_ATTEMPT_COUNT && is_race(&error) => {
                     attempt_count += 1
                 }
@@ -235,6 +243,12 @@ impl Synchronizer {
 }
 
 impl Attempt<'_> {
+    /// Returns the fingerprint that the record of a copy of `source` has.
+    fn compute_recorded_fingerprint(&self, source: &Description) -> SourceFingerprint {
+        let fingerprint = compute_fingerprint(source);
+        self.source_digest.map_or(fingerprint, |digest| compute_digest(&(fingerprint, digest)))
+    }
+
     fn build_tag(&self, version: Version, source: SourceFingerprint) -> SyncTag {
         SyncTag::new(version, self.parent.compute_entry_digest(&self.pair.name), source)
     }
@@ -275,7 +289,7 @@ impl Attempt<'_> {
             synchronizer.describe_existing(parent, name, existing.as_ref())
         )?;
         if let Some((existing, history)) = &state
-            && *history == History::Unmodified(compute_fingerprint(&description))
+            && *history == History::Unmodified(self.compute_recorded_fingerprint(&description))
             && !self.needs_new_encoding(&description, existing)?
             && !changes_other_names(&description, existing)
         {
@@ -331,7 +345,7 @@ impl Attempt<'_> {
     ) -> Result<Option<Action>> {
         let (Self { synchronizer, parent, .. }, name) = (self, &self.pair.name);
         let (properties, fingerprint) =
-            (self.build_properties(source), compute_fingerprint(source));
+            (self.build_properties(source), self.compute_recorded_fingerprint(source));
         let mut is_changed = !properties.matches_description(existing);
         let reverts_change = (is_changed && history == History::Modified)
             || properties.drops_extended_attribute(existing);
@@ -385,7 +399,7 @@ impl Attempt<'_> {
         source: OpenFile,
         existing: Option<OpenFile>,
     ) -> Result<Option<Action>> {
-        let (Self { synchronizer, parent, pair }, description) = (self, &source.description);
+        let (Self { synchronizer, parent, pair, .. }, description) = (self, &source.description);
         let size = existing.iter().fold(description.size, |size, it| size.max(it.description.size));
         let _permit = synchronizer.engine.acquire_transfer_permit(size).await?;
         let history = match &existing {
@@ -421,7 +435,7 @@ impl Attempt<'_> {
         history: History,
         candidates: &[Range<u64>],
     ) -> Result<Option<Action>> {
-        let (Self { synchronizer, parent, pair }, new, old) =
+        let (Self { synchronizer, parent, pair, .. }, new, old) =
             (self, &source.description, &existing.description);
         let is_protected = synchronizer.is_protected(history);
         let has_same_kind = new.attributes.kind == old.attributes.kind;
@@ -457,7 +471,8 @@ impl Attempt<'_> {
             }
             (Location::Grid(directory), NodeVersion::Grid(file, view)) => {
                 let base = view.get_status().version;
-                let tag = self.build_tag(Version(base.0 + 1), compute_fingerprint(new));
+                let tag =
+                    self.build_tag(Version(base.0 + 1), self.compute_recorded_fingerprint(new));
                 let settings = self.build_properties(new).build_edit(Some(old), tag, true);
                 let settings = settings.if_version(base).retain_parent(Retention::Always);
                 let edit = synchronizer
@@ -497,7 +512,7 @@ impl Attempt<'_> {
         source: &OpenFile,
         existing: Option<&Description>,
     ) -> Result<()> {
-        let (Self { synchronizer, parent, pair }, description) = (self, &source.description);
+        let (Self { synchronizer, parent, pair, .. }, description) = (self, &source.description);
         let directory = match &parent.location {
             Location::Grid(directory) if !synchronizer.options.dry_run => directory,
             Location::Local(directory) if !synchronizer.options.dry_run => {
@@ -515,7 +530,7 @@ impl Attempt<'_> {
             .engine
             .choose_encoding(directory, &path, description.size, custom_encoding)
             .await?;
-        let tag = self.build_tag(Version(1), compute_fingerprint(description));
+        let tag = self.build_tag(Version(1), self.compute_recorded_fingerprint(description));
         let settings = self.build_properties(description).build_edit(None, tag, false);
         let slot =
             (directory, pair.name.as_bytes(), build_precondition(pair.existing.as_ref(), existing));
@@ -536,7 +551,7 @@ impl Attempt<'_> {
         source: &OpenFile,
         pieces: Vec<(Data, Range<u64>)>,
     ) -> Result<()> {
-        let (Self { synchronizer, parent, pair }, description) = (self, &source.description);
+        let (Self { synchronizer, parent, pair, .. }, description) = (self, &source.description);
         let path = parent.path.join(&pair.name);
         let (destination, temporary_path) = match description.attributes.kind {
             FileKind::Symlink => {

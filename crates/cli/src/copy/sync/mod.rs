@@ -6,6 +6,7 @@ mod content_digest;
 mod deferred;
 mod destination;
 mod directory_records;
+mod export_probe;
 mod extra_links;
 mod file;
 mod grid_records;
@@ -112,7 +113,7 @@ pub async fn sync_tree(
     ensure!(is_tree || !options.delete, build_error("--delete needs a directory as the source"));
     ensure!(is_tree || name.is_some(), build_error("the source is a file without a name; use cp"));
     let destination = (destination.0, &destination.1.to_bulk(BulkOperation::Mirror));
-    let check_trees = check_overlap((source, &source_root), destination, options.delete);
+    let check_trees = check_overlap((source, &source_root), destination, &options);
     let source_nodes = Box::pin(check_trees).await?;
     let description = source_root.fetch_description().await?;
     let source_mode = is_tree.then_some(description.attributes.mode);

@@ -12,6 +12,8 @@ use parking_lot::Mutex;
 use truckee_client::FileId;
 use truckee_directory::Directories;
 
+use super::SyncOptions;
+use super::export_probe::{Listings, check_exports};
 use crate::copy::{Ancestors, Node, Walk};
 use crate::exit::UsageError;
 use crate::output::escape_path;
@@ -68,7 +70,11 @@ async fn resolve_path(target: (&Target, &Directories)) -> Result<(Vec<Node>, boo
 }
 
 /// Fails if the source leads to the directory `copy`. Returns its nodes, and the paths of its directories.
-async fn search_source(root: &Node, copy: &Node) -> Result<(SourceNodes, HashSet<PathBuf>)> {
+async fn search_source(
+    root: &Node,
+    copy: &Node,
+    listings: &Listings,
+) -> Result<(SourceNodes, HashSet<PathBuf>)> {
     let mut nodes = SourceNodes::default();
     nodes.roots.insert(None, root.clone());
     nodes.record_node(root);
@@ -84,6 +90,7 @@ async fn search_source(root: &Node, copy: &Node) -> Result<(SourceNodes, HashSet
             escape_path(path)
         );
         nodes.lock().record_node(node);
+        listings.record_entry(path, node, true);
         if !node.is_directory() {
             return Ok(false);
         }
@@ -104,11 +111,11 @@ async fn search_source(root: &Node, copy: &Node) -> Result<(SourceNodes, HashSet
 }
 
 /// Fails if a sync of `source`, whose node is `source_root`, would change that source. Without
-/// `deletes_entries`, it enters only the destination's directories that the source has too.
+/// `--delete`, it enters only the destination's directories that the source has too.
 pub async fn check_overlap(
     (source, source_root): ((&Target, &Directories), &Node),
     destination: (&Target, &Directories),
-    deletes_entries: bool,
+    options: &SyncOptions,
 ) -> Result<SourceNodes> {
     let (destination_path, destination_exists) = resolve_path(destination).await?;
     ensure!(
@@ -125,17 +132,23 @@ pub async fn check_overlap(
             UsageError("the source is inside the destination".into())
         );
     }
-    let (source_nodes, source_paths) = search_source(source_root, copy).await?;
+    let [source_listings, listings] = [source_root, copy].map(Listings::new);
+    let (source_nodes, source_paths) = search_source(source_root, copy, &source_listings).await?;
     let visit_entry = |path: &Path, node: Result<&Node>| {
-        let Some(directory) = node.ok().filter(|node| node.is_directory()) else {
-            return Ok(false);
-        };
-        (source_nodes.check_not_source(directory))
-            .with_context(|| format!("cannot sync '{}'", escape_path(path)))?;
-        Ok(deletes_entries || source_paths.contains(path))
+        let Ok(node) = node else { return Ok(false) };
+        let is_listed = destination_exists
+            && node.is_directory()
+            && (options.delete || source_paths.contains(path));
+        listings.record_entry(path, node, is_listed);
+        if destination_exists && node.is_directory() {
+            (source_nodes.check_not_source(node))
+                .with_context(|| format!("cannot sync '{}'", escape_path(path)))?;
+        }
+        Ok(is_listed)
     };
-    if destination_exists {
-        Walk::default().scan_tree(copy, Path::new(""), &Ancestors::default(), &visit_entry).await?;
+    Walk::default().scan_tree(copy, Path::new(""), &Ancestors::default(), &visit_entry).await?;
+    if !options.dry_run && source_root.get_file_id().is_none() != copy.get_file_id().is_none() {
+        Box::pin(check_exports(&source_listings, &listings, destination_exists)).await?;
     }
     Ok(source_nodes)
 }
