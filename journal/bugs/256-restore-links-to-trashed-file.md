@@ -6,9 +6,9 @@ Found by a model tester (backup).
 
 **Cause.** A file in the trash reads like any other, and nothing in it records its removal.
 
-**Fix.** Before the first new link to a file that the snapshot's target does not own, the restore lists the trash below the target's capability. It names such a link and the trash entry to restore, and exits with 1.
+**Fix.** At the first link to a file that the snapshot's target does not own, the restore lists the trash below the target's capability. It names such a link and the trash entry to restore, and exits with 1.
 
-**Options.** Restoring the owner would change entries outside the target. Creating the link and failing once would make the second run exit with 0.
+**Options.** Restoring the owner would change entries outside the target. Checking only new links missed one that came back with its directory.
 
 **Cost.** That restore lists every directory of the root. It cannot see the trash of another root.
 

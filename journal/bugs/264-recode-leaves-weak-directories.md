@@ -6,7 +6,7 @@ Found by a model tester (backup).
 
 **Cause.** It converts only regular files, and said nothing of the others.
 
-**Fix.** It names each directory and symbolic link that is weak although the default is not, and exits with 1. `sync` to a new root replaces them.
+**Fix.** It names each directory and symbolic link that is weak although the default is not, and exits with 1. `cp -r` to a new root replaces them.
 
 **Options.** Converting a directory changes its capability, which aliases, mounts and the purge schedule hold. That would be a new feature.
 

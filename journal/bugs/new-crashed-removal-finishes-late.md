@@ -9,4 +9,5 @@ An unacknowledged removal may apply at any time until the directory's next versi
 
 **Fix.** The test commits another change first, which decides the version. It then requires that the purge deletes exactly a removed file, and that the entry stays as it was.
 
-**Left.** A removal that applies only after its whole retention period misses its scheduled purge (137 of those 141, with the collector's clock ahead). Its file stays in the trash until that directory's next purge.
+**A missed purge.** A removal that applied only after its whole retention period missed its scheduled purge (137 of those 141, with the collector's clock ahead). A collector that has found no trash now commits an empty version, and reads the trash again, before it drops the schedule's record.
+`undecided_removal_frees_no_listed_file_and_misses_no_purge` has no other change before the purge, and failed without that.

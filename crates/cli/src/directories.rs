@@ -94,3 +94,9 @@ pub async fn ensure_directory(
 pub async fn check_directory(directory: &Directory) -> Result<()> {
     Ok(directory.list_entries(&[], 1).await.map(drop)?)
 }
+
+/// Like [`check_directory`], and also fails if `directory` is in the trash, where an alias still reaches it.
+pub async fn check_live_directory(directory: &Directory) -> Result<()> {
+    check_directory(directory).await?;
+    Ok(directory.check_active().await?)
+}

@@ -22,7 +22,6 @@ impl File {
     /// Fails if the latest version, which has `root`, shows that the file is recoded.
     pub(crate) fn check_not_recoded(&self, root: &SignedRoot) -> Result<()> {
         let is_recoded = !self.is_recode_exempt
-            && self.shared.snapshot.is_none()
             && self.build_status(root).is_ok_and(|it| it.metadata.ends_with(RECODED_SUFFIX));
         if is_recoded { Err(Error::Replaced) } else { Ok(()) }
     }

@@ -59,20 +59,18 @@ impl Directories {
     }
 
     /// Fails with [`ClientError::Replaced`] if a copy with another encoding has replaced `file`, whose
-    /// version has `status`. It passes in a snapshot, and if `file` cannot learn the outcome.
+    /// version has `status`. It passes if `file` cannot learn the outcome, as in a snapshot.
     pub async fn check_not_recoded(
         &self,
         file: &File,
         status: &FileStatus,
     ) -> Result<(), ClientError> {
         let state = FileState::split_metadata(&status.metadata).1;
-        let is_decidable = !state.is_pending() || file.get_capability().get_write_key().is_some();
+        let is_decidable = !state.is_pending()
+            || (file.get_capability().get_write_key().is_some()
+                && self.get_client().get_snapshot().is_none());
         match state.find_bulk_operation() {
-            Some(BulkOperation::Recode)
-                if is_decidable && self.get_client().get_snapshot().is_none() =>
-            {
-                self.check_writable(file, status).await
-            }
+            Some(BulkOperation::Recode) if is_decidable => self.check_writable(file, status).await,
             _ => Ok(()),
         }
     }

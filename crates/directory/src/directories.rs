@@ -255,6 +255,7 @@ impl Directories {
             uses_cache_leases: false,
             expiry: None,
             ignores_freeze: false,
+            required_path: None,
         }
     }
 }

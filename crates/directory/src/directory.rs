@@ -92,6 +92,7 @@ pub struct Directory {
     pub(crate) expiry: Option<Expiry>,
     /// Whether its changes apply during the directory's purge too.
     pub(crate) ignores_freeze: bool,
+    pub(crate) required_path: Option<Arc<[Vec<u8>]>>,
 }
 
 impl Directory {
@@ -111,6 +112,18 @@ impl Directory {
     /// [`truckee_client::Edit::set_expiry`].
     pub fn to_expiring(&self, expiry: Option<Expiry>) -> Self {
         Self { expiry, ..self.clone() }
+    }
+
+    /// Returns a handle whose insertions, removals and incoming renames first pass [`Self::check_path`] for `names`.
+    pub fn to_path_bound(&self, names: &[Vec<u8>]) -> Self {
+        Self { required_path: Some(names.into()), ..self.clone() }
+    }
+
+    pub(crate) async fn check_required_path(&self) -> Result<()> {
+        match self.required_path.as_ref().filter(|names| !names.is_empty()) {
+            Some(names) => Box::pin(self.check_path(names)).await,
+            None => Ok(()),
+        }
     }
 
     /// Returns the entry `name` of the version that this process last read, if its pages are cached
@@ -162,6 +175,7 @@ impl Directory {
             uses_cache_leases: false,
             expiry: None,
             ignores_freeze: false,
+            required_path: None,
         }
     }
 

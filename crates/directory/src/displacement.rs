@@ -212,6 +212,7 @@ impl Displacement {
     /// that calls [`Self::remove_entry`] or [`Self::replace_entry`] on a clone made afterwards.
     pub(crate) async fn plan_transaction(&mut self, target: Option<Entry>) -> Result<Transaction> {
         self.directory.check_bulk_change(&self.name, target.as_ref()).await?;
+        self.directory.check_required_path().await?;
         let mut transaction = Transaction::new(&self.directory);
         // Only a removal leads to freeing space.
         transaction.uses_reserve = !matches!(self.purpose, Purpose::Replace(_));

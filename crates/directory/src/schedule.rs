@@ -112,7 +112,24 @@ impl Directory {
                     remaining.iter().map(|it| it.add_to_schedule(it.build_closure_key(due_ms)));
                 try_join_all(additions).await?;
             }
-            directory.free_expired_files(now_ms, report).await
+            let purged_count = report.purged_count;
+            let next_ms = directory.free_expired_files(now_ms, report).await?;
+            let is_for_trash = record
+                .key
+                .get(1 + size_of::<u64>()..)
+                .is_some_and(|suffix| !suffix.starts_with(&directory.get_id_prefix()));
+            if next_ms.is_some() || !is_for_trash {
+                return Ok(next_ms);
+            }
+            // A dead remover's change can apply until the directory's next version, and needs this record.
+            if report.purged_count == purged_count {
+                directory
+                    .get_file()
+                    .fence_writes()
+                    .await
+                    .map_err(|error| Error::from(error).into_definite())?;
+            }
+            Box::pin(directory.free_expired_files(now_ms, report)).await
         };
         let next_ms = match visit_directory.await {
             Err(error) if error.is_deleted() => None,

@@ -8,6 +8,7 @@ mod directory;
 mod extended_attributes;
 mod leased_files;
 mod local_names;
+mod mounts;
 mod node;
 mod omissions;
 mod open_file;

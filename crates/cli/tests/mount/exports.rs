@@ -1,4 +1,4 @@
-//! `truckee sync` between the grid and another file system that shows a mount under other inode numbers.
+//! `truckee sync` between the grid and a mount, or another file system that shows one.
 
 use std::process::Command;
 
@@ -44,4 +44,58 @@ fn sync_refuses_an_overlap_through_an_export() {
         let names = fixture.run_script("find show | sort | xargs");
         assert_eq!(names.trim(), "show show/notes show/shots show/shots/scene");
     }
+}
+
+fn run_sync(fixture: &Fixture, arguments: &str) -> crate::common::Outcome {
+    let mount_point = fixture.mount.get_path("");
+    fixture
+        .run_line(&format!("sync {}", arguments.replace("MOUNT/", mount_point.to_str().unwrap())))
+}
+
+#[test]
+fn sync_from_a_mount_changes_nothing_that_its_source_links_to() {
+    let fixture = Fixture::start();
+    fixture.run_script(
+        "mkdir -p show/shots files directories; echo scene > show/scene; echo other > files/scene",
+    );
+    fixture.run_lines(&[
+        "ln main:show/scene main:files/link",
+        "ln main:show/shots main:directories/link",
+    ]);
+    for source in ["files", "directories"] {
+        run_sync(&fixture, &format!("--delete --force MOUNT/{source} main:show"))
+            .expect_failure(1, "contains the source");
+    }
+    assert_eq!(fixture.run_script("ls -d show/shots; cat show/scene").trim(), "show/shots\nscene");
+}
+
+#[test]
+fn sync_from_a_mount_names_its_placeholders() {
+    let fixture = Fixture::start();
+    fixture.run_lines(&[
+        "mkdir main:show",
+        "mkdir main:library",
+        "ln main:library main:show/library",
+    ]);
+    run_sync(&fixture, "MOUNT/show main:backup").expect_failure(1, "placeholder");
+    assert_eq!(fixture.run_line("ls main:backup").expect_text(), "");
+}
+
+#[test]
+fn sync_to_a_mount_removes_no_locked_file() {
+    let fixture = Fixture::start();
+    fixture.run_lines(&[
+        "mkdir main:source",
+        "put small main:source/replaced",
+        "put small main:source/removed",
+    ]);
+    run_sync(&fixture, "main:source MOUNT/copy").expect_text();
+    fixture.run_lines(&["put large main:source/replaced", "rm main:source/removed"]);
+    for name in ["replaced", "removed"] {
+        let file = std::fs::File::open(fixture.mount.get_path(&format!("copy/{name}"))).unwrap();
+        file.lock_shared().unwrap();
+        run_sync(&fixture, "--delete main:source MOUNT/copy").expect_failure(1, "has locked");
+        fixture.grid.assert_contents(&format!("main:copy/{name}"), b"small");
+    }
+    run_sync(&fixture, "--delete main:source MOUNT/copy").expect_text();
 }

@@ -166,6 +166,9 @@ fn link_that_the_search_misses_gives_no_old_bytes() {
     fixture.run_lines(&[&format!("{RECODE_TREE} --search main:show"), "put small main:show/f"]);
     fixture.run_line("get main:link -").expect_failure(3, "replaced");
     assert_errno(fs::read(fixture.mount.get_path("link")), Errno::STALE);
+    fixture.run_line("snapshot create later").expect_text();
+    fixture.run_line("get --snapshot later main:link -").expect_failure(3, "replaced");
+    assert_errno(fs::read(fixture.mount.get_path(".snapshots/later/link")), Errno::STALE);
     fixture.run_script("rm link");
 }
 

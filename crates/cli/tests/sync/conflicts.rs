@@ -240,7 +240,7 @@ fn files_of_a_moved_directory_are_neither_deleted_nor_overwritten() {
         ],
     );
     run_line(&grid, "sync --delete show main:show").expect_failure(3, "conflict");
-    write_file(&grid, "show/delivery/deep/notes", "delivery/deep/notes");
+    write_file(&grid, "show/delivery/deep/new", "new");
     run_lines(&grid, &["sync show main:show"]);
     // The directory has been synced at its new path, which must not adopt its other files.
     run_line(&grid, "sync --delete show main:show").expect_failure(3, "conflict");

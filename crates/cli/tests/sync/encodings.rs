@@ -72,6 +72,6 @@ fn recode_names_the_directories_and_symbolic_links_that_stay_weak() {
     let errors = run_line(&grid, "recode -r main:show --profile default")
         .expect_failure(1, "weak entries: 2");
     assert!(errors.contains("'main:show/latest' stays weak"), "{errors}");
-    run_lines(&grid, &["sync main:show main:copy"]);
+    run_lines(&grid, &["cp -r main:show main:copy"]);
     run_line(&grid, "recode -r main:copy --profile default").expect_failure(0, "recoded files: 0");
 }

@@ -266,3 +266,13 @@ fn link_whose_owner_an_earlier_sync_has_displaced_is_not_refused() {
     run_lines(&grid, &["sync --delete tree/library main:tree/library", "sync tree main:tree"]);
     grid.assert_contents("main:tree/z", b"later");
 }
+
+#[test]
+fn sync_of_one_file_changes_no_other_name() {
+    let grid = start_grid();
+    write_file(&grid, "scene", "first");
+    run_lines(&grid, &["sync scene main:", "ln main:scene main:link"]);
+    write_file(&grid, "scene", "later");
+    run_lines(&grid, &["sync scene main:"]);
+    grid.assert_contents("main:link", b"first");
+}

@@ -70,3 +70,12 @@ fn configuration_directory_is_neither_copied_nor_deleted() {
     run_line(&grid, "sync main:empty home --delete --force").expect_failure(1, "has the aliases");
     grid.assert_contents("project:scene", b"input");
 }
+
+#[test]
+fn dry_run_lists_the_file_that_a_directory_replaces() {
+    let grid = start_grid();
+    write_file(&grid, "output/notes", "notes");
+    run_lines(&grid, &["mkdir main:notes"]);
+    let plan = run_line(&grid, "sync --force --dry-run main: output").expect_text();
+    assert!(plan.contains("delete notes\n"), "{plan}");
+}

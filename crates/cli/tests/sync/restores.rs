@@ -242,3 +242,70 @@ fn link_to_a_file_in_the_trash_is_named_until_that_is_restored() {
     run_lines(&grid, &["trash purge --all main:"]);
     grid.assert_contents("main:show/shots/tree", b"input");
 }
+
+#[test]
+fn original_and_its_recoded_copy_both_get_their_paths_back() {
+    let grid = start_grid();
+    run_lines(&grid, &["create main:copy --size 1MiB", "recode main:copy --profile archive"]);
+    run_lines(
+        &grid,
+        &["trash restore main:copy --as original", "put - main:copy", "snapshot create first"],
+    );
+    run_lines(
+        &grid,
+        &["mv main:copy main:a", "mv main:original main:b", "snapshot restore first main:"],
+    );
+    grid.assert_contents("main:copy", b"input");
+    grid.assert_contents("main:original", &[0; 1 << 20]);
+}
+
+#[test]
+fn link_follows_an_original_whose_recoded_copy_has_left_the_target() {
+    let grid = start_grid();
+    run_lines(&grid, &["mkdir main:show", "create main:show/rig --size 1MiB"]);
+    run_lines(&grid, &["ln main:show/rig main:show/link", "snapshot create first"]);
+    run_lines(&grid, &["recode main:show/rig --profile archive", "put - main:show/rig"]);
+    run_lines(&grid, &["mv main:show/rig main:evidence", "snapshot restore first main:show"]);
+    grid.assert_contents("main:show/link", &[0; 1 << 20]);
+}
+
+#[test]
+fn restore_refuses_a_removed_target_and_a_parent_that_has_become_a_link() {
+    let grid = start_grid();
+    run_lines(
+        &grid,
+        &["mkdir -p main:show/shots", "mkdir -p main:other/shots", "put - main:other/shots/scene"],
+    );
+    run_lines(
+        &grid,
+        &["alias add shots main:show/shots", "snapshot create first", "rm -r main:show"],
+    );
+    run_line(&grid, "snapshot restore first shots:").expect_failure(1, "has been removed");
+    run_lines(&grid, &["ln main:other main:show"]);
+    run_line(&grid, "snapshot restore first main:show/shots").expect_failure(1, "now a link");
+    grid.assert_contents("main:other/shots/scene", b"input");
+}
+
+#[test]
+fn restore_replaces_no_file_in_a_directory_that_has_left_the_target() {
+    let grid = start_grid();
+    write_file(&grid, "later", "later");
+    run_lines(
+        &grid,
+        &["mkdir -p main:show/shots", "mkdir main:show/shots/empty", "put - main:show/shots/scene"],
+    );
+    run_lines(
+        &grid,
+        &["snapshot create first", "cp later main:show/shots/scene", "rm -r main:show/shots/empty"],
+    );
+    let has_changed = || list_names(&grid, "main:show/shots").contains("empty");
+    let move_directory = || run_lines(&grid, &["mv main:show/shots main:rescued"]);
+    let outcome = run_with_pause(
+        &grid,
+        "snapshot restore first main:show/shots",
+        has_changed,
+        move_directory,
+    );
+    assert_ne!(outcome.exit_code, Some(0));
+    grid.assert_contents("main:rescued/scene", b"later");
+}

@@ -219,7 +219,7 @@ impl Recoder {
         let weak_count = self.weak_count.load(Ordering::Relaxed);
         ensure!(
             weak_count == 0,
-            "the regular files are recoded; create the others again, or copy the tree with `sync`; weak entries: {weak_count}"
+            "the regular files are recoded; create the others again, or copy the tree with `cp -r`; weak entries: {weak_count}"
         );
         Ok(())
     }

@@ -213,7 +213,10 @@ impl Restorer {
     pub(super) async fn restore_file(&self, pair: &Pair<'_>) -> Result<()> {
         let Pair { source, parent, existing, .. } = pair;
         let Some(description) = self.describe_source(pair).await? else { return Ok(()) };
-        let successor = self.successors.find_entry(source);
+        let successor = match self.find_restored_entry(pair) {
+            Some(_) => None,
+            None => Box::pin(self.choose_successor(source)).await?,
+        };
         let has_successor = |entry: &&Entry| {
             !entry.is_link() && successor.as_ref().is_some_and(|it| it.file_id == entry.file_id)
         };

@@ -104,14 +104,17 @@ impl Restorer {
         if self.find_restored_entry(pair).is_some_and(has_same_access) {
             // An unchanged link needs no file, so only a proven loss is reported.
             return match capability {
-                None => self
-                    .check_linked_file(pair)
-                    .await
-                    .or_else(|error| if error.is::<LostFile>() { Err(error) } else { Ok(()) }),
+                None => match self.check_linked_file(pair).await {
+                    Err(error) if error.is::<LostFile>() => Err(error),
+                    _ => Box::pin(self.check_not_trashed(pair)).await,
+                },
                 Some(_) => Ok(()),
             };
         }
+        // If the target has the original back, a link to its copy must follow.
+        let has_original = self.owned_linked_ids.lock().contains(&source.file_id);
         if let (None, Some(entry)) = (&capability, &pair.existing)
+            && (entry.file_id == source.file_id || !has_original)
             && self.has_linked_file(pair, entry).await?
         {
             if !entry.is_link() {

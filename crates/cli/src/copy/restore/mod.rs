@@ -17,13 +17,15 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use truckee_client::{Capability, FileId};
-use truckee_directory::{Attributes, BulkOperation, Directories, Directory, Entry, FileKind};
+use truckee_directory::{
+    Attributes, BulkOperation, Directories, Directory, Entry, FileKind, escape_name,
+};
 
 use self::locations::{Locations, build_displaced_name, build_displaced_prefix};
 use self::successors::Successors;
@@ -31,6 +33,7 @@ use super::directory::restrict_grid_directory;
 use super::leased_files::find_leased_file;
 use super::node::Description;
 use super::{Ancestors, Engine, Node, Omissions};
+use crate::directories::check_live_directory;
 use crate::exit::{AppliedSteps, describe_error, is_outage};
 use crate::output::{escape_path, print_line, print_message};
 use crate::progress::Progress;
@@ -74,7 +77,7 @@ struct Restorer {
     linked_ids: Mutex<HashSet<FileId>>,
     /// Those of `linked_ids` whose owners the snapshot has in the target.
     owned_linked_ids: Mutex<HashSet<FileId>>,
-    /// The files in a trash below the target's capability. The first new link to any other file causes their scan.
+    /// The files in a trash below the target's capability. The first link to any other file causes their scan.
     trashed_paths: OnceCell<HashMap<FileId, PathBuf>>,
     failed_paths: Mutex<BTreeSet<PathBuf>>,
     lost_file_count: AtomicUsize,
@@ -145,10 +148,12 @@ impl Restorer {
             if node.is_directory() {
                 let (source, root) =
                     tokio::try_join!(self.snapshot.open_root(origin), live.open_root(origin))?;
+                check_live_directory(&root).await?;
                 Box::pin(self.scan_locations(path, &root, &Ancestors::default())).await?;
                 return self.restore_tree(path, &source, &root).await;
             }
             let file = live.get_client().open_file(origin).await?;
+            live.check_writable(&file, &file.get_status().await?).await?;
             return self
                 .revert_file(path, &node.fetch_description().await?, (live, file), None)
                 .await;
@@ -219,13 +224,18 @@ impl Restorer {
         let (mut source, mut directory) =
             tokio::try_join!(self.snapshot.open_root(origin), live.open_root(origin))?;
         for name in names {
-            source = source.open_directory(&source.get_entry(name).await?).await?;
+            let source_entry = source.get_entry(name).await?;
+            source = source.open_directory(&source_entry).await?;
             directory = match directory.find_entry(name).await? {
+                Some(entry) if entry.is_link() && entry.file_id != source_entry.file_id => {
+                    bail!("'{}' is now a link to another directory; remove it", escape_name(name))
+                }
                 Some(entry) => directory.open_directory(&entry).await?,
                 None => self.create_directory(&source, &directory, name).await?,
             };
         }
-        Ok((source, directory))
+        check_live_directory(&directory).await?;
+        Ok((source, directory.to_path_bound(names)))
     }
 
     /// Creates an empty directory with the attributes of `source`.
@@ -255,7 +265,8 @@ impl Restorer {
         (source, parent): (&Directory, &Directory),
         ancestors: &Ancestors,
     ) -> Result<()> {
-        let node = Node::from_directory(source);
+        let (node, parent) =
+            (Node::from_directory(source), &parent.to_path_bound(&self.list_directory_names(path)));
         let ancestors = ancestors.enter_directory(&node)?;
         let (source_entries, mut new_entries) =
             tokio::try_join!(list_entries(source), list_entries(parent))?;

@@ -24,6 +24,8 @@ type IndexKey = [u8; 8];
 pub(super) struct Successors {
     files: Mutex<HashMap<FileId, (Entry, Predecessors)>>,
     index: Mutex<HashMap<IndexKey, Vec<FileId>>>,
+    /// The file of the snapshot whose path each copy takes.
+    originals: Mutex<HashMap<FileId, FileId>>,
 }
 
 impl Successors {
@@ -63,12 +65,25 @@ impl Successors {
         copies.max_by_key(|(count, _)| *count).map(|(_, entry)| entry.clone())
     }
 
+    /// Returns whether `copy` takes the path of `original`. Several files of a snapshot can precede one copy.
+    fn claim_copy(&self, copy: &Entry, original: &Entry) -> bool {
+        *self.originals.lock().entry(copy.file_id).or_insert(original.file_id) == original.file_id
+    }
+
     pub(super) fn has_copy(&self, file_id: FileId) -> bool {
         self.files.lock().contains_key(&file_id)
     }
 }
 
 impl Restorer {
+    /// Returns the copy that takes the place of `original`. One that the snapshot has keeps its own path.
+    pub(super) async fn choose_successor(&self, original: &Entry) -> Result<Option<Entry>> {
+        let Some(copy) = self.successors.find_entry(original) else { return Ok(None) };
+        let is_free =
+            !self.is_in_snapshot(&copy).await? && self.successors.claim_copy(&copy, original);
+        Ok(is_free.then_some(copy))
+    }
+
     /// Writes the ranges in which the file of `entry` differs from the source of `pair`.
     pub(super) async fn write_source_bytes(&self, pair: &Pair<'_>, entry: &Entry) -> Result<()> {
         let nodes =

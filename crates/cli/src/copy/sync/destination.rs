@@ -21,11 +21,12 @@ use super::grid_records::{compute_entry_digest, fetch_grid_history};
 use super::local_records::LocalRecords;
 use crate::copy::directory::{prepare_local_directory, restrict_grid_directory};
 use crate::copy::local_names::check_new_name;
+use crate::copy::mounts::lock_mounted_file;
 use crate::copy::node::{
     Children, Description, GridOrigin, Node, NodeVersion, ignore_not_found, list_grid_directory,
     list_local_directory,
 };
-use crate::directories::{check_directory, ensure_directory};
+use crate::directories::{check_live_directory, ensure_directory};
 use crate::exit::{AppliedSteps, ChangedDestination};
 use crate::output::escape_path;
 use crate::target::Target;
@@ -135,6 +136,7 @@ impl LocalDirectory {
                 || matches!(self.fetch_history(name, &current).await?, History::Unmodified(_));
             ensure!(is_unchanged, ChangedDestination { is_concurrent: true });
         }
+        let _lock = lock_mounted_file(&path)?;
         let mut records = self.records.lock();
         records.record_file(name, &temporary_path.symlink_metadata()?, copy, true)?;
         temporary_path.persist(&path)?;
@@ -218,7 +220,7 @@ impl DestinationDirectory {
                 }
             };
         }
-        check_directory(&directory).await?;
+        check_live_directory(&directory).await?;
         let denial = truckee_client::Error::PermissionDenied { required: "write" };
         ensure!(directory.is_writable() || is_dry_run, Error::Client(denial));
         // The user has named this directory, wherever it has been.
@@ -291,7 +293,8 @@ impl DestinationDirectory {
         }
         let salt = self.salt
             ^ find_grid_record(&state).map_or(0, |(digest, _)| digest ^ self.entry_digest);
-        let initial_state = (!self.is_new).then_some(state);
+        let (initial_state, directory) =
+            ((!self.is_new).then_some(state), directory.to_path_bound(&self.names));
         Ok(Self { location: Location::Grid(directory), initial_state, salt, ..self })
     }
 

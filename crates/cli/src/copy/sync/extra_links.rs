@@ -111,9 +111,6 @@ impl Synchronizer {
         contents: &OpenFile,
         source: Option<&Node>,
     ) -> Result<()> {
-        if !self.source_root.is_directory() {
-            return Ok(());
-        }
         let scan_links = || self.scan_destination(find_link_paths);
         let links = self.destination_links.paths.get_or_try_init(scan_links).await?;
         for path in links.get(&owner.get_file_id()).map_or(&[][..], Vec::as_slice) {

@@ -4,6 +4,7 @@
 //! parent, so this searches both trees.
 
 use std::collections::{BTreeMap, HashSet};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -11,9 +12,11 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use truckee_client::FileId;
 use truckee_directory::Directories;
+use truckee_mount::{compute_file_bits, extract_file_bits};
 
 use super::SyncOptions;
 use super::export_probe::{Listings, check_exports};
+use crate::copy::mounts::{is_in_mount, is_placeholder};
 use crate::copy::{Ancestors, Node, Walk};
 use crate::exit::UsageError;
 use crate::output::escape_path;
@@ -26,13 +29,20 @@ pub struct SourceNodes {
     roots: BTreeMap<Option<u64>, Node>,
     /// The files and directories that its links lead to.
     linked_ids: HashSet<FileId>,
+    /// The same for a source in a mount, as parts of inode numbers. A mount does not show which files are links.
+    mounted_file_bits: HashSet<u64>,
+    /// Whether each local device is a mount.
+    devices: BTreeMap<u64, bool>,
 }
 
 impl SourceNodes {
     /// Fails if the destination's `node` is a part of the source.
     pub fn check_not_source(&self, node: &Node) -> Result<()> {
         let is_source = self.roots.values().any(|root| node.is_same_file(root))
-            || node.get_file_id().is_some_and(|file_id| self.linked_ids.contains(&file_id));
+            || node.get_file_id().is_some_and(|file_id| {
+                self.linked_ids.contains(&file_id)
+                    || self.mounted_file_bits.contains(&compute_file_bits(file_id))
+            });
         ensure!(!is_source || node.is_link(), "the destination's directory contains the source");
         Ok(())
     }
@@ -41,6 +51,17 @@ impl SourceNodes {
         match node {
             Node::Local(_, metadata) if metadata.is_dir() => {
                 self.roots.entry(Some(metadata.dev())).or_insert_with(|| node.clone());
+            }
+            Node::Local(path, metadata)
+                if *self.devices.entry(metadata.dev()).or_insert_with(|| is_in_mount(path)) =>
+            {
+                let is_link = metadata.is_symlink()
+                    && path
+                        .read_link()
+                        .is_ok_and(|it| is_placeholder(path, it.as_os_str().as_bytes()));
+                let target = is_link.then(|| path.metadata().ok()).flatten();
+                self.mounted_file_bits
+                    .insert(extract_file_bits(target.map_or(metadata.ino(), |it| it.ino())));
             }
             _ => self.linked_ids.extend(node.get_file_id().filter(|_| node.is_link())),
         }

@@ -14,6 +14,7 @@ use super::file::build_precondition;
 use super::report::Action;
 use super::{Pair, Synchronizer};
 use crate::copy::leased_files::find_leased_file;
+use crate::copy::mounts::lock_mounted_file;
 use crate::copy::node::Children;
 use crate::copy::{Ancestors, Node, Walk};
 use crate::exit::{find_cause, ignore_deleted};
@@ -96,7 +97,10 @@ impl Synchronizer {
             Node::Local(..) if node.is_directory() => {
                 Box::pin(self.remove_local_tree(parent, name, node)).await?
             }
-            Node::Local(path, _) => fs::remove_file(path)?,
+            Node::Local(path, _) => {
+                let _lock = lock_mounted_file(path)?;
+                fs::remove_file(path)?
+            }
             Node::Grid(..) => {
                 let directory =
                     parent.get_grid_directory().context("the parent is not on a grid")?;
@@ -209,7 +213,11 @@ impl Synchronizer {
             "the destination has a file of that name, which is not deleted because an entry has failed"
         );
         Box::pin(self.detach_links_before_replacement(node, Some(&pair.source))).await?;
-        self.remove_entry((parent, &pair.name, node), precondition, None).await
+        self.remove_entry((parent, &pair.name, node), precondition, None).await?;
+        match node.is_link() {
+            true => Ok(()),
+            false => self.report_action(&parent.path.join(&pair.name), Action::Delete),
+        }
     }
 
     /// Removes a directory that has the name of the file or link `pair.source`.
