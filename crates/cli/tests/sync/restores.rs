@@ -309,3 +309,28 @@ fn restore_replaces_no_file_in_a_directory_that_has_left_the_target() {
     assert_ne!(outcome.exit_code, Some(0));
     grid.assert_contents("main:rescued/scene", b"later");
 }
+
+/// Bug 288. The deep path keeps the walk from reaching the directory before the pause.
+#[test]
+#[should_panic(expected = "the backup lacks the moved directory")]
+fn backup_keeps_a_directory_that_is_moved_during_the_sync() {
+    let grid = start_grid();
+    let path = "work/".repeat(150) + "final";
+    write_file(&grid, &format!("show/{path}/reel"), "reel");
+    run_lines(
+        &grid,
+        &["sync show main:show", "sync main:show main:backup", "mkdir main:show/marker"],
+    );
+    let has_changed = || list_names(&grid, "main:backup").contains("marker");
+    let move_directory = || run_lines(&grid, &[&format!("mv main:show/{path} main:show/final")]);
+    let _ = run_with_pause(
+        &grid,
+        "sync -v --delete main:show main:backup",
+        has_changed,
+        move_directory,
+    );
+    let has_copy = |path: &str| {
+        run_line(&grid, &format!("get main:backup/{path}/reel -")).exit_code == Some(0)
+    };
+    assert!(has_copy(&path) || has_copy("final"), "the backup lacks the moved directory");
+}

@@ -182,6 +182,19 @@ impl LocalRecords {
         )))
     }
 
+    /// Like [`Self::compute_attribute_digest`], as release 0.3.0 has recorded it: without the size and the time.
+    fn compute_legacy_digest(&self, name: &OsStr, metadata: &Metadata) -> Option<Digest> {
+        let description =
+            Description::from_local(&self.directory_path.join(name), metadata.clone());
+        let extended_attributes = description.ok()?.extended_attributes;
+        Some(compute_digest(&(
+            metadata.mode(),
+            metadata.uid(),
+            metadata.gid(),
+            extended_attributes,
+        )))
+    }
+
     /// Returns the last record of `name` that the file with `metadata` may match. Another change time
     /// proves no change, because adding or removing a hard link sets it too.
     fn find_record(&self, name: &OsStr, metadata: &Metadata) -> Option<&FileRecord> {
@@ -190,7 +203,8 @@ impl LocalRecords {
             record.status == status
                 && (record.is_pending
                     || record.change_time == get_change_time(metadata)
-                    || record.attributes == self.compute_attribute_digest(name, metadata))
+                    || record.attributes == self.compute_attribute_digest(name, metadata)
+                    || record.attributes == self.compute_legacy_digest(name, metadata))
         })
     }
 
@@ -326,5 +340,32 @@ impl LocalRecords {
     /// Deletes the log of a directory that is removed.
     pub fn delete_log(&mut self) -> io::Result<()> {
         self.log.take().map_or(Ok(()), |_| fs::remove_file(&self.log_path))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn record_of_release_0_3_outlasts_a_new_change_time() {
+        let directory = tempfile::tempdir().unwrap();
+        let (name, contents) = (OsStr::new("link"), Some([1; 12]));
+        let metadata = File::create(directory.path().join(name)).unwrap().metadata().unwrap();
+        let mut records =
+            LocalRecords { directory_path: directory.path().into(), ..Default::default() };
+        records.record_file(name, &metadata, ([2; 12], contents), false).unwrap();
+        let description = Description::from_local(&directory.path().join(name), metadata.clone());
+        let attributes = (
+            metadata.mode(),
+            metadata.uid(),
+            metadata.gid(),
+            description.unwrap().extended_attributes,
+        );
+        let record = &mut records.files.values_mut().next().unwrap()[0];
+        (record.attributes, record.change_time) = (Some(compute_digest(&attributes)), Some((0, 0)));
+        assert!(
+            records.find_history(name, &metadata, contents) == Some(History::Unmodified([2; 12]))
+        );
     }
 }
