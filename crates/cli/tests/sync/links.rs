@@ -250,7 +250,7 @@ fn link_to_a_directory_replaces_a_file() {
         &["mkdir -p main:show/take", "put - main:show/latest", "sync main:show main:copy"],
     );
     run_lines(&grid, &["rm main:show/latest", "ln main:show/take main:show/latest"]);
-    assert_changes(&grid, "main:show main:copy", &["link latest"]);
+    assert_changes(&grid, "main:show main:copy", &["delete latest", "link latest"]);
 }
 
 #[test]

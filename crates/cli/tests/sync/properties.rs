@@ -109,7 +109,8 @@ fn entry_can_change_its_type() {
     symlink("a", grid.get_path("tree/c")).unwrap();
     for arguments in ["tree main:tree", "main:tree output"] {
         run_line(&grid, &format!("sync -n {arguments}")).expect_failure(1, "--delete removes it");
-        let changes = ["create a/", "create a/child", "create b", "delete b/", "update c"];
+        let changes =
+            ["create a/", "create a/child", "create b", "delete a", "delete b/", "update c"];
         assert_changes(&grid, &format!("{arguments} --delete"), &changes);
     }
     assert_equal_trees(&grid, "tree", "output");
