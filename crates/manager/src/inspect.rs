@@ -15,7 +15,7 @@ use truckee_transport::Lane;
 use crate::file::{FileKind, FileState, ShareCondition};
 use crate::{Manager, MoveError};
 
-const INSPECTION_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const INSPECTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a repair waits for members to join or to catch up before it goes on without them.
 const LAGGING_MEMBER_TIMEOUT: Duration = Duration::from_secs(5);
 const FIRST_POLL_DELAY: Duration = Duration::from_millis(20);

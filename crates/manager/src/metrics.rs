@@ -49,7 +49,7 @@ fn build_server_labels(server: &ServerSummary) -> Labels {
 impl Collector for StatusCollector {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let (status, progress, encoder) =
-            (self.0.get_status(), self.0.get_progress(), &mut encoder);
+            (self.0.get_exported_status(), self.0.get_progress(), &mut encoder);
         let files = &status.files;
         let quarantined = status.servers.iter().filter(|it| it.health == ServerHealth::Quarantined);
         #[rustfmt::skip]
@@ -137,9 +137,9 @@ impl Manager {
         registry.register_collector(Box::new(StatusCollector(self.clone())));
         let (html_manager, json_manager) = (self.clone(), self.clone());
         let render_html =
-            move || render_page(&html_manager.get_status(), &html_manager.get_progress());
+            move || render_page(&html_manager.get_exported_status(), &html_manager.get_progress());
         let render_json = move || {
-            let (grid, repair) = (json_manager.get_status(), json_manager.get_progress());
+            let (grid, repair) = (json_manager.get_exported_status(), json_manager.get_progress());
             serde_json::json!({ "grid": grid, "repair": repair }).to_string()
         };
         Ok(MetricsListener::bind(address, registry)

@@ -73,11 +73,18 @@ impl Manager {
         })
     }
 
-    pub(crate) fn publish_status(&self) {
+    /// Like [`Self::get_status`], but it is marked as outdated if a probe has found a change since the
+    /// scan began. A running manager exports only this status.
+    pub fn get_exported_status(&self) -> GridStatus {
         let (roster, mut status) = (self.pool.get_roster(), self.get_status());
         if !self.has_current_scan(&roster, &status) {
             status.mark_outdated();
         }
+        status
+    }
+
+    pub(crate) fn publish_status(&self) {
+        let (roster, status) = (self.pool.get_roster(), self.get_exported_status());
         let json = serde_json::to_string(&status).expect("a status serializes");
         let status = PublishedStatus {
             manager: self.credential.clone(),

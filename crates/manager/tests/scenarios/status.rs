@@ -560,9 +560,7 @@ fn reader_cannot_salvage_a_version_from_servers_that_missed_its_successor() {
     });
 }
 
-/// Bug 226: each file's trial read waits 4 s for shares that cannot sync.
 #[test]
-#[should_panic(expected = "the survey waits for each file")]
 fn survey_is_prompt_while_restarted_shares_lack_their_peers() {
     run_simulation(async {
         let grid = start_grid(10, 10, 0);
@@ -574,5 +572,28 @@ fn survey_is_prompt_while_restarted_shares_lack_their_peers() {
         let start_time = Instant::now();
         assert_eq!(survey_grid(&grid).await.files.unwritable, 330);
         assert!(start_time.elapsed() < Duration::from_secs(15), "the survey waits for each file");
+    });
+}
+
+#[test]
+fn manager_exports_no_yes_from_a_scan_that_precedes_an_outage() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        ModeledFile::create(&grid, 100).await;
+        let manager = SimulatedManager::start_with_options(&grid, ManagerOptions::default());
+        wait_until("the answer is yes", async || manager.get_exported_status().can_lose_two_racks)
+            .await;
+        let stall_listing = |handler: &dyn Handler, caller: &Caller, request| match request {
+            Request::ListShares { .. } => Outcome::Pending(Box::pin(std::future::pending())),
+            _ => handler.handle_request(caller, request),
+        };
+        grid.set_interceptor(9, Some(Arc::new(stall_listing)));
+        (0..4).for_each(|server| grid.kill_server(server));
+        while count_servers(&manager.get_status(), ServerHealth::Down) < 4 {
+            sleep(Duration::from_millis(10)).await;
+        }
+        assert!(manager.get_status().can_lose_two_racks, "the next scan has already ended");
+        let status = manager.get_exported_status();
+        assert!(!status.can_lose_two_racks && status.describe_answer().starts_with("Unknown"));
     });
 }
