@@ -193,9 +193,7 @@ async fn tombstone_of_another_signer_or_file_is_rejected() {
     grid.assert_contents(&target, b"data");
 }
 
-/// Bug 216: a path is resolved with quorum reads, which a forked directory refuses in the same way.
 #[test]
-#[should_panic(expected = "the path of an intact file is not resolved")]
 fn file_is_salvaged_through_a_directory_without_a_quorum() {
     let grid = Grid::start_with_options(&["--servers=10", "--racks=10", "--no-manager"]);
     let root = grid.run(&["mkdir"]).expect_text();
@@ -207,4 +205,24 @@ fn file_is_salvaged_through_a_directory_without_a_quorum() {
     assert_eq!(grid.run(&["salvage", &capability, "-"]).expect_text(), "data");
     let outcome = grid.run(&["salvage", &path, "-", "--timeout=2s"]);
     assert!(outcome.stdout == b"data", "the path of an intact file is not resolved");
+}
+
+#[test]
+fn file_is_salvaged_through_nested_directories_of_several_pages() {
+    let grid = Grid::start_with_options(&["--servers=10", "--racks=10", "--no-manager"]);
+    let (root, source) = (grid.run(&["mkdir"]).expect_text(), grid.get_path("source"));
+    fs::create_dir(&source).unwrap();
+    let build_name = |index: usize| format!("{index:0200}");
+    (0..30).for_each(|it| fs::write(source.join(build_name(it)), it.to_string()).unwrap());
+    let directory = format!("{root}/shots");
+    grid.run(&["cp", "-r", source.to_str().unwrap(), &directory]).expect_text();
+    let path = format!("{directory}/{}", build_name(29));
+    [&root, &directory, &path].into_iter().for_each(|target| grid.wait_until_current(target));
+    grid.kill_servers(&grid.list_servers()[..6]);
+    let salvage_path = |path: &str| grid.run(&["salvage", path, "-", "--timeout=1s"]);
+    let outcome = salvage_path(&path);
+    assert_eq!(outcome.stdout, b"29");
+    outcome.expect_failure(0, "looking up 'shots' in the salvaged version");
+    salvage_path(&format!("{directory}/absent")).expect_failure(1, "no such file");
+    salvage_path(&format!("{path}/child")).expect_failure(1, "not a directory");
 }

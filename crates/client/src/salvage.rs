@@ -203,6 +203,24 @@ impl SalvagedVersion {
         self.root.size
     }
 
+    /// Returns the verified bytes from `offset` on: `length` of them, or fewer at the end of the file.
+    pub async fn read_range(&self, offset: u64, length: u32) -> Result<Bytes> {
+        let (encoding, mut data) = (self.root.encoding, Vec::new());
+        let length = self.root.size.saturating_sub(offset).min(length.into());
+        if length == 0 {
+            return Ok(Bytes::new());
+        }
+        let (segments, codec) =
+            (encoding.locate_bytes(offset, offset + length), SegmentCodec::new(encoding));
+        for segment in segments.start..segments.end {
+            let range = SegmentRange::new(segment, segment + 1);
+            let fetched = self.survivors.fetch_range(&self.root, range).await?;
+            data.extend(decode_range(&codec, &self.read_key, range, &fetched.runs)?);
+        }
+        let start = (offset % encoding.segment_bytes() as u64) as usize;
+        Ok(Bytes::from(data).slice(start..start + length as usize))
+    }
+
     /// Streams the verified contents, in order and in bounded memory.
     pub fn stream_contents(&self) -> BoxStream<'_, Result<SalvagedChunk>> {
         let codec = SegmentCodec::new(self.root.encoding);

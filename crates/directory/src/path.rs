@@ -5,6 +5,8 @@
 //! that a lookup followed by the read could have had. Any other version discards the result.
 //! An entry with an intent can change without a new version, so it starts no such read.
 
+mod salvage;
+
 use std::future::ready;
 use std::pin::pin;
 
