@@ -10,7 +10,7 @@ use crate::Client;
 use crate::client::SharedFile;
 
 /// A straggler has this long, plus [`STRAGGLER_ROUND_TRIPS`] median round trips, to answer.
-const BASE_STRAGGLER_TIMEOUT: Duration = Duration::from_millis(150);
+pub(crate) const BASE_STRAGGLER_TIMEOUT: Duration = Duration::from_millis(150);
 /// Enough for TCP, TLS, admission and one request.
 const STRAGGLER_ROUND_TRIPS: u32 = 4;
 /// A server that keeps a request waiting says that it is busy within this time.

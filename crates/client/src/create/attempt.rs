@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use truckee_format::WriteKey;
 use truckee_protocol::{
     FileRequest, Placement, PlacementCertificate, Refusal, Request, ServerId, ShareSet,
@@ -15,6 +15,7 @@ use truckee_transport::{CallError, Lane};
 
 use super::stragglers::{compute_straggler_deadline, finish_creation};
 use crate::Client;
+use crate::flush::BASE_STRAGGLER_TIMEOUT;
 use crate::server_status::PROBE_TIMEOUT;
 
 /// The result of one attempt.
@@ -128,7 +129,7 @@ impl Client {
         }
         let failure = (!quorums.is_write_quorum(created_shares))
             .then(|| round.build_error("creating the file", quorums.write.into(), created_shares));
-        // A command may exit within [`PROBE_TIMEOUT`], so only usable stragglers defer the report.
+        // Usable stragglers defer the report for `PROBE_TIMEOUT`, or until the process is about to exit.
         let defers_report = straggler_deadline.is_some()
             && placement.get_all_shares().difference(created_shares).iter().all(|index| {
                 round.get_outstanding_shares().contains(index)
@@ -144,15 +145,26 @@ impl Client {
                 Round::new(&remote, Lane::Interactive, deadline).with_writer_key(signing_key);
             let (receiver, remote, key) =
                 (self.0.unfinished_creations.subscribe(), remote.clone(), key.clone());
+            let mut cleanup = self.register_cleanup();
             tokio::spawn(async move {
                 let created_shares = Mutex::new(created_shares);
                 let finish =
                     finish_creation(remote.get_pool().clone(), round, retries, &created_shares);
                 let mut finish = pin!(finish);
-                let has_finished = timeout(PROBE_TIMEOUT, &mut finish).await.is_ok();
+                let mut has_finished = false;
                 if defers_report {
+                    let wait_for_exit = async {
+                        cleanup.wait_for_flush().await;
+                        sleep(BASE_STRAGGLER_TIMEOUT).await;
+                    };
+                    tokio::select! {
+                        biased;
+                        result = timeout(PROBE_TIMEOUT, &mut finish) => has_finished = result.is_ok(),
+                        () = wait_for_exit => {}
+                    }
                     report_missing_shares(&remote, &key, *created_shares.lock());
                 }
+                drop(cleanup);
                 if !has_finished {
                     finish.await;
                 }
