@@ -11,3 +11,4 @@ Found by a model tester (backup).
 **Cost.** One request for each such link. A link whose file is unavailable cannot be replaced. The file has another name and so gets no mark: a lock in the few round trips after the check still succeeds.
 
 **Test.** `sync_neither_replaces_a_locked_link_nor_deletes_beside_it`.
+`link_removal_fails_or_the_racing_lock_is_refused` is an expected failure.

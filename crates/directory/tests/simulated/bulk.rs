@@ -356,3 +356,31 @@ fn replaced_file_with_long_foreign_metadata_refuses_writes() {
 fn replaced_file_refuses_a_plain_commit() {
     run_simulation(replace_file_and_write(Vec::new(), false));
 }
+
+/// Bug 255: the file of a link has another name, so no mark can refuse a lock that follows the check.
+#[test]
+#[should_panic(expected = "the locked link is removed")]
+fn link_removal_fails_or_the_racing_lock_is_refused() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+        let root = open_bulk_root(&root, BulkOperation::Mirror).await;
+        let network = fixture.grid.get_network();
+        network.set_extra_delay(client.process.get_node(), Duration::from_millis(20));
+        let file = create_file(&fixture.root, "db").await;
+        let link = build_link(file.get_capability(), truckee_directory::FileKind::File);
+        for delay_ms in (0..600).step_by(20) {
+            let name = format!("link{delay_ms}");
+            fixture.root.insert_entry(name.as_bytes(), &link, Absent).await.unwrap();
+            let lock_link = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                let lease = file.acquire_lease(LeaseMode::Shared).await.unwrap();
+                (fixture.root.find_entry(name.as_bytes()).await.unwrap().is_some(), lease)
+            };
+            let (result, (has_name, lease)) =
+                tokio::join!(biased; root.remove_file(name.as_bytes(), Any), lock_link);
+            assert!(result.is_err() || !has_name, "the locked link is removed");
+            lease.release().await;
+        }
+    });
+}
