@@ -11,8 +11,8 @@ The read probed at all because the last 16 sizes differed, although only local w
 If another client has changed it too, the read gives up after 50 ms for a readahead and after 1 s for one page. That lets the write return, and Linux repeats a failed readahead.
 
 **Options.** A wrong guess was that the probes differed in their modification time. Their replies were identical. A probe that only reads the size does not help, since it waits for the pages as well.
-With 1 s for a readahead too, an appender beside a remote appender and two copiers made 109 appends in 15 s.
+The shorter wait for a readahead was meant to speed up the case below, and did not.
 
-**Cost.** A page read can still get `ESTALE` if two machines append to the very page that it needs, twice in a row.
+**What remains.** A copy of a file that a local and a remote process both append to without pauses needs a probe, which Linux rarely adopts. In 15 s, two copiers made 43 copies, of which two failed with `ESTALE`. Calls took up to 4 s, and the local appender made 78 appends. 60109dce hung in that case too. It has no test.
 
 **Test.** `copy_of_a_file_that_a_local_process_resizes_needs_no_probe`, on a real mount.

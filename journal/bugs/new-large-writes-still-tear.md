@@ -33,3 +33,5 @@ A crash during one blocks other mounts' appends for 12 s, and they fail with `EB
 
 **Test.** `large_writes.rs` in `crates/mount/tests/simulated`, with three expected failures, and `atomicity::other_threads_commit_no_part_of_a_large_write` in
 `crates/cli/tests/mount`. On real processes, 67 of 80 records of 1,000 buffers were mixed before and none after. Through two inodes it was 16 of 16, and then none.
+
+[138](138-append-offsets.md) has since lowered the threshold to 256 bytes.

@@ -75,6 +75,18 @@ pub struct FileHold {
     file_id: FileId,
 }
 
+impl FileHold {
+    /// Returns whether these `Directories` have replaced the file while it had a hold.
+    pub fn is_replaced_locally(&self) -> bool {
+        self.directories.is_replaced_locally(&self.file_id)
+    }
+
+    /// Restores that state, which an earlier hold of the file has had.
+    pub fn mark_replaced_locally(&self) {
+        self.directories.set_replaced_locally(&self.file_id, true);
+    }
+}
+
 impl Drop for FileHold {
     fn drop(&mut self) {
         let mut holds = self.directories.0.holds.lock();

@@ -2,11 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use truckee_filesystem_simulation::large_files::Role;
+use truckee_filesystem_simulation::large_files::{Ledger, Role};
 use truckee_filesystem_simulation::simulation::{LargeFileScenario, run_large_file_seed};
 
-/// Runs the seeds of `scenario`, and returns the number of categories of checked reads.
-fn check_seeds(scenario: LargeFileScenario, short_seed_count: u64) -> usize {
+/// Runs the seeds of `scenario`, and returns the number of categories of checked reads. At most
+/// `max_refusal_percent` of all reads may be refused.
+fn check_seeds(
+    scenario: LargeFileScenario,
+    short_seed_count: u64,
+    max_refusal_percent: usize,
+) -> usize {
     let seed_count =
         if std::env::var_os("TRUCKEE_LONG_TESTS").is_some() { 100 } else { short_seed_count };
     let (mut check_counts, mut failures) = (BTreeMap::<_, usize>::new(), Vec::new());
@@ -20,20 +25,26 @@ fn check_seeds(scenario: LargeFileScenario, short_seed_count: u64) -> usize {
     }
     println!("{check_counts:?}");
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+    let read_count: usize = check_counts.values().sum();
+    let refusal_count = check_counts.remove(Ledger::REFUSAL_CATEGORY).unwrap_or(0);
+    assert!(
+        100 * refusal_count <= max_refusal_percent * read_count,
+        "{refusal_count} of {read_count} reads were refused"
+    );
     check_counts.len()
 }
 
 #[test]
 fn reads_of_large_files_have_one_fresh_version() {
-    assert_eq!(check_seeds(LargeFileScenario::AllPrograms, 4), Role::CATEGORY_COUNT);
+    assert_eq!(check_seeds(LargeFileScenario::AllPrograms, 4, 6), Role::CATEGORY_COUNT);
 }
 
 #[test]
 fn copies_by_preempted_threads_have_one_fresh_version() {
-    assert_eq!(check_seeds(LargeFileScenario::PreemptedCopies, 12), 6);
+    assert_eq!(check_seeds(LargeFileScenario::PreemptedCopies, 12, 10), 6);
 }
 
 #[test]
 fn copies_by_stalled_threads_have_one_fresh_version() {
-    assert_eq!(check_seeds(LargeFileScenario::StalledCopies, 12), 4);
+    assert_eq!(check_seeds(LargeFileScenario::StalledCopies, 12, 6), 4);
 }

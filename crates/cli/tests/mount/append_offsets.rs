@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{IoSlice, Seek, Write};
 
+use rustix::fs::{Mode, OFlags};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 
 use crate::harness::{Mount, start_grid};
@@ -37,4 +38,19 @@ fn unlocked_append_reports_its_offset() {
     let [mut first, mut second] = mounts.each_ref().map(open_log);
     first.write_all(b"one").and_then(|()| second.write_all(b"two")).unwrap();
     assert_eq!(second.stream_position().unwrap(), 6, "the offset lacks the other mount's append");
+}
+
+#[test]
+fn positional_write_is_not_appended_after_a_truncating_open() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start(&grid, &root, &[]);
+    let path = mount.get_path("log");
+    fs::write(&path, "old contents").unwrap();
+    let flags = OFlags::WRONLY | OFlags::APPEND | OFlags::TRUNC;
+    let mut log = File::from(rustix::fs::open(&path, flags, Mode::empty()).unwrap());
+    log.write_all(b"count=0;").unwrap();
+    let result = pwritev2(&log, &[IoSlice::new(b"count=1")], 0, RWF_NOAPPEND);
+    assert_eq!(result, Err(Errno::OPNOTSUPP));
+    log.write_all(b"record").unwrap();
+    assert_eq!(fs::read(&path).unwrap(), b"count=0;record");
 }

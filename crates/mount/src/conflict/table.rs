@@ -25,7 +25,7 @@ const SWEEP_INTERVAL: usize = 1 << 15;
 const MAX_REMOVAL_COUNT: NonZeroUsize = NonZeroUsize::new(1 << 14).unwrap();
 /// The most recently created or renamed directories that are remembered.
 const MAX_PLACEMENT_COUNT: NonZeroUsize = NonZeroUsize::new(MAX_RECORD_COUNT).unwrap();
-/// The most recent failed backup renames, and files with an unmapped writer, that are remembered.
+/// The most recent failed backup renames, removed files, and files with an unmapped writer, that are remembered.
 pub(crate) const MAX_PENDING_SAVE_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 /// The most recently written files, and the last commits of each, that a read can be moved past.
 const MAX_CHAIN_COUNT: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
@@ -56,6 +56,8 @@ pub(crate) struct BaseTable {
     /// The parents of this mount's last consecutive commits to each file, and the result of the last.
     commit_chains: LruCache<FileId, (VecDeque<ContentId>, Contents)>,
     removals: LruCache<EntryKey, Removal>,
+    /// For each file that this mount has last removed, a base that follows its name, and the count before that.
+    removed_files: LruCache<FileId, (Arc<Base>, u64)>,
     /// The base of each failed backup rename, by its process and destination.
     failed_backups: LruCache<(ProcessId, EntryKey), SaveBase>,
     pub(crate) backups: BackupTable,
@@ -78,6 +80,7 @@ impl BaseTable {
             sweep_threshold: SWEEP_INTERVAL,
             commit_chains: LruCache::sparse(MAX_CHAIN_COUNT),
             removals: LruCache::sparse(MAX_REMOVAL_COUNT),
+            removed_files: LruCache::sparse(MAX_PENDING_SAVE_COUNT),
             failed_backups: LruCache::sparse(MAX_PENDING_SAVE_COUNT),
             backups: BackupTable::new(),
             rewrite_reads: RewriteReads::new(),
@@ -111,7 +114,15 @@ impl BaseTable {
 
     /// Returns the shared base of `contents` at `path`, and creates it if there is none.
     pub(crate) fn share_base(&mut self, path: &BasePath, contents: Contents) -> Arc<Base> {
-        let base = self.list_bases(contents.to_ids()).find(|base| base.entry == path.entry);
+        let base = self.find_or_create_base(&path.entry, contents);
+        let mut state = base.state.lock();
+        state.directory_version = state.directory_version.max(path.directory_version);
+        drop(state);
+        base
+    }
+
+    fn find_or_create_base(&mut self, entry: &EntryKey, contents: Contents) -> Arc<Base> {
+        let base = self.list_bases(contents.to_ids()).find(|base| base.entry == *entry);
         let base = base.unwrap_or_else(|| {
             let state = BaseState {
                 contents,
@@ -120,12 +131,9 @@ impl BaseTable {
                 directory_version: Version(0),
                 is_removed: false,
             };
-            Arc::new(Base { entry: path.entry.clone(), state: state.into() })
+            Arc::new(Base { entry: entry.clone(), state: state.into() })
         });
         self.index_base(contents.file_id, Arc::downgrade(&base));
-        let mut state = base.state.lock();
-        state.directory_version = state.directory_version.max(path.directory_version);
-        drop(state);
         base
     }
 
@@ -289,6 +297,8 @@ impl BaseTable {
 
     /// Records that this mount has removed or replaced `contents` under `entry`.
     pub(crate) fn record_removal(&mut self, entry: &EntryKey, contents: Contents, is_backup: bool) {
+        let base = self.find_or_create_base(entry, contents);
+        self.removed_files.put(contents.file_id, (base, self.namespace_sequence_number));
         self.namespace_sequence_number += 1;
         let bases: Vec<_> =
             self.list_bases(contents.to_ids()).filter(|base| base.entry == *entry).collect();
@@ -298,6 +308,16 @@ impl BaseTable {
             entry.clone(),
             Removal { namespace_sequence_number, bases, is_backup, successor_id },
         );
+    }
+
+    /// Returns the base and the count that an `open` of `file_id` under `entry` would have got just before this
+    /// mount removed it.
+    pub(crate) fn find_removed_file(
+        &self,
+        entry: &EntryKey,
+        file_id: FileId,
+    ) -> Option<(Arc<Base>, u64)> {
+        self.removed_files.peek(&file_id).filter(|(base, _)| base.entry == *entry).cloned()
     }
 
     /// Returns whether this mount's last removal of `entry` was a backup rename, or `None` if

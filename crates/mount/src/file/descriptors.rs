@@ -39,6 +39,10 @@ impl Volume {
         if can_write && !node.is_writable() {
             return Err(Errno::EACCES.into());
         }
+        let hold = self.directories.hold_file(node.get_file_id());
+        if node.state.lock().is_replaced_locally {
+            hold.mark_replaced_locally();
+        }
         let pin = match self.options.pins_open_files && !can_write {
             true => self.join_pin(&node).await?,
             false => None,
@@ -81,7 +85,7 @@ impl Volume {
         let open_file = Arc::new(OpenFile {
             page_reader,
             handle,
-            _hold: self.directories.hold_file(node.get_file_id()),
+            _hold: hold,
             node,
             session,
             extents: ExtentFinder::new(source.clone()),
@@ -168,7 +172,7 @@ impl Volume {
             open_file.session.refresh_opened_pages(node.number, access).await;
             if has_flag(flags, OFlags::TRUNC) {
                 open_file.begin_rewrite(caller).await?;
-                node.state.lock().kernel_size.record_truncating_open();
+                node.state.lock().kernel_size.record_truncating_open(open_file.handle);
             }
             Ok(open_file.handle)
         };
@@ -288,6 +292,7 @@ impl Volume {
     pub async fn release_file(&self, handle: FileHandle) {
         self.version_readers.remove_handle(handle);
         if let Some(open_file) = self.open_files.remove_handle(handle) {
+            open_file.node.state.lock().kernel_size.finish_open(handle);
             open_file.session.release_descriptor(handle).await;
         }
     }

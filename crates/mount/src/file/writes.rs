@@ -34,6 +34,7 @@ impl Volume {
             session.add_write_barrier(ThreadId::UNMAPPED);
             return result;
         }
+        open_file.node.state.lock().kernel_size.finish_open(handle);
         let end_offset = offset.saturating_add(data.len() as u64);
         let write =
             pin!(Self::write_directly(&open_file, offset, data, (flags, write_flags), caller));

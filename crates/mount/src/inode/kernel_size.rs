@@ -3,9 +3,11 @@
 //! The thread that gets a reply with a new size stores it, and then truncates the page cache at an unknown
 //! time. So only a *probe*, whose end the mount sees, gets such a reply for another client's change.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+
+use fuser::FileHandle;
 
 use super::Node;
 
@@ -42,8 +44,9 @@ pub(crate) struct KernelSize {
     write_ends: Vec<u64>,
     /// The sizes that the kernel may have had since the last write, and so may have made the offset of an append.
     append_offsets: Bounds,
-    /// Whether an open descriptor has used `O_TRUNC`, whose size the kernel may store after a later write's.
-    has_truncating_open: bool,
+    /// The descriptors whose `open` with `O_TRUNC` may not have returned. The kernel may still store that size
+    /// after a later write's.
+    truncating_handles: BTreeSet<FileHandle>,
 }
 
 impl KernelSize {
@@ -65,15 +68,20 @@ impl KernelSize {
         self.append_offsets = join_bounds(self.append_offsets, Some((size, size)));
     }
 
-    /// Precedes the reply to an `open` with `O_TRUNC`.
-    pub(crate) fn record_truncating_open(&mut self) {
+    /// Precedes the reply to the `open` of `handle` with `O_TRUNC`.
+    pub(crate) fn record_truncating_open(&mut self, handle: FileHandle) {
         self.set_size(0);
-        self.has_truncating_open = true;
+        self.truncating_handles.insert(handle);
+    }
+
+    /// Precedes a write through `handle` or its release, either of which shows that its `open` has returned.
+    pub(crate) fn finish_open(&mut self, handle: FileHandle) {
+        self.truncating_handles.remove(&handle);
     }
 
     /// Follows the open of the inode's only writable descriptor, so that no write is in progress.
     pub(crate) fn record_first_writer(&mut self) {
-        (self.has_truncating_open, self.append_offsets) = (false, self.sizes);
+        self.append_offsets = self.sizes;
     }
 
     /// Precedes a write or a `fallocate` that ends at `end_offset`.
@@ -93,7 +101,7 @@ impl KernelSize {
             self.sizes = join_bounds(self.get_replied_sizes(), raised_sizes);
             self.add_size(end_offset);
         }
-        if !self.has_truncating_open {
+        if self.truncating_handles.is_empty() {
             let min_size = self.get_replied_sizes().map_or(end_offset, |it| it.0.min(end_offset));
             self.append_offsets = self.append_offsets.map(|(_, max_size)| (min_size, max_size));
         }

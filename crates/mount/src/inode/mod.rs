@@ -140,6 +140,8 @@ pub(crate) struct NodeState {
     pub(crate) is_lookup_cached: bool,
     /// Whether this mount has removed or replaced its entry.
     pub(crate) is_unlinked: bool,
+    /// Whether this mount has replaced the file. An `open` whose lookup has preceded that may still write it.
+    pub(crate) is_replaced_locally: bool,
     pub(crate) entry_state: EntryState,
     /// The last backup rename after which the file was still found at `location`.
     pub(crate) checked_rename_id: Option<RenameId>,

@@ -47,6 +47,8 @@ impl Volume {
             may_alias && nodes.find_node(&key).is_some_and(|node| node.has_other_entry(&location));
         let node = nodes.register_lookup(key, content, &location, is_alias);
         node.record_location(location, entry.is_owner);
+        // The file may have been restored from the trash.
+        node.state.lock().is_replaced_locally = false;
         let file_attr = FileAttr { ino: node.number, ..self.build_file_attr(&node, snapshot) };
         (node, file_attr)
     }

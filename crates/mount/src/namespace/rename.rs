@@ -5,7 +5,9 @@
 use fuser::{Errno, INodeNo, RenameFlags};
 use futures::future::join_all;
 use truckee_client::FileId;
-use truckee_directory::{Directory, Entry, Error, FileKind, Precondition, find_rename_id};
+use truckee_directory::{
+    Directory, Entry, Error, FileHold, FileKind, Precondition, find_rename_id,
+};
 
 use crate::conflict::{SaveBase, SaveKind};
 use crate::errno::Result;
@@ -292,6 +294,8 @@ impl Rename<'_> {
         Box::pin(self.prepare_source(&source, target.as_ref(), &new_location)).await?;
         let _changes = [&location, &new_location]
             .map(|changed| volume.write_back.entry_changes.begin_change(changed.entry.clone()));
+        // An `open` of the target may be between its lookup and its own hold.
+        let target_hold = target_id.map(|file_id| volume.directories.hold_file(file_id));
         let source_ids = source_contents.map(Contents::to_ids);
         let rename =
             directory.rename_entry_if((name, source_ids), destination, new_name, precondition);
@@ -300,6 +304,11 @@ impl Rename<'_> {
             Err(Error::AlreadyExists(_)) if self.may_replace => return Ok(false),
             result => result?,
         }
+        if let Some(node) = target.as_ref().and_then(|it| volume.find_entry_node(new_parent, it)) {
+            node.state.lock().is_replaced_locally =
+                target_hold.as_ref().is_some_and(FileHold::is_replaced_locally);
+        }
+        drop(target_hold);
         target.inspect(|target| volume.record_removal(new_parent, target));
         if let Some(contents) = source_contents
             && is_rotation_suffix(&new_name[name.len()..])

@@ -78,13 +78,22 @@ impl BaseTracker {
         status: &FileStatus,
     ) -> Self {
         let (table, file_id) = (&mut write_back.bases.lock(), node.get_file_id());
+        // The lookup of this `open` has preceded that removal.
+        let removed =
+            table.find_removed_file(&path.entry, file_id).filter(|_| node.state.lock().is_unlinked);
+        let (opened_base, namespace_sequence_number) = removed.unwrap_or_else(|| {
+            (
+                table.share_base(&path, Contents::new(file_id, status)),
+                table.namespace_sequence_number,
+            )
+        });
         Self {
             write_back: write_back.clone(),
             process,
             file: node.file.clone(),
             file_id,
-            namespace_sequence_number: table.namespace_sequence_number,
-            opened_base: table.share_base(&path, Contents::new(file_id, status)),
+            namespace_sequence_number,
+            opened_base,
             path,
             display_path: display_path.into(),
             state: Mutex::default(),

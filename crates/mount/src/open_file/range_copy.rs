@@ -11,7 +11,7 @@ use truckee_client::Version;
 
 use crate::errno::Result;
 use crate::open_file::OpenFile;
-use crate::open_file::read_pass::get_rewrite_time;
+use crate::session::page_rebase::get_rewrite_time;
 
 /// The calls that have copied from one descriptor to `destination`, since the last one at offset 0.
 pub(crate) struct RangeCopy {

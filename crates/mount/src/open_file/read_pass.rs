@@ -8,20 +8,20 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::Errno;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use truckee_client::{ExtentFinder, Prefetcher, ReadSource, Version, VersionView};
-use truckee_directory::Attributes;
 
 use crate::errno::Result;
 use crate::inode::contents::Contents;
 use crate::kernel::{ThreadId, is_maximal_request};
 use crate::open_file::OpenFile;
 use crate::session::barriers::{BarrierSource, Epoch};
+use crate::session::page_rebase::get_rewrite_time;
 use crate::session::pass_pins::SharedPin;
 
 /// A pass of up to this many bytes also continues in a rewrite that has kept them.
@@ -103,10 +103,6 @@ impl PassTracker {
     fn observe_version(&self, version: Version) {
         self.last_status.lock().take_if(|(view, ..)| view.get_status().version != version);
     }
-}
-
-pub(super) fn get_rewrite_time(view: &VersionView) -> Option<SystemTime> {
-    Attributes::from_metadata(&view.get_status().metadata).rewrite_time
 }
 
 impl Pass {

@@ -3,11 +3,13 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use fuser::{Errno, FileHandle};
 use tokio::sync::OwnedSemaphorePermit;
-use truckee_client::{Error, Lease, LeaseMode};
+use tokio::time::Instant;
+use truckee_client::{Error, LEASE_LIFETIME, Lease, LeaseMode};
 
 use super::batch::{Batch, BatchKind};
 use super::descriptor::{EmptyOpen, Revision};
@@ -27,6 +29,8 @@ use crate::write::changes::check_file_size;
 
 /// The separate ranges of a rewrite, past which its writes fail with `ENOSPC`.
 const MAX_REWRITE_EXTENT_COUNT: usize = 1 << 20;
+/// It exceeds the time for which a dead mount's lease lasts.
+const MIN_APPEND_TIMEOUT: Duration = LEASE_LIFETIME.saturating_add(Duration::from_secs(3));
 
 pub(super) struct WaitingChange {
     pub(super) handle: FileHandle,
@@ -45,6 +49,13 @@ pub(super) struct WaitingChange {
 impl WaitingChange {
     fn waits_for_lease(&self) -> bool {
         self.change.needs_lease() || self.change.is_large_append() || self.is_starved
+    }
+
+    /// Returns whether it is a synchronous append whose lease an outage has refused. Like any synchronous write
+    /// that fails with `EIO`, it stays buffered.
+    fn is_delayed_append(&self) -> bool {
+        matches!(&self.change, Change::Write(it) if it.is_append && it.is_synchronous)
+            && self.lease_error.as_ref().is_some_and(Error::is_transient)
     }
 }
 
@@ -81,8 +92,23 @@ impl Change {
         matches!(self, Self::Truncate(0) | Self::Claim(None | Some(Range { start: 0, end: 0 })))
     }
 
+    /// Returns how long it waits for the lease that has caused `error`. A holder without a lock may be a mount
+    /// that has died in an append, so another append waits until such a lease has expired.
+    fn get_lease_timeout(&self, error: &Error, busy_timeout: Duration) -> Duration {
+        match error {
+            Error::Leased { holder }
+                if self.is_append()
+                    && holder.mode == LeaseMode::Exclusive
+                    && holder.ranges.count_ranges() == 0 =>
+            {
+                busy_timeout.max(MIN_APPEND_TIMEOUT)
+            }
+            _ => busy_timeout,
+        }
+    }
+
     fn is_large_append(&self) -> bool {
-        matches!(self, Self::Write(it) if it.is_large_append())
+        matches!(self, Self::Write(it) if it.is_partial_append())
     }
 
     /// Returns whether it needs the exclusive lease until its descriptor is closed.
@@ -107,6 +133,12 @@ impl State {
             };
             match admission {
                 Ok(Admission::Wait) => return self.waiting_changes.insert(index, waiting),
+                Ok(Admission::Buffer)
+                    if waiting.is_delayed_append() && self.exclusive_lease.is_none() =>
+                {
+                    let result = self.buffer_change(&mut waiting);
+                    waiting.reply.send(result.and(Err(Errno::EIO.into())));
+                }
                 Ok(Admission::Buffer) => {
                     let result = self.buffer_change(&mut waiting);
                     waiting.reply.send(result.map(|()| ChangeOutcome::Buffered));
@@ -135,6 +167,11 @@ impl State {
         }
     }
 
+    /// Returns when the busy timeout of `waiting` ends.
+    fn get_deadline(&self, waiting: &WaitingChange) -> Instant {
+        waiting.arrival.time + self.write_back.directories.get_options().busy_timeout
+    }
+
     fn start_preparation(&mut self, job: Job) -> Admission {
         self.is_preparing = true;
         self.jobs.push(job);
@@ -160,18 +197,21 @@ impl State {
             if let Some(error) = &waiting.lease_error {
                 // Full disks can refuse the lease and still take a truncation to 0. Its commit is
                 // conditional, and respects other clients' leases.
-                if !(matches!(error, Error::DiskFull { .. }) && change.is_part_of_emptying()) {
+                let is_emptying =
+                    matches!(error, Error::DiskFull { .. }) && change.is_part_of_emptying();
+                if !(is_emptying || waiting.is_delayed_append()) {
                     return Err(self.report_refusal("write", error.clone()));
                 }
             } else if waiting.waits_for_lease() {
-                return Ok(self.start_preparation(Job::AcquireLease(waiting.arrival.time)));
-            } else if change.is_append() && self.queue.is_empty() {
-                return Ok(if self.commits.is_paused {
-                    Admission::Wait
-                } else {
-                    Admission::CommitAppend
-                });
+                return Ok(self.start_preparation(Job::AcquireLease(self.get_deadline(waiting))));
             }
+        }
+        let needs_no_lease = self.exclusive_lease.is_none() && !waiting.is_delayed_append();
+        if (needs_no_lease && change.is_append() && self.queue.is_empty())
+            || self.is_leased_for_call(change)
+        {
+            let is_paused = self.commits.is_paused;
+            return Ok(if is_paused { Admission::Wait } else { Admission::CommitAppend });
         }
         let descriptor = self.get_descriptor(handle)?;
         self.check_rollback(handle, change)?;
@@ -289,7 +329,7 @@ impl State {
                 Admission::Buffer
             });
         }
-        Ok(self.start_preparation(Job::AcquireLease(waiting.arrival.time)))
+        Ok(self.start_preparation(Job::AcquireLease(self.get_deadline(waiting))))
     }
 
     fn buffer_change(&mut self, waiting: &mut WaitingChange) -> Result<()> {
@@ -298,13 +338,14 @@ impl State {
             let start = if *is_append { size } else { *offset };
             check_file_size(start.saturating_add(data.len() as u64))?;
         }
+        let has_lease = self.exclusive_lease.is_some() && !self.is_leased_for_call(change);
         let writer = self.descriptors.get_mut(&handle).ok_or(Errno::EBADF)?;
         let result = writer.record_writer(&*self.write_back.kernel, waiting.caller);
         // No caller can repeat the write-back of pages.
         if !matches!(change, Change::Pages { .. }) {
             result?;
         }
-        let (has_lease, inode) = (self.exclusive_lease.is_some(), writer.inode);
+        let inode = writer.inode;
         let mut page_ranges = Vec::new();
         if let Change::Pages { offset, data, merge } = change {
             // No store extends a file, and Linux may not know of these truncations yet.
@@ -316,6 +357,7 @@ impl State {
                 return Ok(());
             }
         }
+        self.update_page_base(change);
         self.record_overwrite(inode, change, size);
         self.remove_unseen_growth(change);
         // Linux holds back the write-back of pages during a truncation, so the reply cannot wait for this.
@@ -412,8 +454,11 @@ impl State {
             _ => batch.pattern = WritePattern::Other,
         }
         self.require_retention(handle, change, size);
+        if self.exclusive_lease.is_some() && change.is_large_append() {
+            self.large_append = Some((handle, inode));
+        }
         if has_lease && let Change::Write(request) = change {
-            self.track_split_call((handle, inode, waiting.caller), request, size);
+            self.track_split_call((inode, waiting.caller), request, size);
         }
         self.limit_partial_write(false);
         Ok(())
@@ -433,10 +478,19 @@ impl State {
         let busy_timeout = self.write_back.directories.get_options().busy_timeout;
         let is_busy = matches!(error, Error::Leased { .. });
         for waiting in &mut self.waiting_changes {
-            let has_time_left = is_busy && waiting.arrival.time.elapsed() < busy_timeout;
+            let timeout = waiting.change.get_lease_timeout(&error, busy_timeout);
+            let has_time_left = is_busy && waiting.arrival.time.elapsed() < timeout;
             if waiting.waits_for_lease() && !has_time_left {
                 waiting.lease_error = Some(error.clone());
             }
+        }
+        if let Some(first) = self.waiting_changes.front()
+            && first.change.is_append()
+            && first.waits_for_lease()
+            && first.lease_error.is_none()
+        {
+            let timeout = first.change.get_lease_timeout(&error, busy_timeout);
+            self.start_preparation(Job::AcquireLease(first.arrival.time + timeout));
         }
     }
 

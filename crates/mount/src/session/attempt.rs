@@ -119,7 +119,8 @@ impl Attempt {
             has_verified_locks: false,
             start_time: Instant::now(),
             is_conditional: batch.kind != BatchKind::Attributes
-                && (state.queue.is_positional() || state.exclusive_lease.is_some()),
+                && (state.queue.is_positional()
+                    || (state.exclusive_lease.is_some() && state.large_append.is_none())),
         }
     }
 

@@ -160,6 +160,10 @@ impl State {
             Error::Leased { .. } if !attempt.is_conditional || self.commits.has_unleased_pages => {
                 self.delay_batch(&error, Errno::EBUSY);
             }
+            Error::Conflict { .. } if self.find_page_base().is_some() => {
+                self.start_page_rebase();
+                self.delay_batch(&error, Errno::EBUSY);
+            }
             Error::Leased { .. } | Error::Conflict { .. } if attempt.is_conditional => {
                 self.mark_leases_lost(&error.to_string());
             }

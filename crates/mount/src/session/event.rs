@@ -156,5 +156,7 @@ pub(super) enum Event {
         original: Arc<ChangeSet>,
         result: io::Result<ChangeSet>,
     },
+    /// The result is `false` if the buffered pages conflict with the latest version.
+    PagesRebased(Result<bool, Error>),
     UnsavedDataWritten(Option<RecoveryFiles>),
 }

@@ -28,7 +28,7 @@ pub(super) const TICK_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) enum Job {
     Sleep,
     WaitForResume(oneshot::Receiver<()>),
-    /// Acquires the exclusive lease for a change that has arrived at this time.
+    /// Acquires the exclusive lease for a change that waits until this time.
     AcquireLease(Instant),
     /// Compares what a descriptor has used with the current contents.
     Compare(FileHandle, Box<Comparison>, Revision),
@@ -39,6 +39,7 @@ pub(super) enum Job {
     /// Takes the kernel's lock of the inode after this delay.
     LockInode(INodeNo, Duration),
     RefreshSize(INodeNo),
+    RebasePages,
 }
 
 /// Changes that cannot be committed.
@@ -104,9 +105,8 @@ impl UnsavedData {
     }
 }
 
-async fn acquire_write_lease(session: &Arc<Session>, arrival_time: Instant) -> Result<Arc<Lease>> {
+async fn acquire_write_lease(session: &Arc<Session>, deadline: Instant) -> Result<Arc<Lease>> {
     let file = session.get_file();
-    let deadline = arrival_time + session.get_busy_timeout();
     let lease = file.wait_for_lease(LeaseMode::Exclusive, Some(deadline)).await?;
     session.observe_status(lease.get_status()).await?;
     session.write_back.directories.check_writable(&file, lease.get_status()).await?;
@@ -145,9 +145,9 @@ impl Job {
                     _ = pause.await;
                     Event::Resumed
                 }
-                Self::AcquireLease(arrival_time) => Event::LeaseAcquired(
-                    Box::pin(acquire_write_lease(&session, arrival_time)).await,
-                ),
+                Self::AcquireLease(deadline) => {
+                    Event::LeaseAcquired(Box::pin(acquire_write_lease(&session, deadline)).await)
+                }
                 Self::Compare(handle, comparison, current) => {
                     // The exclusive lease makes the newest known version the latest.
                     let is_unchanged =
@@ -179,6 +179,7 @@ impl Job {
                 Self::RefreshSize(inode) => {
                     return drop(write_back.kernel.refresh_size(inode).await);
                 }
+                Self::RebasePages => Event::PagesRebased(Box::pin(session.rebase_pages()).await),
                 Self::LockInode(inode, delay) => {
                     if !delay.is_zero() {
                         sleep(delay).await;

@@ -27,6 +27,7 @@ pub(crate) mod name_check;
 mod overwrites;
 mod page_merges;
 mod page_reads;
+pub(crate) mod page_rebase;
 mod page_sizes;
 mod pages;
 pub(crate) mod pass_pins;

@@ -27,9 +27,6 @@ use crate::write::changes::MAX_NODE_COUNT;
 
 /// How long a series of maximal requests delays its background commit, before that asks for their end.
 const PARTIAL_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
-/// An append request of up to this size takes no lease for the rest of its call. A lease costs two round
-/// trips, and blocks the other mounts' appends after a crash.
-const MAX_UNLEASED_APPEND_BYTES: usize = 4096;
 /// The tree nodes of a partial write at which the mount asks for the end of its calls.
 const SOFT_NODE_LIMIT: u32 = 1200;
 /// The tree nodes at which a partial write is cut. A call that joins a nearly full batch stays below it.
@@ -64,12 +61,7 @@ pub(crate) enum EndedCalls {
 }
 
 impl WriteRequest {
-    /// Returns whether it is an append that acquires the exclusive lease for its call.
-    pub(super) fn is_large_append(&self) -> bool {
-        self.is_append && self.data.len() > MAX_UNLEASED_APPEND_BYTES
-    }
-
-    /// Returns whether it is an append that keeps any exclusive lease until its call has ended.
+    /// Returns whether it is an append that acquires the exclusive lease, and keeps it until its call has ended.
     pub(super) fn is_partial_append(&self) -> bool {
         self.is_append && may_have_successor(self.data.len())
     }
@@ -95,6 +87,20 @@ impl Batch {
 }
 
 impl State {
+    /// Returns whether `change` is an append for whose call alone the session has the exclusive lease. It is
+    /// committed like one without a lease, so that a loss of that lease does not fail its descriptor.
+    pub(super) fn is_leased_for_call(&self, change: &Change) -> bool {
+        let Change::Write(request @ WriteRequest { is_append: true, .. }) = change else {
+            return false;
+        };
+        self.exclusive_lease.is_some()
+            && (request.is_partial_append() || self.large_append.is_some())
+            && !is_maximal_request(request.data.len() as u64)
+            && self.queue.is_empty()
+            && !self.locks.needs_lease(LeaseMode::Exclusive)
+            && !self.descriptors.values().any(|descriptor| descriptor.holds_lease)
+    }
+
     /// Precedes the buffering of `request` by `caller`, in a file of `size` bytes. Unless it continues the
     /// thread's previous call, that has ended.
     pub(super) fn end_previous_call(
@@ -113,13 +119,10 @@ impl State {
     /// Follows the buffering of `request` under the exclusive lease, in a file of `size` bytes.
     pub(super) fn track_split_call(
         &mut self,
-        (handle, inode, caller): (FileHandle, INodeNo, ThreadId),
+        (inode, caller): (INodeNo, ThreadId),
         request: &WriteRequest,
         size: u64,
     ) {
-        if request.is_partial_append() {
-            self.large_append = Some((handle, inode));
-        }
         if !request.is_partial() {
             return self.end_calls(EndedCalls::Thread(caller));
         }

@@ -9,7 +9,9 @@ use fuser::{Errno, FileHandle, INodeNo};
 use rangemap::RangeMap;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
-use truckee_client::{Error, File, FileId, FileStatus, Lease, LeaseMode, Version, VersionView};
+use truckee_client::{
+    Error, File, FileId, FileStatus, Lease, LeaseMode, PinnedReader, Version, VersionView,
+};
 use truckee_directory::Attributes;
 
 use super::admission::WaitingChange;
@@ -74,6 +76,9 @@ pub(crate) struct State {
     /// What was last removed from `pages` for each inode, until an invalidation has dropped those pages.
     pub(super) forgotten_pages: BTreeMap<INodeNo, Revision>,
     pub(super) page_origins: BTreeMap<INodeNo, RangeMap<u64, PageOrigin>>,
+    /// The version under the queue, while that has only pages that were buffered without the lease.
+    pub(super) page_base: Option<PinnedReader>,
+    pub(super) is_rebasing_pages: bool,
     /// The descriptors whose pages must be current until the last of `locks` is removed.
     pub(super) lock_followers: BTreeSet<FileHandle>,
     /// When each descriptor was opened, until its thread's first `fstat`.
@@ -125,6 +130,8 @@ impl State {
             pages: BTreeMap::new(),
             forgotten_pages: BTreeMap::new(),
             page_origins: BTreeMap::new(),
+            page_base: None,
+            is_rebasing_pages: false,
             lock_followers: BTreeSet::new(),
             open_times: BTreeMap::new(),
             redirected_opens: BTreeMap::new(),
@@ -141,11 +148,15 @@ impl State {
     pub(super) fn handle_event(&mut self, event: Event) -> Vec<Job> {
         self.apply_event(event);
         take(&mut self.deferred_events).into_iter().for_each(|event| self.apply_event(event));
+        if self.deferred_events.iter().any(|event| matches!(event, Event::Observe(..))) {
+            self.start_page_rebase();
+        }
         self.admit_changes();
         self.start_commit(self.commits.is_in_doubt() && !self.deferred_events.is_empty());
         self.limit_large_append();
         self.upload_next_batch();
         self.pin_pages();
+        self.page_base.take_if(|_| self.queue.is_empty());
         self.invalidate_dropped_pages();
         if self.queue.batches.iter().all(Batch::is_incomplete) {
             self.commits.retained_locks.clear();
@@ -165,7 +176,8 @@ impl State {
     fn must_defer(&self, event: &Event) -> bool {
         match event {
             Event::Observe(status, _) => {
-                self.commits.is_in_doubt() && Revision::from(&self.base).is_superseded(status)
+                (self.commits.is_in_doubt() || self.find_page_base().is_some())
+                    && Revision::from(&self.base).is_superseded(status)
             }
             Event::LeaseLost(..) => self.commits.is_in_doubt(),
             Event::Pause(_) => self.commits.is_in_doubt() || self.commits.is_paused,
@@ -300,6 +312,7 @@ impl State {
                 self.finish_comparison(handle, (current, target), is_unchanged);
             }
             Event::Committed(attempt, result) => self.finish_commit(&attempt, result),
+            Event::PagesRebased(result) => self.finish_page_rebase(result),
             Event::Spilled { original, result } => self.finish_spill(&original, result),
             Event::UnsavedDataWritten(files) => {
                 (self.recovery, self.unsaved_job_count) = (files, self.unsaved_job_count - 1)
@@ -347,7 +360,7 @@ impl State {
     }
 
     /// Moves the base to `status`, if that is newer. Other contents are another client's.
-    fn observe_status(&mut self, status: &FileStatus) {
+    pub(super) fn observe_status(&mut self, status: &FileStatus) {
         if status.version <= self.base.version {
             return;
         }

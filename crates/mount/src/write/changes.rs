@@ -194,6 +194,11 @@ impl ChangeSet {
         }
     }
 
+    /// Moves a set that only overwrites bytes below `size` to a file of that size.
+    pub(crate) fn rebase_writes(&mut self, size: u64) {
+        self.size = size;
+    }
+
     /// Returns an equal set that has no data in memory. It calls `create_file` unless the set has a
     /// spill file. It blocks.
     pub(crate) fn spill_data(

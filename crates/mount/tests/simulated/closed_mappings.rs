@@ -140,9 +140,7 @@ fn store_is_committed_once_a_remote_reader_has_unlocked() {
     });
 }
 
-/// A known bug: pages that were buffered without the lease commit only on top of their base.
 #[test]
-#[should_panic(expected = "the store is in the recovery directory")]
 fn store_is_committed_after_a_remote_writer_that_outlasts_the_busy_timeout() {
     run_with_page_cache(async |mounts| {
         let file = store_page(mounts, "Nld").await;
@@ -156,6 +154,40 @@ fn store_is_committed_after_a_remote_writer_that_outlasts_the_busy_timeout() {
         assert!(directories.is_empty(), "the store is in the recovery directory");
         assert_eq!(mounts.read_remotely("file").await.slice(..3), "Nld");
     });
+}
+
+#[test]
+fn buffered_store_follows_only_remote_edits_of_other_pages() {
+    for (is_read, change) in [(true, "other page"), (false, "same page"), (true, "rewrite")] {
+        run_with_page_cache(async |mounts| {
+            let file = store_page(mounts, "Nld").await;
+            let writer = Descriptor::open_file(&mounts.remote, "file", O_RDWR).await;
+            writer.set_lock(1, LockType::Write).await.unwrap();
+            unmap_file(mounts, file).await;
+            for data in ["R", "S"] {
+                match change {
+                    "other page" => writer.write_bytes(4096, data).await.unwrap(),
+                    "same page" => writer.write_bytes(2, data).await.unwrap(),
+                    _ => Process::new(&mounts.remote, 1).write_file("file", "old").await.unwrap(),
+                }
+                writer.sync_file().await.unwrap();
+                if is_read {
+                    let reader = mounts.open_file("file", O_RDONLY).await;
+                    let expected = if change == "rewrite" { "old" } else { "Nld" };
+                    assert_eq!(reader.read_bytes(0, 3).await, expected, "{change}");
+                }
+            }
+            writer.set_lock(1, LockType::Unlock).await.unwrap();
+            sleep(3 * SECOND).await;
+            let contents = mounts.read_remotely("file").await.slice(..3);
+            match change {
+                "other page" => assert!(contents == "Nld" && read_second_page(mounts).await == "S"),
+                _ => assert_eq!(contents, if change == "rewrite" { "old" } else { "olS" }),
+            }
+            let expected_count = usize::from(change != "other page");
+            assert_eq!(mounts.list_recovery_directories().len(), expected_count, "{change}");
+        });
+    }
 }
 
 /// Bug 133: the mount cannot tell which bytes of a page were stored, so it refuses the page.

@@ -246,14 +246,12 @@ fn vectored_append_is_not_interleaved() {
     FIRST_VECTORED_LENGTHS.into_iter().for_each(check_vectored_append);
 }
 
-/// A known bug: a request of up to 4 KiB takes no lease.
 #[test]
-#[should_panic(expected = "the appends are interleaved")]
 fn append_of_hundreds_of_tiny_buffers_is_not_interleaved() {
-    check_vectored_append(256 * 16);
+    [256 * 16, 256].into_iter().for_each(check_vectored_append);
 }
 
-/// A lease for the first append would fail the second with `EBUSY`.
+/// The second append waits until the lease of the first has expired.
 #[test]
 fn partition_during_a_small_append_fails_no_later_append() {
     run_with_page_cache(async |mounts| {
@@ -268,6 +266,34 @@ fn partition_during_a_small_append_fails_no_later_append() {
         assert_eq!(second.write_bytes(0, vec![2; 300]).await, Ok(()));
         assert_eq!(list_runs(mounts, "log").await, [(1, 4096), (2, 300)]);
     });
+}
+
+#[test]
+fn appends_continue_after_a_partition_at_any_point_of_one() {
+    for (delay_index, remote_length) in (0..12).zip([1, 300].into_iter().cycle()) {
+        run_with_page_cache(async |mounts| {
+            mounts.create_file("log", "").await;
+            let (first, second) = (open_log(&mounts.local).await, open_log(&mounts.remote).await);
+            let network = mounts.fixture.grid.get_network();
+            let local_node = network.list_nodes().into_iter().nth_back(1).unwrap();
+            let append_in_partition = async {
+                sleep(delay_index * SECOND / 2000).await;
+                network.isolate_nodes(&[local_node]);
+                assert_eq!(second.write_bytes(0, vec![2; remote_length]).await, Ok(()));
+                sleep(20 * SECOND).await;
+                network.heal_partitions();
+                sleep(20 * SECOND).await;
+            };
+            _ = join!(first.write_bytes(0, vec![1; 300]), append_in_partition);
+            assert_eq!(
+                first.write_bytes(0, vec![3; 300]).await,
+                Ok(()),
+                "delay_index={delay_index}"
+            );
+            assert_eq!(list_runs(mounts, "log").await.last(), Some(&(3, 300)));
+            assert!(mounts.list_recovery_directories().is_empty(), "delay_index={delay_index}");
+        });
+    }
 }
 
 #[test]
@@ -346,8 +372,8 @@ fn append_that_times_out_behind_a_large_append_changes_nothing() {
             sleep(SECOND / 2).await;
             assert_eq!(second.write_bytes(0, vec![2]).await, Err(Errno::EBUSY));
         };
-        join!(write_call((&mounts.pages, &first), (0, 1), &[MIB; 14], SECOND), append_later);
-        assert_eq!(list_runs(mounts, "log").await, [(1, 14 * MIB)]);
+        join!(write_call((&mounts.pages, &first), (0, 1), &[MIB; 24], SECOND), append_later);
+        assert_eq!(list_runs(mounts, "log").await, [(1, 24 * MIB)]);
     });
 }
 
@@ -513,4 +539,22 @@ fn large_write_is_committed_whole_if_the_local_disk_is_full() {
         std::fs::remove_file(recovery_directory).unwrap();
         assert_eq!(observer.get_status().await.unwrap().size, 0, "part of the call is committed");
     });
+}
+
+#[test]
+fn synchronous_append_stays_buffered_if_an_outage_refuses_its_lease() {
+    for length in [300, MIB] {
+        run_with_page_cache(async |mounts| {
+            mounts.create_file("log", "").await;
+            let log = mounts.open_file("log", O_WRONLY | O_APPEND | O_SYNC).await;
+            let append_in_outage = async {
+                sleep(SECOND).await;
+                assert_eq!(log.write_bytes(0, vec![1; length as usize]).await, Err(Errno::EIO));
+            };
+            join!(mounts.fixture.inject_outage(60 * SECOND), append_in_outage);
+            sleep(20 * SECOND).await;
+            log.sync_file().await.unwrap();
+            assert_eq!(list_runs(mounts, "log").await, [(1, length)]);
+        });
+    }
 }

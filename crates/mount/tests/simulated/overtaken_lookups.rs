@@ -87,9 +87,7 @@ fn backup_rename_that_an_equal_remote_one_overtakes_keeps_the_remote_save() {
     });
 }
 
-/// A known bug: the mount remembers that it has replaced a file only if that was already open.
 #[test]
-#[should_panic(expected = "the append has a false conflict")]
 fn open_of_a_file_that_this_mount_has_replaced_since_the_lookup_gives_no_false_conflict() {
     crate::process::run_on_two_mounts(async |saver, _| {
         let Process { volume, caller } = Process::new(saver.volume, 7);
@@ -103,6 +101,30 @@ fn open_of_a_file_that_this_mount_has_replaced_since_the_lookup_gives_no_false_c
         let result = volume.write_file(handle, 1, "x".into(), flags, caller).await;
         assert_eq!(result.map_err(|failure| failure.0), Ok(()), "the append has a false conflict");
     });
+}
+
+#[test]
+fn read_of_a_file_that_this_mount_has_replaced_since_the_lookup_refuses_only_a_stale_save() {
+    for has_remote_save in [false, true] {
+        crate::process::run_on_two_mounts(async |saver, remote| {
+            let reader @ Process { volume, caller } = Process::new(saver.volume, 7);
+            for name in ["f", "second", "third", "fourth"] {
+                saver.write_file(name, name).await.unwrap();
+            }
+            let number = volume.look_up_entry(INodeNo::ROOT, b"f", caller).await.unwrap().ino;
+            for name in ["second", "third"] {
+                saver.rename_file(name, "f").await.unwrap();
+            }
+            let flags = fuser::OpenFlags(libc::O_RDONLY);
+            let handle = volume.open_file(number, flags, caller).await.unwrap();
+            assert_eq!(volume.read_file(handle, 0, 4096, caller).await.unwrap(), "f");
+            if has_remote_save {
+                remote.write_file("f", "remote").await.unwrap();
+            }
+            let expected = if has_remote_save { Err(fuser::Errno::ESTALE) } else { Ok(()) };
+            assert_eq!(reader.rename_file("fourth", "f").await, expected);
+        });
+    }
 }
 
 /// Linux may ignore every later reply for an inode, but always takes the mode from the first.

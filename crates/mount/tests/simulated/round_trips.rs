@@ -44,19 +44,26 @@ fn lease_adds_no_round_trip_to_an_edit() {
                     file
                 })
                 .await;
-                assert!(count <= 3, "{count} round trips with flags {flags:#o}");
+                // An append also takes and releases the lease for its call.
+                let max_count = if flags & O_APPEND != 0 { 4 } else { 3 };
+                assert!(count <= max_count, "{count} round trips with flags {flags:#o}");
                 for pause_ms in [1500, 0, 2900, 3100, 60_000] {
                     sleep(Duration::from_millis(pause_ms)).await;
-                    // An appender renews no lease, so it first reads the head.
-                    let expected_count = if flags & O_APPEND != 0 && pause_ms > 0 { 2 } else { 1 };
+                    // An append of 256 bytes or more first takes the lease for its call.
+                    let expected_count = if flags & O_APPEND != 0 { 2 } else { 1 };
                     assert_eq!(
                         count_round_trips(edit_durably(&file)).await.0,
                         expected_count,
                         "flags {flags:#o}, pause_ms {pause_ms}"
                     );
                 }
+                if flags & O_APPEND != 0 {
+                    file.write_bytes(0, vec![1; 255]).await.unwrap();
+                    let append = count_round_trips(file.write_bytes(0, vec![1; 255])).await;
+                    assert_eq!(append, (1, Ok(())));
+                }
                 file.release_file().await;
-                // An appender releases no lease, so its last root leaves only after 2 ms.
+                // A short append releases no lease, so its last root leaves only after 2 ms.
                 if flags & O_APPEND != 0 {
                     sleep(Duration::from_millis(4)).await;
                 }

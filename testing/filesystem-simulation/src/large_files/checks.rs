@@ -58,6 +58,9 @@ struct State {
 pub struct Ledger(Mutex<State>);
 
 impl Ledger {
+    /// The category of the reads that were refused, and so not checked.
+    pub const REFUSAL_CATEGORY: &str = "refused";
+
     pub(super) fn begin_write(&self) -> Generation {
         let state = &mut *self.0.lock();
         state.last_generation += 1;
@@ -106,6 +109,11 @@ impl Ledger {
             state.violations.push(violation);
         }
         *state.check_counts.entry(category).or_default() += 1;
+    }
+
+    /// Counts a read that has failed with `ESTALE` or `EINTR`, in [`Self::REFUSAL_CATEGORY`].
+    pub(crate) fn record_refusal(&self) {
+        *self.0.lock().check_counts.entry(Self::REFUSAL_CATEGORY.into()).or_default() += 1;
     }
 
     /// Returns the number of checked reads of each category, or the violations.

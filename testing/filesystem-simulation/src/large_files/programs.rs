@@ -58,6 +58,8 @@ pub struct Program<C: DataCalls> {
     /// An updater's read-only descriptor.
     records: Option<C::File>,
     record_index: usize,
+    /// Whether it also checks a copy whose `close` fails with `ESTALE`.
+    pub(crate) checks_unclosed_copies: bool,
 }
 
 impl<C: DataCalls> Program<C> {
@@ -69,6 +71,7 @@ impl<C: DataCalls> Program<C> {
             record_index: random.generate_index(RECORD_COUNT),
             random,
             records: None,
+            checks_unclosed_copies: false,
         }
     }
 
@@ -225,7 +228,15 @@ impl<C: DataCalls> Program<C> {
             Ok(copy)
         };
         let category = format!("{method:?} {}", if skips_holes { "sparse copy" } else { "copy" });
-        let copy = self.run_on_file("asset", OFlags::RDONLY, copy_file);
+        // A program may ignore the result of `close`.
+        let copy = async {
+            let file = self.calls.open_file("asset", OFlags::RDONLY).await?;
+            let result = Box::pin(copy_file(&file)).await;
+            match self.calls.close_file(file).await {
+                Err(Errno::STALE) if self.checks_unclosed_copies => result,
+                close_result => close_result.and(result),
+            }
+        };
         self.check_read(category, Target::Asset, copy).await
     }
 }

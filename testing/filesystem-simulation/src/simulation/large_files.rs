@@ -82,7 +82,9 @@ async fn simulate_programs(
             superblock: machine.superblock.clone(),
             caller: ThreadId(recorder.allocate_number()),
         };
-        Program::new(calls, ledger.clone(), grid.fork_generator())
+        let mut program = Program::new(calls, ledger.clone(), grid.fork_generator());
+        program.checks_unclosed_copies = true;
+        program
     };
     let mut machines = try_join_all((0..Role::MOUNT_COUNT).map(|_| start_machine())).await?;
     Box::pin(create_program(&machines[0]).create_files()).await?;
@@ -113,12 +115,12 @@ async fn simulate_programs(
                     sleep(random.generate_delay(max_delay_ms)).await;
                     match (role, Box::pin(program.run_step(role)).await) {
                         // A save between a listing of extents and the first page read refuses that read.
-                        (Role::Reader, Err(Errno::STALE)) => {}
+                        (Role::Reader, Err(Errno::STALE)) => ledger.record_refusal(),
                         // A stall can also outlast the wait of an `fstat`, or the gap that a call's requests may have.
                         (
                             Role::Copier | Role::CopierWithoutStatus | Role::AsynchronousCopier,
                             Err(Errno::STALE | Errno::INTR),
-                        ) => {}
+                        ) => ledger.record_refusal(),
                         (_, step_result) => result = result.and(step_result),
                     }
                 }
