@@ -18,7 +18,11 @@ A removal with a fast clock also scheduled a purge far ahead, which that client 
 **Cost.** One round trip without a disk write after each removal or replacement. A period can be short by a thousandth, 3 s at least and 10 minutes at most.
 After a pause, or a step of the servers' clocks, a write that retains commits an empty version first. A file whose change time is far ahead stays in the trash until then.
 
-**Left.** A remover that was paused for the whole period loses it if it dies, or another client purges, in the two round trips after its commit.
-A write to a removed file from a machine whose clocks have stood still has that machine's old time, until its writer takes a ballot.
+**A stop of the clocks.** A read that shows one now ends the client's readings, so a mount's removal, which follows a lookup, is stamped correctly at once. A write finds it through its own round, or through the
+refusal of [bug 118](118-stopped-clock-grants-held-lock.md), and computes its change time again. Before, a write to a removed file kept the old time until its writer took a ballot.
 
-**Tests.** `pause_at_any_step_of_a_removal_shortens_no_retention`, `save_after_a_pause_that_stopped_the_clients_clocks_retains_its_parent` and `wrong_clock_of_a_removed_files_writer_shortens_no_retention`.
+**Left.** A remover that is paused for the whole period between its last read and its commit loses the period, if it dies or another client purges in the two round trips after that commit:
+`remover_that_is_paused_during_a_removal_and_then_dies_shortens_no_retention` is an expected failure. An expiry on the proposal was designed, and not built. It would only narrow this, because a takeover must repeat a proposal
+that reached servers before the pause. A complete fix needs a second write for each removal, before which no purge takes the entry.
+
+**Tests.** `write_to_a_removed_file_after_a_stop_of_the_clocks_gets_a_whole_period`, `pause_at_any_step_of_a_removal_shortens_no_retention`, `save_after_a_pause_that_stopped_the_clients_clocks_retains_its_parent` and `wrong_clock_of_a_removed_files_writer_shortens_no_retention`.

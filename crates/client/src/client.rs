@@ -21,7 +21,7 @@ use crate::observer::ObserverCell;
 use crate::snapshots::SnapshotBinding;
 use crate::tiers::{CacheTiers, EditActivity};
 use crate::versions::{HistoryCache, VersionSettings, get_user_name};
-use crate::write::Writer;
+use crate::write::{ServerOffsets, Writer};
 use crate::{Error, File, Operation, Result};
 
 /// The closed files whose placement and writer session a client remembers.
@@ -64,6 +64,7 @@ pub(crate) struct ClientState {
     pub(crate) observer: ObserverCell,
     files: Mutex<HandleCache<FileId, SharedFile>>,
     lock_registry: Arc<LockRegistry>,
+    server_offsets: Arc<ServerOffsets>,
     allows_cached_handles: Arc<AtomicBool>,
     cache: Arc<ReadCache>,
     pub(crate) tiers: Arc<CacheTiers>,
@@ -94,6 +95,7 @@ pub(crate) struct SharedFile {
     pub(crate) version_settings: Arc<VersionSettings>,
     pub(crate) lease_slot: Arc<LeaseSlot>,
     pub(crate) lock_fence: LockFenceState,
+    pub(crate) server_offsets: Arc<ServerOffsets>,
     pub(crate) allows_cached_handles: Arc<AtomicBool>,
     pub(crate) snapshot: Option<Arc<Snapshot>>,
     pub(crate) uses_read_leases: bool,
@@ -118,6 +120,7 @@ impl SharedFile {
             version_settings: self.version_settings.clone(),
             lease_slot: Arc::default(),
             lock_fence: LockFenceState::new(Arc::default()),
+            server_offsets: self.server_offsets.clone(),
             allows_cached_handles: Arc::default(),
             snapshot: None,
             uses_read_leases: false,
@@ -186,6 +189,7 @@ impl Client {
             observer,
             files: Mutex::new(HandleCache::new(MAX_CLOSED_FILES)),
             lock_registry: Arc::default(),
+            server_offsets: Arc::default(),
             allows_cached_handles: Arc::new(true.into()),
             cache,
             bypassed_servers: Mutex::default(),
@@ -317,6 +321,7 @@ impl Client {
             )),
             lease_slot: Arc::default(),
             lock_fence: LockFenceState::new(self.0.lock_registry.clone()),
+            server_offsets: self.0.server_offsets.clone(),
             allows_cached_handles: self.0.allows_cached_handles.clone(),
             snapshot: self.0.snapshot.as_ref().map(|(binding, _)| binding.get_snapshot().clone()),
             uses_read_leases: self.0.uses_read_leases.load(Ordering::Relaxed),

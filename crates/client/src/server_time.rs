@@ -1,6 +1,7 @@
 //! Reads the clocks of a file's servers, and extrapolates a recent reading.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -120,8 +121,35 @@ impl GridClock {
         Some(self.extrapolate_reading(&reading))
     }
 
+    /// Returns whether the client's reads have shown a stop of its clocks since the last reading.
+    pub(crate) fn has_stopped_since_reading(&self) -> bool {
+        let pause_time = self.pool.get_server_clocks().lock().get_last_pause_time();
+        self.reading.lock().is_some_and(|(reading, _)| Some(reading.start_time) < pause_time)
+    }
+
+    /// Returns the bounds of the milliseconds by which the client's wall clock is behind the servers'.
+    pub(crate) fn estimate_lag(&self) -> Option<RangeInclusive<u64>> {
+        let GridTime { servers, client_ms } = self.estimate_time()?;
+        Some(
+            servers.earliest_ms.saturating_sub(client_ms)
+                ..=servers.latest_ms.saturating_sub(client_ms),
+        )
+    }
+
+    /// Returns whether the client has fallen behind since it has estimated `lag_ms`, so that the times which it
+    /// took then are too early.
+    pub(crate) fn has_fallen_behind(&self, lag_ms: Option<&RangeInclusive<u64>>) -> bool {
+        let lags_ms = lag_ms.zip(self.estimate_lag());
+        lags_ms.is_some_and(|(old, new)| {
+            new.start().saturating_sub(*old.end()) > 2 * CLOCK_TOLERANCE_MS
+        })
+    }
+
     /// Both clocks must show that the reading is recent, because a hypervisor can stop the boot clock.
     fn find_recent_reading(&self) -> Option<ClockReading> {
+        if self.has_stopped_since_reading() {
+            return None;
+        }
         let (reading, wall_time) = (*self.reading.lock())?;
         let age = self.pool.get_boot_time().get_duration_since(reading.end_time);
         let wall_age = (self.wall_clock)().duration_since(wall_time).ok()?;

@@ -127,9 +127,16 @@ impl RemoteFile {
     }
 
     /// Returns whether a successful round has started within [`STAMP_WINDOW`], so that the process
-    /// knows every snapshot whose creation has returned.
+    /// knows every snapshot whose creation has returned. A proposal can still reach the servers in that window.
     pub fn has_recent_round(&self) -> bool {
-        self.0.pool.get_boot_time() <= self.0.state.lock().round_start_time + STAMP_WINDOW
+        const PROPOSAL_TRANSIT_TIME: std::time::Duration = std::time::Duration::from_millis(750);
+        self.0.pool.get_boot_time() + PROPOSAL_TRANSIT_TIME
+            <= self.get_round_start_time() + STAMP_WINDOW
+    }
+
+    /// Returns when the latest successful round started.
+    pub fn get_round_start_time(&self) -> BootTime {
+        self.0.state.lock().round_start_time
     }
 
     /// Returns the highest ballot counter that freshness rounds have shown to be promised, or 0.

@@ -57,6 +57,12 @@ impl LeaseSlot {
         driver.is_some_and(|driver| driver.is_valid())
     }
 
+    /// Returns whether the client holds a lease, or is acquiring one.
+    pub(crate) fn has_session(&self) -> bool {
+        let driver = self.current.lock().0.upgrade();
+        driver.is_some_and(|driver| driver.state.lock().machine.get_needed_mode().is_some())
+    }
+
     pub(super) fn set_locked_ranges(&self, ranges: LockedRanges) {
         let (driver, current_ranges) = &mut *self.current.lock();
         if let Some(driver) = driver.upgrade() {

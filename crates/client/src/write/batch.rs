@@ -8,7 +8,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 use truckee_format::{MAX_CHANGE_COUNT, SignedRoot, Stamp, Version};
 use truckee_protocol::machine::writer::{AdmissionError, Event, LeasePolicy, Write};
-use truckee_protocol::{ClientId, get_root_version};
+use truckee_protocol::{BootTime, ClientId, get_root_version};
 use truckee_quorum::Unavailable;
 use truckee_transport::Direction;
 
@@ -100,6 +100,7 @@ pub(super) struct Batch<'a> {
     edits: Vec<QueuedEdit>,
     result: BatchResult,
     head_state: HeadState,
+    start_time: BootTime,
 }
 
 impl<'a> Batch<'a> {
@@ -108,7 +109,10 @@ impl<'a> Batch<'a> {
         driver.host.contention = Contention::from_priority(priority.unwrap_or_default());
         driver.host.uses_reserve = edits.iter().all(|queued| queued.edit.uses_reserve);
         let (context, result) = (driver.host.context.clone(), BatchResult::default());
-        Self { driver, context, edits, result, head_state: HeadState::Assumed }
+        driver.host.is_lease_exempt = edits.iter().all(|queued| queued.edit.is_lease_exempt())
+            && !context.lease_slot.has_session();
+        let start_time = context.get_boot_time();
+        Self { driver, context, edits, result, head_state: HeadState::Assumed, start_time }
     }
 
     pub(super) async fn run(mut self) -> BatchResult {
@@ -274,6 +278,18 @@ impl<'a> Batch<'a> {
         let permit =
             self.driver.run_alongside(pool.acquire_permit(Direction::Upload, inline_bytes)).await;
         self.driver.refresh_old_head().await?;
+        if self.driver.host.round_expiry.needs_own_round() && self.find_earlier_round().is_some() {
+            let deadline = Instant::now() + self.context.timeout;
+            let round = Box::pin(self.context.remote.refresh_highest_root(deadline));
+            self.driver.run_alongside(round).await?;
+        }
+        let history = &self.context.history;
+        if self.driver.host.clock_lag_ms.is_some() && history.clock.has_stopped_since_reading() {
+            Box::pin(self.driver.run_alongside(history.fetch_time())).await?;
+        }
+        if self.driver.host.has_old_metadata() {
+            return Ok(());
+        }
         let (body, precondition) = (&write.body, self.edits[0].precondition.clone());
         let highest_root = self.context.remote.get_highest_root();
         if get_root_version(highest_root.as_ref()) >= body.version {
@@ -292,11 +308,16 @@ impl<'a> Batch<'a> {
         if let Some(head) = highest_root.filter(|_| !write.ignores_leases) {
             self.context.identity.record_own_write(ContentId::from_root(&head));
         }
+        let round_time = self.find_earlier_round();
+        self.driver.host.round_expiry.set_round_time(round_time);
         let decision = self.driver.decide_version(write.clone(), records, precondition).await;
+        self.driver.host.round_expiry.set_round_time(None);
         let (expiry, placement) = (&self.driver.host.expiry, self.context.remote.get_placement());
         let is_late = decision.as_ref().is_ok_and(|root| root.write_id != pending.write_id)
             && expiry.is_expired(&placement, self.context.get_boot_time());
-        let is_fenced = expiry.has_met_version_fence(&placement);
+        let needs_new_body =
+            expiry.has_met_version_fence(&placement) || self.driver.host.has_old_metadata();
+        self.driver.host.clock_lag_ms = None;
         self.driver.host.expiry.finish_write(is_late);
         let root = decision.map_err(to_indeterminate)?;
         permit.record_completion();
@@ -308,7 +329,7 @@ impl<'a> Batch<'a> {
             if is_late {
                 self.reject_expiring_edits();
             }
-            if is_own_empty_version && (is_late || is_fenced) && head.is_some() {
+            if is_own_empty_version && (is_late || needs_new_body) && head.is_some() {
                 self.advance_base_version(root.version);
             }
             if is_late || self.edits.is_empty() {
@@ -335,6 +356,11 @@ impl<'a> Batch<'a> {
             callers,
         });
         Ok(())
+    }
+
+    /// Returns the start of the latest round, if that preceded the batch.
+    fn find_earlier_round(&self) -> Option<BootTime> {
+        Some(self.context.remote.get_round_start_time()).filter(|time| *time < self.start_time)
     }
 
     /// Fails the edits that have an expiry. The others try again.
@@ -445,7 +471,10 @@ impl<'a> Batch<'a> {
         &mut self,
         head: Option<&Arc<SignedRoot>>,
     ) -> Result<Option<Candidate>> {
+        let clock_lag_ms = self.context.history.clock.estimate_lag();
         let Some((mut plan, sizes, metadata)) = self.plan_edits(head) else { return Ok(None) };
+        self.driver.host.clock_lag_ms =
+            clock_lag_ms.filter(|_| metadata.is_some() && self.has_steps());
         let Some(first) = self.edits.first() else { return Ok(None) };
         let planning = plan_extended_attributes(&self.context, head, &first.edit, &mut plan);
         let new_attribute_bytes = match planning.await {

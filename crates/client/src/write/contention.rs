@@ -20,6 +20,8 @@ const MAX_TURN_TIMEOUTS: u32 = 6;
 const MAX_SKIP_EXPONENT: u32 = 16;
 /// A takeover, a read of partial segments and a proposal fit this many hedge delays.
 const TURN_HEDGE_DELAYS: u32 = 4;
+/// The backoffs after which a batch that no lease refuses takes ordinary ballots.
+const MAX_EXEMPT_BACKOFF_COUNT: u32 = 3;
 const MIN_YIELD_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// How often a writer that waits for an extended turn sends a request to every member.
 const MEMBER_PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -61,6 +63,11 @@ impl Contention {
         Priority((self.backoff_count + self.distance_priority).min(MAX_SKIP_EXPONENT) as u8)
             .max(self.min_priority)
             .max(Priority::from_slow_attempt(self.longest_attempts[1]))
+    }
+
+    /// Returns whether the batch could starve under exempt ballots, which have no priority.
+    pub(super) fn needs_priority(&self) -> bool {
+        self.backoff_count >= MAX_EXEMPT_BACKOFF_COUNT || self.min_priority > Priority::default()
     }
 
     fn record_attempt_end(&mut self) {

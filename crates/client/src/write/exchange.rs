@@ -52,6 +52,8 @@ pub(super) struct Exchange {
     /// The clock of each share that has promised.
     clocks: ClockRound,
     nearly_full_shares: BTreeSet<ShareIndex>,
+    /// The shares on which the proposal expires with its round, and not with its write.
+    round_expiry_shares: ShareSet,
 }
 
 impl Exchange {
@@ -81,6 +83,7 @@ impl Exchange {
             reserve_shares: ShareSet::default(),
             clocks: ClockRound::new(context.remote.get_pool()),
             nearly_full_shares: BTreeSet::new(),
+            round_expiry_shares: ShareSet::default(),
         }
     }
 
@@ -100,6 +103,7 @@ impl Exchange {
         sent: SentProposal,
         records: Option<&Records>,
         uses_reserve: bool,
+        is_new_body: bool,
         host: &mut Host,
     ) -> ShareSet {
         let placement = self.round.get_placement();
@@ -114,7 +118,16 @@ impl Exchange {
         // The client's link may be the limit, so the fastest servers get their records first.
         let ranked_shares = self.remote.list_ranked_shares(&placement);
         let parent_siblings = self.remote.get_own_siblings(sent.parent.as_ref());
+        // Any later proposal follows a promise round.
+        let round_expiries =
+            if is_new_body { host.round_expiry.list_expiries(&placement) } else { Vec::new() };
         for (position, index) in ranked_shares.iter().enumerate() {
+            // A repeated body may already be decided.
+            let write_expiry = (host.expiry.convert_expiry(&placement.get_member(*index).server))
+                .filter(|_| !sent.proposal.is_repeated && is_own_write);
+            let round_expiry = (round_expiries.get(index.as_usize()).copied())
+                .filter(|time| write_expiry.is_none_or(|write_time| *time < write_time));
+            self.round_expiry_shares.set_membership(*index, round_expiry.is_some());
             let (epoch, proposal) = (placement.epoch, sent.proposal.clone());
             let request = match records {
                 Some(records) => FileRequest::Propose {
@@ -129,11 +142,7 @@ impl Exchange {
                     },
                     cache_lease,
                     uses_reserve,
-                    // A repeated body may already be decided.
-                    expiry_unix_ms: (host
-                        .expiry
-                        .convert_expiry(&placement.get_member(*index).server))
-                    .filter(|_| !sent.proposal.is_repeated && is_own_write),
+                    expiry_unix_ms: round_expiry.or(write_expiry),
                 },
                 None => FileRequest::ProposeHashes { epoch, proposal },
             };
@@ -214,6 +223,7 @@ impl Exchange {
                 let server = self.round.get_placement().get_member(index).server;
                 host.expiry.record_reading(server, unix_ms, host.context.get_boot_time());
                 let (placement, now) = (self.round.get_placement(), host.context.get_boot_time());
+                host.round_expiry.offsets.record_reading(server, unix_ms, now);
                 if let Some(reading) = self.clocks.add_clock(&placement, index, unix_ms, now) {
                     history.clock.record_reading(reading);
                 }
@@ -249,6 +259,12 @@ impl Exchange {
                 Refusal::PreemptedByPriority(ballot) => {
                     host.contention.record_rival(&ballot);
                     Event::Refused(index, Refusal::Preempted(ballot))
+                }
+                Refusal::Expired if self.round_expiry_shares.contains(index) => {
+                    let placement = self.round.get_placement();
+                    host.round_expiry.record_refusal(&placement, index);
+                    host.expiry.keep_offsets(&placement, host.context.get_boot_time());
+                    Event::Refused(index, refusal)
                 }
                 Refusal::Expired => {
                     let server = self.round.get_placement().get_member(index).server;

@@ -1,5 +1,6 @@
 //! The key, the randomness and the knowledge of the file that the writer machine uses.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -19,6 +20,7 @@ use super::VersionPrecondition;
 use super::contention::Contention;
 use super::expiry::ExpiryState;
 use super::retention::Authorship;
+use super::round_expiry::{RoundExpiry, ServerOffsets};
 use crate::cache::ReadCache;
 use crate::client::SharedFile;
 use crate::lease::{ClientIdentity, LeaseSlot};
@@ -44,7 +46,8 @@ pub(super) struct WriteContext {
     pub(super) writer_name: SealedName,
     forces_classic_proposals: Arc<AtomicBool>,
     pub(super) creates_scratch_file: Arc<AtomicBool>,
-    lease_slot: Arc<LeaseSlot>,
+    pub(super) lease_slot: Arc<LeaseSlot>,
+    server_offsets: Arc<ServerOffsets>,
 }
 
 impl WriteContext {
@@ -67,6 +70,7 @@ impl WriteContext {
             forces_classic_proposals,
             creates_scratch_file: shared.creates_scratch_file.clone(),
             lease_slot: shared.lease_slot.clone(),
+            server_offsets: shared.server_offsets.clone(),
         })
     }
 
@@ -120,6 +124,11 @@ pub(super) struct Host {
     pub(super) precondition: Option<VersionPrecondition>,
     pub(super) contention: Contention,
     pub(super) expiry: ExpiryState,
+    pub(super) round_expiry: RoundExpiry,
+    /// The lag of the client's clock when the running write computed its metadata, if it did.
+    pub(super) clock_lag_ms: Option<RangeInclusive<u64>>,
+    /// Whether the latest batch is exempt from leases, and the client has none on the file.
+    pub(super) is_lease_exempt: bool,
     pub(super) authorship: Authorship,
     /// Whether over f promises of the last ballot have reported that.
     pub(super) has_nearly_full_servers: bool,
@@ -137,7 +146,9 @@ pub(super) struct Host {
 
 impl Host {
     pub(super) fn new(context: Arc<WriteContext>) -> Self {
+        let pool = context.remote.get_pool().clone();
         Self {
+            round_expiry: RoundExpiry::new(pool, context.server_offsets.clone()),
             context,
             precondition: None,
             contention: Contention::default(),
@@ -145,11 +156,18 @@ impl Host {
             authorship: Authorship::default(),
             has_nearly_full_servers: false,
             uses_reserve: false,
+            clock_lag_ms: None,
+            is_lease_exempt: false,
             empty_bodies: Vec::new(),
             own_proposal: None,
             last_list: Arc::default(),
             proved_tree: None,
         }
+    }
+
+    /// Returns whether the metadata of the running write has a time from before a stop of the client's clocks.
+    pub(super) fn has_old_metadata(&self) -> bool {
+        self.context.history.clock.has_fallen_behind(self.clock_lag_ms.as_ref())
     }
 
     /// Records a `proposal` that is about to leave with `records`.
@@ -216,6 +234,10 @@ impl WriterHost for Host {
         BallotRecord { ballot, priority: priority.to_ballot_priority() }
     }
 
+    fn prefers_exempt_ballot(&self) -> bool {
+        self.is_lease_exempt && !self.contention.needs_priority()
+    }
+
     fn is_fenced(&self, proposal: &SignedProposal) -> bool {
         let identity = &self.context.identity;
         proposal.body.version > identity.get_fence_version()
@@ -226,6 +248,7 @@ impl WriterHost for Host {
         let placement = self.get_placement();
         self.expiry.is_expired(&placement, self.context.get_boot_time())
             || self.expiry.has_met_version_fence(&placement)
+            || self.has_old_metadata()
     }
 
     fn get_counter_step(&self) -> u64 {

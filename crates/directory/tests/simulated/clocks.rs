@@ -228,3 +228,86 @@ fn removal_with_a_fast_clock_delays_no_purge_of_a_later_one() {
         assert!(is_deleted(&file).await);
     });
 }
+
+/// Stops all clocks of `client` for `duration`, as a hypervisor's pause can.
+fn stop_clocks(fixture: &Fixture, client: &SimulatedClient, duration: Duration) {
+    let (network, node) = (fixture.grid.get_network(), client.process.get_node());
+    network.stop_boot_clock(node, duration);
+    fixture.grid.get_wall_clock().advance_time(duration);
+    network.set_clock_offset(node, -(duration.as_secs() as i64));
+}
+
+#[test]
+fn write_to_a_removed_file_after_a_stop_of_the_clocks_gets_a_whole_period() {
+    // After the longer idle time the write has a round of its own.
+    for idle_duration in [Duration::from_millis(100), Duration::from_secs(5)] {
+        run_simulation(async {
+            let fixture = Fixture::start(0).await;
+            let (_remover, root) = fixture.connect_client(LONG_RETENTION).await;
+            let file = create_file(&root, "scene").await;
+            root.remove_file(b"scene", Any).await.unwrap();
+            let (writer, root) = fixture.connect_client(LONG_RETENTION).await;
+            let file = writer.open_file(file.get_capability()).await.unwrap();
+            let append_bytes = async || {
+                let write_time = writer.get_pool().get_wall_time();
+                let edit = Edit::new().append("saved");
+                let edit = Attributes::update_in_edit(edit, move |it| it.change_time = write_time);
+                root.get_directories().commit_edit(&file, edit).await.unwrap();
+            };
+            file.get_status().await.unwrap();
+            append_bytes().await;
+            tokio::time::sleep(idle_duration).await;
+            stop_clocks(&fixture, &writer, LONG_RETENTION * 9 / 10);
+            append_bytes().await;
+            assert_retained(&fixture).await;
+        });
+    }
+}
+
+/// Kills `remover` just after it has committed a removal, and checks that the entry has not expired.
+async fn kill_remover_after_its_commit(fixture: &Fixture, remover: &SimulatedClient) {
+    while list_names(&fixture.root).await == ["scene"] {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    remover.process.kill_process();
+    let (_collector, root) = fixture.connect_client(LONG_RETENTION).await;
+    assert_eq!(purge_trash(&root).await, 0, "the removal has got no retention period");
+}
+
+fn start_slow_removal(fixture: &Fixture, remover: &SimulatedClient, root: Directory) {
+    fixture
+        .grid
+        .get_network()
+        .set_extra_delay(remover.process.get_node(), Duration::from_millis(100));
+    remover.process.spawn_task(async move { root.remove_file(b"scene", Any).await });
+}
+
+#[test]
+fn removal_after_a_read_that_shows_a_stop_of_the_clocks_needs_no_second_stamp() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (remover, root) = fixture.connect_client(LONG_RETENTION).await;
+        create_file(&root, "scene").await;
+        root.get_entry(b"scene").await.unwrap();
+        stop_clocks(&fixture, &remover, 30 * DAY);
+        root.get_entry(b"scene").await.unwrap();
+        start_slow_removal(&fixture, &remover, root);
+        kill_remover_after_its_commit(&fixture, &remover).await;
+    });
+}
+
+/// Bug 117: the stamp precedes the commit, and only the remover repeats it.
+#[test]
+#[should_panic(expected = "the removal has got no retention period")]
+fn remover_that_is_paused_during_a_removal_and_then_dies_shortens_no_retention() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        create_file(&fixture.root, "scene").await;
+        let (remover, root) = fixture.connect_client(LONG_RETENTION).await;
+        root.fetch_grid_time().await.unwrap();
+        start_slow_removal(&fixture, &remover, root);
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        fixture.grid.get_wall_clock().advance_time(30 * DAY);
+        kill_remover_after_its_commit(&fixture, &remover).await;
+    });
+}

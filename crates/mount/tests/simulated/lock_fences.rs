@@ -245,7 +245,6 @@ fn lookup_after_a_pause_of_the_clock_finds_a_new_name() {
 }
 
 #[test]
-#[should_panic(expected = "an attribute change has ended the lock")]
 fn attribute_change_does_not_end_a_lock_during_an_outage() {
     run_simulation(async {
         let scenario = Scenario::start(10).await;

@@ -227,6 +227,7 @@ impl Driver {
                     sent,
                     records,
                     uses_reserve,
+                    is_new_body,
                     &mut self.host,
                 );
                 operation.ready_events.extend(slow_shares.iter().map(Event::Delayed));

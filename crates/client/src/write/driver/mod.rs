@@ -175,7 +175,7 @@ impl Driver {
         &mut self,
         claim: Arc<LeaseClaim>,
     ) -> Result<Option<Arc<SignedRoot>>> {
-        self.host.contention = Contention::default();
+        (self.host.contention, self.host.is_lease_exempt) = (Contention::default(), false);
         let head = self.prepare_session(Event::Prepare(LeasePolicy::Acquire(claim))).await?;
         self.wait_until_committed(head.as_ref()).await?;
         Ok(head)

@@ -56,6 +56,12 @@ pub trait WriterHost {
         false
     }
 
+    /// Returns whether the next ballot is exempt although no lease has refused one. An ordinary ballot would end
+    /// an expired lease. The host proposes no data under the resulting session.
+    fn prefers_exempt_ballot(&self) -> bool {
+        false
+    }
+
     /// Returns whether the writer's own shared lease excludes `proposal`, which changes the contents.
     fn is_fenced(&self, _proposal: &SignedProposal) -> bool {
         false

@@ -241,7 +241,7 @@ impl<H: WriterHost> Transition<'_, H> {
 
     fn start_write(&mut self, session: Session, write: Arc<Write>) -> Phase {
         assert!(
-            write.ignores_leases || session.rival_lease.is_none(),
+            write.ignores_leases || !session.is_exempt,
             "an exempt ballot must not propose data"
         );
         assert!(

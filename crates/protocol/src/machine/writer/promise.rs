@@ -90,10 +90,14 @@ impl<H: WriterHost> Transition<'_, H> {
         let step = self.host.get_counter_step().max(1 << exponent);
         machine.highest_counter = machine.highest_counter.saturating_add(step);
         let rival_lease = machine.operation.rival_lease.clone();
-        let ballot = self.host.generate_ballot(machine.highest_counter, rival_lease.is_some());
+        let is_exempt = rival_lease.is_some() || self.host.prefers_exempt_ballot();
+        let ballot = self.host.generate_ballot(machine.highest_counter, is_exempt);
         let placement = self.host.get_placement();
         let round = Box::new(PromiseRound {
-            session: Session::new(self.host.sign_record(ballot).into(), rival_lease),
+            session: Session {
+                is_exempt,
+                ..Session::new(self.host.sign_record(ballot).into(), rival_lease)
+            },
             takeover: Takeover::new(&placement, self.host.get_live_shares(&placement)),
             awaited_shares: placement.get_all_shares(),
             polled_shares: ShareSet::default(),
@@ -500,7 +504,7 @@ impl<H: WriterHost> Transition<'_, H> {
     /// Proposes the body that may be decided, after fetching its records if shares need them.
     fn recover_candidate(&mut self, mut fetch: RecordFetch) -> Phase {
         // Under an exempt ballot the candidate would pass another client's lease.
-        if fetch.round.session.rival_lease.is_some()
+        if fetch.round.session.is_exempt
             && fetch.may_be_excluded()
             && self.start_wait(&mut fetch.round.exemption_wait, Timer::UnprovenRefusal)
         {

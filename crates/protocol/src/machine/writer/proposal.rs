@@ -275,7 +275,7 @@ impl<H: WriterHost> Transition<'_, H> {
             tally.failed_shares.insert(index);
         }
         // Only a fence refuses an exempt ballot. The driver waits for that of a dead client to expire.
-        if round.session.rival_lease.is_some() {
+        if round.session.is_exempt {
             self.machine.lease_refusals.record_refusal(index, refusal);
             self.machine.operation.has_met_fence |=
                 self.machine.lease_refusals.is_credible(&round.placement.encoding);

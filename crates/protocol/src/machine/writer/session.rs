@@ -49,7 +49,9 @@ pub struct Session {
     pub ballot: SignedBallot,
     /// The root that the next proposal follows.
     pub head: Option<Arc<SignedRoot>>,
-    /// The lease from which the ballot is exempt. No data may be proposed under it then.
+    /// Whether no lease blocks the ballot. No data may be proposed under it then.
+    pub(super) is_exempt: bool,
+    /// The lease that has refused an ordinary ballot.
     pub(super) rival_lease: Option<Arc<LeaseClaim>>,
     /// The shares that last said that they have no room.
     pub(super) full_shares: ShareSet,
@@ -62,6 +64,7 @@ impl Session {
         Self {
             ballot,
             head: None,
+            is_exempt: rival_lease.is_some(),
             rival_lease,
             full_shares: ShareSet::default(),
             is_deletion_only: false,

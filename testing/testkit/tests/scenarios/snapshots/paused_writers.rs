@@ -9,7 +9,6 @@ use super::support::*;
 use crate::support::*;
 
 #[test]
-#[should_panic(expected = "a later write has entered the snapshot")]
 fn write_after_a_pause_of_the_clock_does_not_enter_an_earlier_snapshot() {
     run_simulation(async {
         let grid = start_grid(10, 0);
