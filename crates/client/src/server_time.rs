@@ -82,6 +82,10 @@ impl ClockRound {
     }
 }
 
+fn read_client_ms(pool: &Pool) -> u64 {
+    convert_to_ms(pool.get_wall_time().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default())
+}
+
 /// The last reading of the servers' clocks, which the client's boot clock extrapolates.
 pub struct GridClock {
     pool: Pool,
@@ -111,8 +115,7 @@ impl GridClock {
             earliest_ms: advance(reading.bounds.earliest_ms, reading.end_time),
             latest_ms: advance(reading.bounds.latest_ms, reading.start_time),
         };
-        let client_time = self.pool.get_wall_time().duration_since(SystemTime::UNIX_EPOCH);
-        GridTime { servers, client_ms: convert_to_ms(client_time.unwrap_or_default()) }
+        GridTime { servers, client_ms: read_client_ms(&self.pool) }
     }
 
     /// Returns the time by the last reading, of any age.
@@ -236,9 +239,15 @@ impl File {
     pub fn build_clock_correction(
         &self,
     ) -> impl Fn() -> Option<SystemTime> + Clone + Send + Sync + use<> {
-        let history = self.shared.history.clone();
+        let (history, offsets) = (self.shared.history.clone(), self.shared.server_offsets.clone());
+        let remote = self.shared.remote.clone();
         move || {
-            let GridTime { servers, client_ms } = history.clock.estimate_time()?;
+            let servers =
+                (history.clock.estimate_time().map(|time| time.servers)).or_else(|| {
+                    offsets
+                        .estimate_time(&remote.get_placement(), remote.get_pool().get_boot_time())
+                })?;
+            let client_ms = read_client_ms(remote.get_pool());
             (servers.latest_ms.saturating_sub(client_ms) > 2 * CLOCK_TOLERANCE_MS)
                 .then(|| SystemTime::UNIX_EPOCH + Duration::from_millis(servers.latest_ms))
         }

@@ -17,6 +17,8 @@ use crate::{Directory, Error, Result};
 /// How often a read starts again because a transaction may have committed after the version that it
 /// read. Beyond that, each name in a listing is current, but not all at the same instant.
 const MAX_READ_RESTARTS: u32 = 16;
+/// How often a read starts again because servers have dropped its version, as they can during a wait for a decision.
+const MAX_SUPERSEDED_READS: u32 = 4;
 
 /// Runs `operation` in `context`. At a blocking intent, `tree` is unchanged.
 fn catch_blocking_intent<T>(
@@ -71,7 +73,7 @@ impl Directory {
         if let ReadMode::Settled { own_id: Some(id) } = mode {
             final_outcomes.insert(id, Outcome::Aborted);
         }
-        let (mut restart_count, mut was_superseded) = (0, false);
+        let (mut restart_count, mut superseded_count) = (0, 0);
         loop {
             let snapshot = store
                 .validate_snapshot(self.uses_cache_leases && mode == ReadMode::Committed)
@@ -89,8 +91,11 @@ impl Directory {
                 let blocking_intent = match snapshot.run_operation(read).await {
                     Ok(Ok(output)) => return Ok((version, output)),
                     Ok(Err(blocking_intent)) => blocking_intent,
-                    Err(error) if !was_superseded && store.is_superseded(&error, version) => {
-                        was_superseded = true;
+                    Err(error)
+                        if superseded_count < MAX_SUPERSEDED_READS
+                            && store.is_superseded(&error, version) =>
+                    {
+                        superseded_count += 1;
                         break;
                     }
                     Err(error) => return Err(error),

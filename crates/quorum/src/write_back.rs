@@ -18,7 +18,7 @@ const EVIDENCE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl RemoteFile {
     /// Returns the highest root that this handle's readers may return with no write-back.
-    pub(crate) fn get_readable_root(&self) -> Option<Arc<SignedRoot>> {
+    pub fn get_readable_root(&self) -> Option<Arc<SignedRoot>> {
         self.0.state.lock().readable_root.clone()
     }
 

@@ -34,9 +34,13 @@ const DECISION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 struct ProtectedVersions(BTreeMap<FileId, (RemoteFile, Version)>);
 
 impl ProtectedVersions {
-    /// Forgets the decided versions, and returns whether any other remains.
+    /// Forgets the versions that every later read finds, and returns whether any other remains. A root that
+    /// this client has only signed or seen is not enough.
     fn retain_undecided(&mut self) -> bool {
-        self.0.retain(|_, (remote, version)| remote.get_highest_version() < *version);
+        self.0.retain(|_, (remote, version)| {
+            remote.get_highest_version() <= *version
+                && get_root_version(remote.get_readable_root().as_ref()) < *version
+        });
         !self.0.is_empty()
     }
 }

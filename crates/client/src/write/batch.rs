@@ -200,6 +200,14 @@ impl<'a> Batch<'a> {
         let head = self.prepare_head().await?;
         if self.edits.iter().any(|queued| queued.edit.get_retention() != Retention::Never) {
             self.context.history.prefetch_time();
+        } else if self.context.history.clock.estimate_time().is_none() {
+            // A file's creator takes no ballot, and its later edits need the clocks for their change times.
+            let remote = &self.context.remote;
+            self.driver
+                .host
+                .round_expiry
+                .offsets
+                .request_readings(remote.get_pool(), &remote.get_placement());
         }
         let (head, current) = (head.as_ref(), get_root_version(head.as_ref()));
         let refusal = if head.is_some_and(|root| root.deleted) {
@@ -278,7 +286,9 @@ impl<'a> Batch<'a> {
         let permit =
             self.driver.run_alongside(pool.acquire_permit(Direction::Upload, inline_bytes)).await;
         self.driver.refresh_old_head().await?;
-        if self.driver.host.round_expiry.needs_own_round() && self.find_earlier_round().is_some() {
+        if self.driver.host.round_expiry.needs_own_round(inline_bytes)
+            && self.find_earlier_round().is_some()
+        {
             let deadline = Instant::now() + self.context.timeout;
             let round = Box::pin(self.context.remote.refresh_highest_root(deadline));
             self.driver.run_alongside(round).await?;
@@ -308,10 +318,10 @@ impl<'a> Batch<'a> {
         if let Some(head) = highest_root.filter(|_| !write.ignores_leases) {
             self.context.identity.record_own_write(ContentId::from_root(&head));
         }
-        let round_time = self.find_earlier_round();
+        let (round_time, proposal_time) = (self.find_earlier_round(), Instant::now());
         self.driver.host.round_expiry.set_round_time(round_time);
         let decision = self.driver.decide_version(write.clone(), records, precondition).await;
-        self.driver.host.round_expiry.set_round_time(None);
+        self.driver.host.round_expiry.finish_write(inline_bytes, proposal_time.elapsed());
         let (expiry, placement) = (&self.driver.host.expiry, self.context.remote.get_placement());
         let is_late = decision.as_ref().is_ok_and(|root| root.write_id != pending.write_id)
             && expiry.is_expired(&placement, self.context.get_boot_time());

@@ -1,6 +1,6 @@
 //! Sends the requests of one round of the writer machine, and authenticates the replies.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,8 +52,8 @@ pub(super) struct Exchange {
     /// The clock of each share that has promised.
     clocks: ClockRound,
     nearly_full_shares: BTreeSet<ShareIndex>,
-    /// The shares on which the proposal expires with its round, and not with its write.
-    round_expiry_shares: ShareSet,
+    /// For each share on which the proposal expires with its round, the request without that expiry.
+    unexpiring_requests: BTreeMap<ShareIndex, FileRequest>,
 }
 
 impl Exchange {
@@ -83,7 +83,7 @@ impl Exchange {
             reserve_shares: ShareSet::default(),
             clocks: ClockRound::new(context.remote.get_pool()),
             nearly_full_shares: BTreeSet::new(),
-            round_expiry_shares: ShareSet::default(),
+            unexpiring_requests: BTreeMap::new(),
         }
     }
 
@@ -127,9 +127,8 @@ impl Exchange {
                 .filter(|_| !sent.proposal.is_repeated && is_own_write);
             let round_expiry = (round_expiries.get(index.as_usize()).copied())
                 .filter(|time| write_expiry.is_none_or(|write_time| *time < write_time));
-            self.round_expiry_shares.set_membership(*index, round_expiry.is_some());
             let (epoch, proposal) = (placement.epoch, sent.proposal.clone());
-            let request = match records {
+            let mut request = match records {
                 Some(records) => FileRequest::Propose {
                     epoch,
                     parent: sent.parent.clone(),
@@ -142,10 +141,16 @@ impl Exchange {
                     },
                     cache_lease,
                     uses_reserve,
-                    expiry_unix_ms: round_expiry.or(write_expiry),
+                    expiry_unix_ms: write_expiry,
                 },
                 None => FileRequest::ProposeHashes { epoch, proposal },
             };
+            if round_expiry.is_some() {
+                self.unexpiring_requests.insert(*index, request.clone());
+                if let FileRequest::Propose { expiry_unix_ms, .. } = &mut request {
+                    *expiry_unix_ms = round_expiry;
+                }
+            }
             self.round.send_request(*index, request);
         }
         let is_slow = |index: &ShareIndex| {
@@ -154,6 +159,22 @@ impl Exchange {
             latency.is_none_or(|latency| latency > self.hedge_delay)
         };
         ranked_shares.into_iter().rev().take_while(is_slow).collect()
+    }
+
+    pub(super) fn has_round_expiry(&self, index: ShareIndex) -> bool {
+        self.unexpiring_requests.contains_key(&index)
+    }
+
+    /// Repeats the proposal that share `index` has refused for its old round. A new round must have succeeded
+    /// since, whose catalog precedes the request.
+    pub(super) fn repeat_proposal(&mut self, index: ShareIndex, host: &Host) -> Event {
+        match self.unexpiring_requests.remove(&index).filter(|_| !host.has_old_metadata()) {
+            Some(request) => {
+                self.round.send_request(index, request);
+                Event::Delayed(index)
+            }
+            None => Event::Refused(index, Refusal::Expired),
+        }
     }
 
     pub(super) fn forward_root(&mut self, shares: ShareSet, root: Arc<SignedRoot>) {
@@ -259,12 +280,6 @@ impl Exchange {
                 Refusal::PreemptedByPriority(ballot) => {
                     host.contention.record_rival(&ballot);
                     Event::Refused(index, Refusal::Preempted(ballot))
-                }
-                Refusal::Expired if self.round_expiry_shares.contains(index) => {
-                    let placement = self.round.get_placement();
-                    host.round_expiry.record_refusal(&placement, index);
-                    host.expiry.keep_offsets(&placement, host.context.get_boot_time());
-                    Event::Refused(index, refusal)
                 }
                 Refusal::Expired => {
                     let server = self.round.get_placement().get_member(index).server;

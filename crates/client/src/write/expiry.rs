@@ -164,30 +164,14 @@ impl ExpiryState {
         self.fencing_shares.count_shares() > placement.encoding.tolerated_liars()
     }
 
-    /// Returns the lead of `server`, or the median if that has no reading.
-    fn estimate_offset(&self, server: &ServerId) -> Option<i128> {
-        self.offsets_ms.get(server).copied().or_else(|| {
+    /// Returns the expiry by the clock of `server`, or by the median clock if that has no reading.
+    pub(super) fn convert_expiry(&self, server: &ServerId) -> Option<u64> {
+        let time_ms = self.time?.0.as_millis() as i128;
+        let offset_ms = self.offsets_ms.get(server).copied().or_else(|| {
             let mut offsets_ms: Vec<_> = self.offsets_ms.values().copied().collect();
             offsets_ms.sort_unstable();
             offsets_ms.get(offsets_ms.len() / 2).copied().or(self.stamp_offset_ms)
-        })
-    }
-
-    /// Keeps the estimates of the running write's offsets, which the next promises would replace by later readings.
-    pub(super) fn keep_offsets(&mut self, placement: &Placement, now: BootTime) {
-        let servers =
-            placement.members.iter().map(|member| member.server).filter(|_| self.time.is_some());
-        let offsets_ms =
-            Vec::from_iter(servers.filter_map(|it| Some((it, self.estimate_offset(&it)?))));
-        if self.offsets_ms.is_empty() {
-            self.first_reading_time = now;
-        }
-        self.offsets_ms.extend(offsets_ms);
-    }
-
-    /// Returns the expiry by the clock of `server`.
-    pub(super) fn convert_expiry(&self, server: &ServerId) -> Option<u64> {
-        let time_ms = self.time?.0.as_millis() as i128;
-        Some((time_ms + self.estimate_offset(server)?).clamp(0, u64::MAX.into()) as u64)
+        })?;
+        Some((time_ms + offset_ms).clamp(0, u64::MAX.into()) as u64)
     }
 }

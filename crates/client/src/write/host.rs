@@ -93,6 +93,19 @@ impl WriteContext {
         Ok(())
     }
 
+    /// Runs a new round, which shows every snapshot, and reads the servers' clocks beside it if `needs_clocks`.
+    pub(super) async fn repeat_round(&self, needs_clocks: bool) -> crate::Result<()> {
+        let now = Instant::now();
+        let run_round = async { Ok(self.remote.refresh_highest_root(now + self.timeout).await?) };
+        let read_clocks = async {
+            match needs_clocks {
+                true => self.history.read_clocks_since(now).await.map(drop),
+                false => Ok(()),
+            }
+        };
+        tokio::try_join!(biased; run_round, read_clocks).map(drop)
+    }
+
     /// Returns a proposal that follows `head` and changes nothing.
     pub(super) fn build_empty_body(&self, head: Option<&Arc<SignedRoot>>) -> ProposalBody {
         let write_id = WriteId(self.remote.get_entropy().generate_u128());

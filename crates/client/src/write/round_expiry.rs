@@ -1,7 +1,8 @@
 //! Lets servers refuse a proposal whose snapshot stamp rests on an old round.
 //!
 //! A write needs no round of its own if an earlier one is recent. A hypervisor can stop the clock that says so,
-//! so that write's first proposal expires with the round, by each server's clock.
+//! so that write's first proposal expires with the round, by each server's clock. After a refusal, the writer
+//! runs a new round and repeats the proposal.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use truckee_format::ShareIndex;
 use truckee_protocol::{
-    BootTime, FileRequest, Placement, Reply, Request, STAMP_WINDOW, ServerId, ShareSet,
+    BootTime, FileRequest, Placement, Reply, Request, STAMP_WINDOW, ServerId, ShareSet, TimeBounds,
 };
 use truckee_transport::{Lane, Pool};
 
@@ -18,9 +19,17 @@ use truckee_transport::{Lane, Pool};
 const READING_INTERVAL: Duration = Duration::from_secs(60);
 /// After a refusal, which a slow link may cause again, each write has its own round for this long.
 const OWN_ROUND_DURATION: Duration = Duration::from_secs(60);
+/// A larger proposal may expire on a slow link, so it has its own round unless earlier ones have been fast.
+const MIN_TRANSIT_BYTES: u64 = 256 << 10;
+/// A proposal that is decided within this time shows that the link carries twice its size before an expiry.
+const FAST_DECISION_DURATION: Duration = Duration::from_millis(350);
 
 fn convert_to_ms(time: BootTime) -> i128 {
     time.0.as_millis() as i128
+}
+
+fn clamp_time(time_ms: i128) -> u64 {
+    time_ms.clamp(0, u64::MAX.into()) as u64
 }
 
 #[derive(Default)]
@@ -44,7 +53,7 @@ impl ServerOffsets {
     }
 
     /// Reads the clocks of the members without a recent reading, in the background.
-    fn request_readings(self: &Arc<Self>, pool: &Pool, placement: &Placement) {
+    pub(super) fn request_readings(self: &Arc<Self>, pool: &Pool, placement: &Placement) {
         let (servers, now) = (&mut *self.0.lock(), pool.get_boot_time());
         for server in placement.members.iter().map(|member| member.server) {
             let update_time = &mut servers.entry(server).or_default().update_time;
@@ -61,6 +70,19 @@ impl ServerOffsets {
                 }
             });
         }
+    }
+
+    /// Returns the bounds of the members' time at `now`, if a read quorum has readings.
+    pub(crate) fn estimate_time(&self, placement: &Placement, now: BootTime) -> Option<TimeBounds> {
+        let offsets_ms = self.list_offsets(placement, now).into_iter().flatten();
+        let times_ms = Vec::from_iter(offsets_ms.map(|it| clamp_time(convert_to_ms(now) + it)));
+        let has_quorum = times_ms.len() >= placement.quorums.read.into();
+        TimeBounds::from_clocks(
+            times_ms,
+            placement.members.len(),
+            placement.encoding.tolerated_liars(),
+        )
+        .filter(|_| has_quorum)
     }
 
     /// Returns each member's offset from before `time`. A later reading would hide a pause since then.
@@ -84,6 +106,8 @@ pub(super) struct RoundExpiry {
     round_time: Option<BootTime>,
     refusing_shares: ShareSet,
     last_refusal_time: Option<BootTime>,
+    /// The size of the largest proposal that may rest on an earlier round.
+    max_transit_bytes: u64,
 }
 
 fn read_own_offset(pool: &Pool) -> i128 {
@@ -101,18 +125,40 @@ impl RoundExpiry {
             round_time: None,
             refusing_shares,
             last_refusal_time: None,
+            max_transit_bytes: MIN_TRANSIT_BYTES,
         }
     }
 
-    /// Returns whether a write must not rest on a round that began before it.
-    pub(super) fn needs_own_round(&self) -> bool {
-        self.last_refusal_time
-            .is_some_and(|time| self.pool.get_boot_time() < time + OWN_ROUND_DURATION)
+    /// Returns whether a proposal of `byte_count` must not rest on a round that began before its write.
+    pub(super) fn needs_own_round(&self, byte_count: u64) -> bool {
+        byte_count > self.max_transit_bytes
+            || self
+                .last_refusal_time
+                .is_some_and(|time| self.pool.get_boot_time() < time + OWN_ROUND_DURATION)
+    }
+
+    /// Records that a proposal of `byte_count` has ended after `duration`.
+    pub(super) fn finish_write(&mut self, byte_count: u64, duration: Duration) {
+        self.round_time = None;
+        self.max_transit_bytes = match duration < FAST_DECISION_DURATION {
+            true => self.max_transit_bytes.max(2 * byte_count),
+            false => MIN_TRANSIT_BYTES,
+        };
     }
 
     /// Sets the start of the round on which the next proposal rests, or `None` if it needs no expiry.
     pub(super) fn set_round_time(&mut self, round_time: Option<BootTime>) {
         (self.round_time, self.refusing_shares) = (round_time, ShareSet::default());
+    }
+
+    /// Returns whether the running write still rests on a round that preceded it.
+    pub(super) fn has_old_round(&self) -> bool {
+        self.round_time.is_some()
+    }
+
+    /// Records that a round which began after the running write has succeeded.
+    pub(super) fn record_new_round(&mut self) {
+        self.round_time = None;
     }
 
     /// Returns the expiry of a first proposal by each member's clock, or nothing if it has none. A member without
@@ -128,13 +174,12 @@ impl RoundExpiry {
             false => self.own_offset_ms,
         };
         let time_ms = convert_to_ms(round_time + STAMP_WINDOW);
-        let convert_time = |offset_ms: Option<i128>| {
-            (time_ms + offset_ms.unwrap_or(default_ms)).clamp(0, u64::MAX.into()) as u64
-        };
+        let convert_time =
+            |offset_ms: Option<i128>| clamp_time(time_ms + offset_ms.unwrap_or(default_ms));
         offsets_ms.into_iter().map(convert_time).collect()
     }
 
-    /// Records that share `index` has refused the proposal for its round. The writer's next ballot is a new one.
+    /// Records that share `index` has refused the proposal for its round.
     pub(super) fn record_refusal(&mut self, placement: &Placement, index: ShareIndex) {
         self.offsets.0.lock().entry(placement.get_member(index).server).or_default().update_time =
             None;

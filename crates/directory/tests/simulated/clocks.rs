@@ -311,3 +311,22 @@ fn remover_that_is_paused_during_a_removal_and_then_dies_shortens_no_retention()
         kill_remover_after_its_commit(&fixture, &remover).await;
     });
 }
+
+#[test]
+fn slow_clock_of_a_removed_files_creator_shortens_no_retention() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (writer, writer_root) = connect_shifted_client(&fixture, -MONTH_SECONDS).await;
+        let file = create_file(&writer_root, "scene").await;
+        let (_remover, root) = fixture.connect_client(LONG_RETENTION).await;
+        root.remove_file(b"scene", Any).await.unwrap();
+        let duration = LONG_RETENTION * 9 / 10;
+        fixture.grid.get_network().suspend_machines(duration);
+        fixture.grid.get_wall_clock().advance_time(duration);
+        let write_time = writer.get_pool().get_wall_time();
+        let edit = Edit::new().append("saved").retain_parent(truckee_client::Retention::Never);
+        let edit = Attributes::update_in_edit(edit, move |it| it.change_time = write_time);
+        writer_root.get_directories().commit_edit(&file, edit).await.unwrap();
+        assert_retained(&fixture).await;
+    });
+}

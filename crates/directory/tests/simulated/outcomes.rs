@@ -50,7 +50,7 @@ async fn is_applied<T>(directory: &Directory, result: Result<T>) -> bool {
 fn refused_change_does_not_inherit_the_pending_write_of_its_batch() {
     run_simulation(async {
         let fixture = Fixture::start(0).await;
-        let root = &fixture.root;
+        let (client, root) = &fixture.connect_client(Duration::ZERO).await;
         let files = [create_file(root, "first").await, create_file(root, "second").await];
         let links = files.each_ref().map(|file| build_link(file.get_capability(), FileKind::File));
         let insertions = async {
@@ -58,7 +58,12 @@ fn refused_change_does_not_inherit_the_pending_write_of_its_batch() {
                 links.each_ref().map(|link| root.insert_entry(b"link", link, Absent));
             tokio::join!(biased; first, second)
         };
-        let (first, second) = run_with_outage(&fixture, Duration::ZERO, insertions).await;
+        // The servers accept the proposal, and five of their replies are lost.
+        let servers = &fixture.grid.list_holders(root.get_file())[..5];
+        let nodes = Vec::from_iter(servers.iter().map(|server| fixture.grid.get_node(*server)));
+        fixture.grid.get_network().block_direction(&nodes, &[client.process.get_node()]);
+        let (first, second) = insertions.await;
+        fixture.grid.get_network().heal_partitions();
         assert!(first.as_ref().is_err_and(Error::is_indeterminate), "{first:?}");
         let outcomes = [is_applied(root, first).await, is_applied(root, second).await];
         assert_eq!(outcomes, [true, false]);

@@ -348,3 +348,19 @@ fn unfinished_creation_does_not_apply_under_the_next_holder() {
         assert_eq!(late_counts[1], 0, "a {call} has applied under the next holder");
     }
 }
+
+/// Bug 265: the count of dead holders ends with the lock file.
+#[test]
+#[should_panic(expected = "the file has changed under a new lock file")]
+fn unfinished_write_does_not_apply_under_the_holder_of_a_new_lock_file() {
+    run_simulation(async {
+        let scenario = Scenario::start(5).await;
+        scenario.interrupt_write().await;
+        let process = Process::new(&scenario.second, 1);
+        process.remove_file("lock").await.unwrap();
+        process.create_file("lock", O_RDWR).await.unwrap().close_file().await.unwrap();
+        let _lock_file = lock_file(&scenario.second).await;
+        let has_late_write = has_late_write(&scenario, &scenario.second).await;
+        assert!(!has_late_write, "the file has changed under a new lock file");
+    });
+}

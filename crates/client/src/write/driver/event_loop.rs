@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::time::{Instant, sleep_until};
-use truckee_format::{RetainedList, SignedRoot};
+use truckee_format::{RetainedList, ShareIndex, SignedRoot};
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::writer::{Action, Event, Job, RecordSource};
 use truckee_protocol::{LEASE_LIFETIME, LEASE_VALIDITY, Refusal, TreeProof};
@@ -31,6 +31,8 @@ pub(super) enum JobOutput {
     RetainedList(Arc<RetainedList>),
     VersionStored,
     PlacementRefreshed,
+    /// A round has followed the refusal of this share, and has succeeded or failed.
+    RoundRepeated(ShareIndex, bool),
 }
 
 /// Awaits `future`, or never completes if there is none.
@@ -144,6 +146,21 @@ impl Driver {
         let event = match event {
             RoundEvent::Reply(index, reply) => {
                 exchange.authenticate_reply(index, reply, &mut self.host)
+            }
+            RoundEvent::Failed(index, Failure::Refused(Refusal::Expired))
+                if exchange.has_round_expiry(index) =>
+            {
+                self.host.round_expiry.record_refusal(&exchange.round.get_placement(), index);
+                if self.host.round_expiry.has_old_round() {
+                    let (context, needs_clocks) =
+                        (self.host.context.clone(), self.host.clock_lag_ms.is_some());
+                    *job = Some(Box::pin(async move {
+                        let result = context.repeat_round(needs_clocks).await;
+                        Ok(JobOutput::RoundRepeated(index, result.is_ok()))
+                    }));
+                    return;
+                }
+                exchange.repeat_proposal(index, &self.host)
             }
             RoundEvent::Failed(index, failure) => {
                 exchange.authenticate_failure(index, failure, &mut self.host)
@@ -399,6 +416,11 @@ impl Driver {
                 Event::Abort
             }
             Ok(JobOutput::PlacementRefreshed) => Event::RoundEnded,
+            Ok(JobOutput::RoundRepeated(index, false)) => Event::Refused(index, Refusal::Expired),
+            Ok(JobOutput::RoundRepeated(index, true)) => {
+                self.host.round_expiry.record_new_round();
+                get_exchange(&mut operation.exchange).repeat_proposal(index, &self.host)
+            }
             Err(JobError::Fetch(error)) => {
                 operation.record_cause(error.cause);
                 Event::FetchFailed { denying_shares: error.denying_shares }

@@ -120,3 +120,24 @@ fn shared_lease_is_lost_after_a_write_under_an_earlier_ballot_during_a_stop_of_t
         assert!(!lease.verify_with_renewal().await.unwrap());
     });
 }
+
+#[test]
+fn lease_with_an_uncommitted_root_is_not_released() {
+    run_simulation(async {
+        let fixture = Fixture::start_with_racks(5, 2).await;
+        let (lease, file) = fixture.lock_for_other_file().await;
+        // Readers would wait for a three-round proposal.
+        file.force_classic_proposals(true);
+        let servers = &fixture.grid.list_holders(&file);
+        drop_requests(&fixture.grid, servers, |it| {
+            matches!(it, FileRequest::Commit { .. } | FileRequest::PublishRoot { .. })
+        });
+        let result = commit_under_lease(&file, &lease).await;
+        assert!(matches!(result, Err(Error::Indeterminate { .. })), "{result:?}");
+        Arc::into_inner(lease).unwrap().release().await;
+        fixture.client.process.kill_process();
+        drop_requests(&fixture.grid, servers, |_| false);
+        // The fence finishes the write, and then commits its own version.
+        assert_eq!(fixture.count_fences(&file).await, 2);
+    });
+}
