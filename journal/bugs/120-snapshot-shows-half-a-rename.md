@@ -6,7 +6,7 @@
 
 **Cause.** The decision record is a file, and [bug 112](112-snapshot-changes-after-a-read.md) let its first read miss the decision. The client kept that answer only for 4,096 files.
 
-**Fix.** That of bug 112: the read of the record now fails, or decides it, until its answer is final. The directory layer needed no change. With a liar, [bug 121](121-liar-changes-a-snapshot.md) still applies to the record.
+**Fix.** That of bug 112: the read of the record now fails, or decides it, until its answer is final. The directory layer needed no change.
 
 **Cost.** That of bug 112.
 

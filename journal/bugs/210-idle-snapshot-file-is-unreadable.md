@@ -1,16 +1,20 @@
-# 210: Below ten racks, an outage makes the idle files of a snapshot unreadable (open)
+# 210: Below nine racks, the loss of two makes the idle files of a snapshot unreadable (open)
 
 **Found by** a model tester of the core, in the fix of [bug 112](112-snapshot-changes-after-a-read.md).
 
-**Symptom.** A file has not been written since the snapshot, and has no unfinished write. With one to four of its servers down, `get --snapshot` exits with 4, while `get` works.
+**Symptom.** A file has not been written since the snapshot, and has no unfinished write. With two racks down, `get --snapshot` exits with 4, while `get` works.
 
 **Cause.** The servers that answer cannot show that the silent ones hold no stale proposal. Only an empty version decides that, and it needs the write capability and W servers.
 
 **Why the fix of bug 112 stays.** Without it these reads can return a version that later changes, with no liar.
 
-**Narrowed.** A member that has no share no longer counts as a possible holder. Seed 2000000018 of the file system simulation showed that a file which was created on eight servers
-was otherwise unreadable without two racks of ten. The test is `members_without_a_share_block_no_snapshot_read_beside_two_stopped_racks`.
+**Narrowed.** The [fences](121-liar-changes-a-snapshot.md) raised the silent members that a read tolerates: from none to two with 1-of-8, from one to three with 2-of-10, and from two to three with 3-of-10 on five to nine racks.
+So one rack may be down on every grid, and two from nine racks on. A member that has no share does not count as a possible holder, after seed 2000000018 of the file system simulation.
 
-**Next step.** The durable record of [bug 121](121-liar-changes-a-snapshot.md) would let f + 1 members vouch for an idle file.
+**Why fences go no further.** Take 2-of-10 with four members silent, and let those hold a stale proposal. Two liars acknowledge their fence and later claim it. All ten members then show six claims and four non-holders.
+So does an acknowledged write that two liars deny. A takeover must repeat the one and must not repeat the other, so the file would be blocked for good.
 
-**Test.** `idle_file_of_a_snapshot_is_readable_without_two_of_five_racks`, an expected failure.
+**Next step.** Signed fence acknowledgements would tell the two apart. So would a record, made before the outage, that all members had answered.
+
+**Tests.** `read_capability_reads_an_idle_file_during_an_outage` and `members_without_a_share_block_no_snapshot_read_beside_two_stopped_racks`.
+`idle_file_of_a_snapshot_is_readable_without_two_of_five_racks` is the expected failure.

@@ -105,6 +105,7 @@ impl FileRequest {
             | Self::ReadRange { root, .. }
             | Self::GetNodes { root, .. } => root.as_ref(),
             Self::Recover(request) => request.parent.as_ref(),
+            Self::ReadHead(request) => request.carried_root.as_ref().map(|(root, _)| root),
             _ => None,
         }
     }

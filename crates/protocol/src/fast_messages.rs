@@ -29,9 +29,8 @@ pub struct HeadRequest {
     /// Delays the reply like `awaited_version` for the version of the share's pending proposal, if it
     /// has one. It starts no recovery.
     pub awaits_pending_root: bool,
-    /// Whether the share refuses, as if it were syncing, until it votes and its server's snapshot catalog
-    /// is durable.
-    pub needs_durable_catalog: bool,
+    /// What the reader needs for a snapshot.
+    pub snapshot_access: crate::SnapshotAccess,
     /// A root to record first, with its siblings as in [`crate::FileRequest::PublishRoot`].
     pub carried_root: Option<(Arc<SignedRoot>, Arc<[Hash]>)>,
 }

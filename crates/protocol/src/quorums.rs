@@ -225,6 +225,20 @@ impl Quorums {
         usize::from(self.read + self.write).saturating_sub(quorum_size)
     }
 
+    /// Returns U, the most members that may hold a stale body or lack a fence when a snapshot read returns.
+    ///
+    /// Any W honest reports then exclude that body, and so do all N reports with f false claims.
+    pub fn get_stale_holder_limit(&self, encoding: &Encoding) -> usize {
+        let honest_count = encoding.total_shares().saturating_sub(encoding.tolerated_liars());
+        let report_count = honest_count.min(self.write.into());
+        report_count.saturating_sub(self.get_exclusion_threshold(encoding, false))
+    }
+
+    /// Returns whether over U of `holders` are honest, so that no snapshot read has excluded their body.
+    pub fn exceeds_stale_holder_limit(&self, encoding: &Encoding, holders: ShareSet) -> bool {
+        holders.count_shares() > self.get_stale_holder_limit(encoding) + encoding.tolerated_liars()
+    }
+
     /// Returns whether `shares` has at least R members.
     pub fn is_read_quorum(&self, shares: ShareSet) -> bool {
         shares.count_shares() >= usize::from(self.read)

@@ -1,7 +1,9 @@
 //! What a share reports of the versions in its retained list.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use truckee_format::{Encoding, MAX_RETAINED_VERSIONS, RetainedList, Version};
+use truckee_format::{Encoding, MAX_RETAINED_VERSIONS, RetainedList, Stamp, Version};
 
 use crate::{Catalog, count_clock_majority};
 
@@ -18,8 +20,8 @@ pub enum CopyState {
     Expired,
 }
 
-/// A share's own account of the retained list of its applied root. Each field is ascending.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+/// A share's own account of the retained list of its applied root. Each list is ascending.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct RetentionReport {
     /// The listed versions that it stores with no known damage.
     pub stored_versions: Vec<Version>,
@@ -30,6 +32,40 @@ pub struct RetentionReport {
     /// The missing versions with a range of which it has found fewer than k intact copies in the grid.
     /// It stores their other ranges.
     pub unrecoverable_versions: Vec<Version>,
+    /// The serial of its [`crate::SnapshotFence`]. It is 0 below [`crate::SNAPSHOT_FENCE_FEATURE_LEVEL`].
+    pub fence_serial: Stamp,
+}
+
+/// Precedes a `fence_serial` above 0, in place of the length of `stored_versions`. Without it, a report has
+/// its released encoding.
+const FENCE_MARKER: [u8; 4] = [0xff; 4];
+
+impl BorshSerialize for RetentionReport {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.fence_serial > Stamp(0) {
+            (FENCE_MARKER, self.fence_serial).serialize(writer)?;
+        }
+        self.list_version_fields().serialize(writer)
+    }
+}
+
+impl BorshDeserialize for RetentionReport {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let first_bytes = <[u8; 4]>::deserialize_reader(reader)?;
+        let (fence_serial, unread_bytes) = match first_bytes {
+            FENCE_MARKER => (Stamp::deserialize_reader(reader)?, &[][..]),
+            _ => (Stamp(0), &first_bytes[..]),
+        };
+        let [stored_versions, missing_versions, expired_versions, unrecoverable_versions] =
+            BorshDeserialize::deserialize_reader(&mut unread_bytes.chain(reader))?;
+        Ok(Self {
+            stored_versions,
+            missing_versions,
+            expired_versions,
+            unrecoverable_versions,
+            fence_serial,
+        })
+    }
 }
 
 impl RetentionReport {
@@ -80,10 +116,15 @@ impl RetentionReport {
 
     /// Returns whether no field is longer than a retained list.
     pub fn is_well_formed(&self) -> bool {
-        let Self { stored_versions, missing_versions, expired_versions, unrecoverable_versions } =
-            self;
-        [stored_versions, missing_versions, expired_versions, unrecoverable_versions]
-            .iter()
-            .all(|versions| versions.len() <= MAX_RETAINED_VERSIONS)
+        self.list_version_fields().iter().all(|versions| versions.len() <= MAX_RETAINED_VERSIONS)
+    }
+
+    fn list_version_fields(&self) -> [&Vec<Version>; 4] {
+        [
+            &self.stored_versions,
+            &self.missing_versions,
+            &self.expired_versions,
+            &self.unrecoverable_versions,
+        ]
     }
 }

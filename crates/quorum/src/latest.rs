@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout_at};
 use truckee_format::{SegmentRange, SignedRoot};
-use truckee_protocol::machine::reader::ReadGoal;
+use truckee_protocol::machine::reader::{ReadGoal, SnapshotRound};
 use truckee_protocol::{FileRequest, ShareSet, get_root_version};
 
 use crate::own_writes::ACTIVE_WRITER_DURATION;
@@ -102,18 +102,24 @@ impl RemoteFile {
     pub(crate) async fn run_freshness_round(
         &self,
         query: Option<RangeQuery>,
-        goal: ReadGoal,
+        mut goal: ReadGoal,
         deadline: Instant,
     ) -> Result<LatestRead, Unavailable> {
         loop {
             let start_time = self.get_pool().get_boot_time();
-            if let Some(answers) = QuorumRead::new(self, query.as_ref(), goal, deadline)
-                .collect_answers(deadline)
-                .await?
-            {
-                self.record_head_check(start_time);
-                return self.conclude_read(answers, query, deadline).await;
-            }
+            let answers = {
+                let mut read = QuorumRead::new(self, query.as_ref(), goal, deadline);
+                let Some(answers) = read.collect_answers(deadline).await? else { continue };
+                if let ReadGoal::Snapshot(_, round) = &mut goal
+                    && read.needs_fence_round()
+                {
+                    *round = SnapshotRound::Fence;
+                    continue;
+                }
+                answers
+            };
+            self.record_head_check(start_time);
+            return self.conclude_read(answers, query, deadline).await;
         }
     }
 

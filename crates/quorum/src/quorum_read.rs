@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use truckee_format::{SegmentRange, ShareIndex, SignedProposal, SignedRoot, Stamp, Version};
+use truckee_format::{SegmentRange, ShareIndex, SignedProposal, SignedRoot, Version};
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::lease::CacheGrant;
 use truckee_protocol::machine::reader::{
@@ -13,7 +13,7 @@ use truckee_protocol::machine::reader::{
 };
 use truckee_protocol::{
     BootTime, CacheLeaseRequest, FileRequest, HeadReply, HeadRequest, Omissions, Refusal, Reply,
-    ShareSet, get_root_version,
+    ShareSet, SnapshotAccess, get_root_version,
 };
 use truckee_transport::Lane;
 
@@ -41,7 +41,7 @@ pub(crate) struct QuorumRead<'a> {
     known_version: Version,
     compares_roots: bool,
     ballot_counters: BTreeMap<ShareIndex, u64>,
-    snapshot_serial: Option<Stamp>,
+    snapshot_access: SnapshotAccess,
     cache_lease: Option<CacheLeaseRequest>,
     own_proposal: Option<Arc<SignedProposal>>,
     is_active_writer: bool,
@@ -117,11 +117,7 @@ impl<'a> QuorumRead<'a> {
             known_version,
             compares_roots,
             ballot_counters: BTreeMap::new(),
-            snapshot_serial: if let ReadGoal::Snapshot(serial) = goal {
-                Some(serial)
-            } else {
-                None
-            },
+            snapshot_access: goal.get_snapshot_access(),
             cache_lease: file.get_cache_lease_request(),
             own_proposal,
             is_active_writer,
@@ -202,6 +198,11 @@ impl<'a> QuorumRead<'a> {
         }
     }
 
+    /// Returns [`Reader::needs_fence_round`] of the finished round.
+    pub(crate) fn needs_fence_round(&self) -> bool {
+        self.machine.needs_fence_round()
+    }
+
     /// Returns the answers if one of `actions` ends the round.
     fn run_actions(&mut self, actions: &mut Vec<ReaderAction>) -> Option<ReadAnswers> {
         // Of the shares that are asked for blocks together, any k include one that sends the proof.
@@ -217,7 +218,13 @@ impl<'a> QuorumRead<'a> {
                         omissions: if needs_data { omissions } else { Omissions::default() },
                         awaited_version,
                         cache_lease: self.cache_lease,
-                        needs_durable_catalog: self.snapshot_serial.is_some(),
+                        snapshot_access: self.snapshot_access,
+                        carried_root: match self.snapshot_access {
+                            SnapshotAccess::Fence(_) => {
+                                self.file.get_highest_root().map(|root| (root, Arc::default()))
+                            }
+                            SnapshotAccess::None | SnapshotAccess::Read => None,
+                        },
                         ..HeadRequest::default()
                     };
                     prover_count = prover_count.saturating_sub(needs_data.into());
@@ -325,7 +332,7 @@ impl<'a> QuorumRead<'a> {
     /// Fails if the members that have not answered may yet add a version to the snapshot that is read.
     fn check_snapshot_answers(&self) -> Result<(), Unavailable> {
         let answered = self.machine.get_answered_shares();
-        match self.snapshot_serial.map_or(0, |serial| self.machine.count_missing_answers(serial)) {
+        match self.machine.count_missing_answers() {
             0 => Ok(()),
             missing_count => Err(self.round.build_error(
                 Unavailable::SNAPSHOT_WRITE_OPERATION,

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use tokio::time::Instant;
 use truckee_format::{SignedRoot, Stamp};
-use truckee_protocol::machine::reader::ReadGoal;
+use truckee_protocol::SNAPSHOT_FENCE_FEATURE_LEVEL;
+use truckee_protocol::machine::reader::{ReadGoal, SnapshotRound};
 
 use crate::{RemoteFile, Unavailable};
 
@@ -17,7 +18,10 @@ impl RemoteFile {
         deadline: Instant,
     ) -> Result<Option<Arc<SignedRoot>>, Unavailable> {
         let first_deadline = deadline - (deadline - Instant::now()) / 2;
-        let read = |deadline| self.run_freshness_round(None, ReadGoal::Snapshot(serial), deadline);
+        let has_fences = self.get_pool().get_roster().feature_level >= SNAPSHOT_FENCE_FEATURE_LEVEL;
+        let round = if has_fences { SnapshotRound::Inspection } else { SnapshotRound::Legacy };
+        let goal = ReadGoal::Snapshot(serial, round);
+        let read = |deadline| self.run_freshness_round(None, goal, deadline);
         let latest = match self.run_in_window(None, first_deadline, read).await {
             Err(cause) if cause.has_undecided_snapshot_write() => Err(cause),
             // Shares that cannot vote answer this round too. It ignores stale proposals, so only a root

@@ -116,7 +116,7 @@ impl ShareHost for LockedShare<'_> {
     }
 
     fn build_retention_report(&self) -> RetentionReport {
-        RetentionReport::new(
+        let report = RetentionReport::new(
             self.get_retained_list(),
             &self.get_catalog(),
             self.server.options.get_unix_ms(),
@@ -126,7 +126,10 @@ impl ShareHost for LockedShare<'_> {
                 }
                 state => state,
             },
-        )
+        );
+        let fence = self.server.select_stored_fence(self.get_control());
+        let fence_serial = fence.get_reported_serial(self.store.get_latest_root());
+        RetentionReport { fence_serial, ..report }
     }
 
     fn get_catalog(&self) -> Arc<Catalog> {

@@ -203,6 +203,8 @@ pub enum Mutation {
     SnapshotReadSkipsCatalog,
     /// A snapshot read returns although its silent members could complete a stale proposal.
     SnapshotReadIgnoresSilentMembers,
+    /// A snapshot read returns after its first round although liars could have a stale proposal repeated.
+    SnapshotReadSetsNoFence,
     /// A catalog below the upper stamp of an entry frees it.
     OldCatalogFrees,
     /// One deleted snapshot in the range of an entry frees it.

@@ -41,6 +41,8 @@ impl History {
             missing_versions: Vec::new(),
             expired_versions: versions.clone(),
             unrecoverable_versions: versions,
+            // The lie that endangers a snapshot is to hide a fence.
+            fence_serial: Default::default(),
         }
     }
 }

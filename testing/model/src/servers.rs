@@ -24,15 +24,24 @@ impl Node {
 impl Model {
     /// Returns whether over f members of the placement `id` claim to hold `body`.
     fn has_honest_holder(&self, state: &State, id: PlacementId, body: &ProposalBody) -> bool {
+        self.select_claimants(state, id, body).count_shares() > self.encoding.tolerated_liars()
+            || self.has_mutation(Mutation::StaleRecoveryNeedsNoHolder)
+    }
+
+    /// Returns the members that an inspection would show as holders of `body`.
+    pub(crate) fn select_claimants(
+        &self,
+        state: &State,
+        id: PlacementId,
+        body: &ProposalBody,
+    ) -> truckee_protocol::ShareSet {
         let do_liars_claim = !state.have_faults_stopped || self.scenario.has_false_holders;
-        let holders = self.select_members(id, |server| {
+        self.select_members(id, |server| {
             (self.servers[server].is_liar && do_liars_claim)
                 || state
                     .get_share(server)
                     .is_some_and(|it| it.build_acceptor_report().holds_body(body))
-        });
-        holders.count_shares() > self.encoding.tolerated_liars()
-            || self.has_mutation(Mutation::StaleRecoveryNeedsNoHolder)
+        })
     }
 
     /// Returns the answer of the honest `server` to `request`, without changing `state`.
@@ -71,7 +80,13 @@ impl Model {
                 && self.has_honest_holder(state, id, &request.ballot.origin.body));
         let storage =
             StorageState { is_root_durable: node.is_root_durable(), has_blocks, has_honest_holder };
-        self.compute_answer(server, share, request, storage)
+        match self.exempt_stale_body(state, share, request.get_content()) {
+            Some(exempted) => {
+                let answer = self.compute_answer(server, &exempted, request, storage);
+                Answer { share: answer.share.or(Some(exempted)), ..answer }
+            }
+            None => self.compute_answer(server, share, request, storage),
+        }
     }
 }
 
@@ -94,7 +109,11 @@ impl Transition<'_> {
 
     pub(crate) fn sync_before_reply(&mut self, server: usize, request: &FileRequest) {
         match request {
-            FileRequest::ReadHead(_) => {}
+            FileRequest::ReadHead(request)
+                if !matches!(
+                    request.snapshot_access,
+                    truckee_protocol::SnapshotAccess::Fence(_)
+                ) => {}
             FileRequest::Commit { .. } if self.state.nodes[server].is_root_durable() => {}
             _ => self.sync_log(server),
         }

@@ -8,11 +8,13 @@ use std::sync::{Arc, LazyLock};
 
 use truckee_format::{SignedRoot, Stamp, StampRange, Version, WriteId};
 use truckee_protocol::machine::share::{MemoryShare, ShareHost};
-use truckee_protocol::{Catalog, Reply, Snapshot, get_root_version};
+use truckee_protocol::{Catalog, FileRequest, Snapshot, get_root_version};
 
+use crate::drivers::Process;
 use crate::drivers::share::store_share;
-use crate::drivers::{Channel, Process};
+use crate::hashed::Hashed;
 use crate::model::Model;
+use crate::records::get_placement_id;
 use crate::state::State;
 use crate::transition::{Transition, require};
 use crate::{Milestone, Mutation, Property};
@@ -102,6 +104,30 @@ impl Model {
                 .any(|it| it.serial <= root.stamp && !is_listed(root, it.serial))
                 .then_some(Property::SnapshotIsListed),
         })
+    }
+
+    /// Returns `share` after the inspection that its fence's refusal of `request` starts, if that exempts the
+    /// request's body.
+    pub(crate) fn exempt_stale_body(
+        &self,
+        state: &State,
+        share: &MemoryShare,
+        request: &FileRequest,
+    ) -> Option<Hashed<MemoryShare>> {
+        let body = match request {
+            FileRequest::Propose { proposal, .. } | FileRequest::ProposeHashes { proposal, .. } => {
+                &proposal.body
+            }
+            FileRequest::Recover(request) => &request.ballot.origin.body,
+            _ => return None,
+        };
+        require(body.stamp < share.control.snapshot_fence.serial)?;
+        let (mut share, placement) = (share.clone(), &share.control.placement);
+        let claimants = self.select_claimants(state, get_placement_id(placement), body);
+        require(share.get_machine().is_fenced_body(body))?;
+        require(placement.quorums.exceeds_stale_holder_limit(&self.encoding, claimants))?;
+        share.control.snapshot_fence.exempt_body = Some((body.version, body.compute_digest()));
+        Some(store_share(share))
     }
 
     fn free_snapshot_versions(&self, share: &mut MemoryShare) {
@@ -233,27 +259,14 @@ impl Transition<'_> {
         Some(())
     }
 
-    /// Records a snapshot read that has found `root`, if silent members, holders and liars number at most f.
-    /// Without a liar it suffices that the read `has_enough_answers`.
+    /// Records a snapshot read that has found `root`. Its caller returns that if the read `has_enough_answers`.
     pub(crate) fn record_snapshot_read(
         &mut self,
-        task_index: usize,
         root: Option<&Arc<SignedRoot>>,
         has_enough_answers: bool,
     ) {
-        let (model, version) = (self.model, get_root_version(root));
-        let round = self.state.tasks[task_index].get_round(Channel::Main);
-        let possible_holders = model.select_members(round.placement, |server| {
-            let link = &round.links[model.servers[server].index.as_usize()];
-            model.servers[server].is_liar
-                || !matches!(link.last_response.as_ref().map(|it| it.get_content()), Some(Ok(Reply::Head(head)))
-                    if head.report.accepted.iter().all(|held| held.body.version <= version))
-        });
-        let liar_count = model.encoding.tolerated_liars();
-        let has_bounded_holders = has_enough_answers && model.scenario.liars.is_empty();
-        if (has_bounded_holders || possible_holders.count_shares() <= liar_count)
-            && root.is_none_or(|root| !root.is_final_in_snapshot(model.get_snapshot_serial()))
-        {
+        let (serial, version) = (self.model.get_snapshot_serial(), get_root_version(root));
+        if has_enough_answers && root.is_none_or(|root| !root.is_final_in_snapshot(serial)) {
             self.state.snapshots.final_version.get_or_insert(version);
             self.effects.affects_invariants = true;
             self.mark_milestone(Milestone::FinalSnapshotRead, true);

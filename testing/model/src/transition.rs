@@ -170,7 +170,7 @@ impl Transition<'_> {
                 self.effects.violation = self.effects.violation.or(violation);
             }
             Output::CheckSnapshotRead { root, has_enough_answers } => {
-                self.record_snapshot_read(task_index, root.as_ref(), *has_enough_answers)
+                self.record_snapshot_read(root.as_ref(), *has_enough_answers)
             }
             Output::BeginWrite(write_id) => {
                 let snapshots = &mut self.state.snapshots;

@@ -255,6 +255,15 @@ fn snapshots_show_one_listed_version() {
 }
 
 #[test]
+fn snapshot_reads_agree_beside_liars_and_unfinished_writes() {
+    check_randomly(
+        "unfinished-snapshot-writes",
+        10_000,
+        &[FinalSnapshotRead, Handover, FinalWrite],
+    );
+}
+
+#[test]
 fn legacy_proposals_keep_one_winner() {
     check_randomly(
         "legacy-proposals",

@@ -1,6 +1,7 @@
 //! The rules of grid snapshots. `docs/snapshot-protocol.md` gives the safety argument.
 
 mod catalog;
+mod fence;
 mod register;
 mod stamper;
 
@@ -10,6 +11,7 @@ pub use catalog::{
     Catalog, CatalogCertificate, CatalogError, MAX_SNAPSHOT_COUNT, MAX_SNAPSHOT_NAME_BYTES,
     SignedCatalog, Snapshot, SnapshotPeriod, SnapshotSchedule, validate_snapshot_name,
 };
+pub use fence::{SNAPSHOT_FENCE_FEATURE_LEVEL, SnapshotAccess, SnapshotFence};
 pub use register::{
     CatalogBallot, CatalogProposal, CatalogRegister, CatalogReply, CatalogRequest,
     SignedCatalogBallot, SignedCatalogProposal,

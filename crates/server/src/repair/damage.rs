@@ -74,7 +74,8 @@ impl LockedShare<'_> {
     /// Returns the record that the store keeps for the server.
     pub(crate) fn encode_control(&self, control: &Control) -> Vec<u8> {
         let prefix = self.server.can_log_damage().then(|| self.state.damage.record.encode_prefix());
-        [prefix.unwrap_or_default(), encode_to_vec(control)].concat()
+        let fence = self.server.select_stored_fence(control).encode_prefix();
+        [prefix.unwrap_or_default(), fence, encode_to_vec(control)].concat()
     }
 
     /// Changes the record in memory, and logs it unless the store has it.

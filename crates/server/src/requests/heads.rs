@@ -7,7 +7,9 @@ use tokio::time::{Instant, timeout};
 use truckee_format::RangeData;
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::share::{ReadAccess, ShareHost};
-use truckee_protocol::{HeadReply, HeadRequest, Refusal, Reply, Response, get_root_version};
+use truckee_protocol::{
+    HeadReply, HeadRequest, Refusal, Reply, Response, SnapshotAccess, get_root_version,
+};
 use truckee_transport::Caller;
 
 use super::{Answer, Answered, DelayedRequest};
@@ -38,12 +40,16 @@ impl LockedShare<'_> {
         Ok(self.delay_request(DelayedRequest::Head(request, permit)))
     }
 
-    /// Needs no sync: a root or a proposal that a crash takes back is still authentic evidence.
+    /// Needs no sync except for a fence: a root or a proposal that a crash takes back is still authentic evidence.
     fn read_head(&mut self, request: &HeadRequest, grants_cache_lease: bool) -> Answered {
-        let access = self.get_machine().check_head_request(request)?;
-        if request.needs_durable_catalog && !self.server.is_catalog_durable() {
+        if request.snapshot_access != SnapshotAccess::None && !self.server.is_catalog_durable() {
             return Err(Refusal::Syncing);
         }
+        let sets_fence = matches!(request.snapshot_access, SnapshotAccess::Fence(_));
+        if sets_fence {
+            self.check_log_space()?;
+        }
+        let access = self.get_machine().check_head_request(request)?;
         if self.is_behind() {
             self.start_repair();
         }
@@ -78,7 +84,8 @@ impl LockedShare<'_> {
             report,
             data: is_cached.then(RangeData::default),
         };
-        Ok(Answer { read, ..Reply::Head(Box::new(head)).into() })
+        let position = sets_fence.then(|| self.store.get_log_position());
+        Ok(Answer { read, position, ..Reply::Head(Box::new(head)).into() })
     }
 }
 

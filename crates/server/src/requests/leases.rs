@@ -157,7 +157,7 @@ impl LockedShare<'_> {
         self.update_lease_record((released, None), Self::check_log_space, Self::handle_store_error)
     }
 
-    fn check_log_space(&self) -> Result<(), Refusal> {
+    pub(super) fn check_log_space(&self) -> Result<(), Refusal> {
         match self.server.store.has_log_space() {
             true => Ok(()),
             false => Err(Refusal::Overloaded("the log's capacity".into())),

@@ -95,6 +95,10 @@ impl Server {
         let hosted = self.add_share(None, index, &control, uses_reserve)?;
         let mut share = hosted.lock(self);
         if !share.is_synced() {
+            // A snapshot read may have counted the missing share as a non-holder.
+            share
+                .get_machine()
+                .promise_snapshot_fence(self.pool.get_catalog_cell().get_serial())?;
             share.start_repair();
         }
         Ok(share.answer_durably(Reply::Done))

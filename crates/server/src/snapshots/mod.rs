@@ -11,8 +11,10 @@ use std::time::Duration;
 
 use tokio::sync::Mutex;
 use truckee_format::Stamp;
+use truckee_protocol::machine::share::Control;
 use truckee_protocol::{
     CatalogRegister, CatalogReply, CatalogRequest, Refusal, Reply, Response, Role,
+    SNAPSHOT_FENCE_FEATURE_LEVEL, SnapshotFence,
 };
 use truckee_store::{Disk, StoreError};
 use truckee_transport::CatalogCell;
@@ -62,6 +64,16 @@ impl Snapshots {
 impl Server {
     pub(crate) fn is_catalog_durable(&self) -> bool {
         self.snapshots.get_saved_serial() >= self.pool.get_catalog_cell().get_serial()
+    }
+
+    /// Returns the fence of `control`, or the default while the grid may have a release without fences.
+    pub(crate) fn select_stored_fence(&self, control: &Control) -> SnapshotFence {
+        match control.snapshot_fence == SnapshotFence::default()
+            || self.pool.get_roster().feature_level >= SNAPSHOT_FENCE_FEATURE_LEVEL
+        {
+            true => control.snapshot_fence,
+            false => SnapshotFence::default(),
+        }
     }
 
     /// Answers a caller with `role` once the vote of `request` and the current catalog are durable.

@@ -201,6 +201,11 @@ pub fn build_mutated_scenario(mutation: Mutation) -> Scenario {
             1,
             Scenario { liars: Vec::new(), recovery_count: 2, ..add_creator(3, fast) },
         ),
+        SnapshotReadSetsNoFence => Scenario {
+            power_loss_count: 8,
+            recovery_count: 3,
+            ..add_catalogs(1, add_creator(2, add_fast_bodies(build_grid(1, 7, 1))))
+        },
         AnyDeletionFrees => add_catalogs(3, Scenario { writers: vec![(4, 4)], ..majority }),
         ShareRefusesRepeatedStaleBody => add_catalogs(1, add_creator(2, add_fast_bodies(majority))),
         StaleRecoveryNeedsNoHolder => Scenario {

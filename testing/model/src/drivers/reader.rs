@@ -5,7 +5,7 @@ use std::sync::Arc;
 use truckee_format::{SignedProposal, SignedRoot};
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::reader::{
-    HeadAnswer, ReadGoal, ReadPlan, Reader, ReaderAction, ReaderEvent,
+    HeadAnswer, ReadGoal, ReadPlan, Reader, ReaderAction, ReaderEvent, SnapshotRound,
 };
 use truckee_protocol::{
     FastVotes, FileRequest, HeadReply, HeadRequest, Refusal, Reply, Response, ShareSet,
@@ -38,6 +38,9 @@ pub(crate) struct ReaderDriver {
     /// The task of the same client's writer.
     pub(crate) writer: Option<usize>,
     pub(crate) reads_snapshot: bool,
+    snapshot_round: SnapshotRound,
+    /// The root that the requests of a [`SnapshotRound::Fence`] carry.
+    fenced_root: Option<Arc<SignedRoot>>,
     /// It includes the running read.
     remaining_read_count: u8,
     placement: PlacementId,
@@ -59,6 +62,8 @@ impl ReaderDriver {
         Box::new(Self {
             writer,
             reads_snapshot: false,
+            snapshot_round: SnapshotRound::Inspection,
+            fenced_root: None,
             remaining_read_count: read_count,
             placement: 0,
             phase: Phase::Idle,
@@ -118,6 +123,11 @@ impl ReaderDriver {
         }
     }
 
+    fn get_snapshot_goal(&self, context: &Context) -> Option<ReadGoal> {
+        let serial = context.model.get_snapshot_serial();
+        self.reads_snapshot.then_some(ReadGoal::Snapshot(serial, self.snapshot_round))
+    }
+
     /// The hedge timer expires until all shares are asked, so that any R of them may answer first.
     fn start_quorum_read(
         &mut self,
@@ -132,9 +142,7 @@ impl ReaderDriver {
         context.start_round(Channel::Main, &placement);
         let hedge_count = placement.members.len().div_ceil(placement.quorums.read.into());
         let (goal, mut range) = match get_scope(self.remaining_read_count) {
-            _ if self.reads_snapshot => {
-                (ReadGoal::Snapshot(context.model.get_snapshot_serial()), None)
-            }
+            _ if let Some(goal) = self.get_snapshot_goal(context) => (goal, None),
             ReadScope::Version => (ReadGoal::Version, None),
             ReadScope::Bytes(range) => (ReadGoal::Bytes, range),
         };
@@ -162,7 +170,7 @@ impl ReaderDriver {
         context: &mut Context,
     ) {
         let scope = get_scope(self.remaining_read_count);
-        let Phase::Reading { machine, required, .. } = &mut self.phase else { return };
+        let Phase::Reading { machine, required, knowledge } = &mut self.phase else { return };
         let (mut actions, mut asked_shares, required) =
             (Vec::new(), ShareSet::default(), *required);
         events.into_iter().for_each(|event| machine.handle_event(event, &mut actions));
@@ -173,9 +181,17 @@ impl ReaderDriver {
                 && matches!(action, ReaderAction::Return(_) | ReaderAction::WriteBack { .. })
             {
                 let (model, root) = (context.model, machine.get_head().cloned());
-                let has_enough_answers = machine.count_missing_answers(model.get_snapshot_serial())
-                    == 0
+                let has_enough_answers = machine.count_missing_answers() == 0
                     || model.has_mutation(Mutation::SnapshotReadIgnoresSilentMembers);
+                if has_enough_answers
+                    && machine.needs_fence_round()
+                    && !model.has_mutation(Mutation::SnapshotReadSetsNoFence)
+                    && !model.has_mutation(Mutation::SnapshotReadIgnoresSilentMembers)
+                {
+                    let knowledge = knowledge.clone();
+                    (self.snapshot_round, self.fenced_root) = (SnapshotRound::Fence, root);
+                    return self.start_quorum_read(required, knowledge, context);
+                }
                 context.outputs.push(Output::CheckSnapshotRead { root, has_enough_answers });
             }
             match action {
@@ -209,7 +225,9 @@ impl ReaderDriver {
             let epoch = context.model.get_placement(self.placement).epoch;
             let request = FileRequest::ReadHead(HeadRequest {
                 epoch,
-                needs_durable_catalog: self.reads_snapshot,
+                snapshot_access: (self.get_snapshot_goal(context))
+                    .map_or_else(Default::default, ReadGoal::get_snapshot_access),
+                carried_root: self.fenced_root.clone().map(|root| (root, Arc::default())),
                 ..HeadRequest::default()
             });
             context.send_request(Channel::Main, asked_shares, request);
@@ -231,7 +249,8 @@ impl ReaderDriver {
 
     fn finish_read(&mut self, context: &mut Context) {
         self.remaining_read_count -= 1;
-        self.phase = Phase::Idle;
+        (self.phase, self.snapshot_round) = (Phase::Idle, SnapshotRound::Inspection);
+        self.fenced_root = None;
         context.outputs.extend([Output::Reach(Milestone::Read), Output::Finish]);
     }
 }

@@ -148,6 +148,9 @@ impl Model {
                 share.get_machine().record_finality(finality).map(|()| Reply::Done)
             }
             FileRequest::ReadHead(request) => {
+                if let Some((root, _)) = &request.carried_root {
+                    share.get_machine().record_root(root)?;
+                }
                 let access = share.get_machine().check_head_request(request)?;
                 let mut report = share.build_acceptor_report();
                 // No reader uses these, so they would only multiply the states.

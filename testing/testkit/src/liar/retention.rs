@@ -48,6 +48,7 @@ pub(super) fn alter_response(lie: Lie, request: &mut FileRequest, response: &mut
                 missing_versions: Vec::new(),
                 expired_versions: versions.clone(),
                 unrecoverable_versions: versions,
+                fence_serial: truckee_format::Stamp(u64::MAX),
             };
         }
         _ => {}

@@ -42,6 +42,8 @@ pub enum Event {
     SnapshotCreated,
     /// A read returned a file as a snapshot shows it.
     SnapshotRead,
+    /// A client with the write capability read a file in a snapshot after one without it had failed to.
+    SnapshotWriteDecided,
     /// A read of a scratch file in a snapshot found no version.
     ScratchFileOmitted,
     /// The deletion of a snapshot was acknowledged.
@@ -112,7 +114,13 @@ impl Event {
 
     /// Returns whether only the seeds from [`super::FIRST_SNAPSHOT_SEED`] on reach the event.
     pub fn needs_snapshots(self) -> bool {
-        matches!(self, Self::SnapshotCreated | Self::SnapshotRead | Self::SnapshotDeleted)
+        matches!(
+            self,
+            Self::SnapshotCreated
+                | Self::SnapshotRead
+                | Self::SnapshotWriteDecided
+                | Self::SnapshotDeleted
+        )
     }
 
     /// Returns whether only the seeds from [`super::FIRST_SCRATCH_SEED`] on reach the event.

@@ -371,7 +371,6 @@ pub(super) fn rot_disk(world: &World, server: usize, includes_state: bool, rando
 
 /// Makes the unreliable servers lie from now on.
 pub(super) fn install_liars(world: &World, random: &mut Random) {
-    world.state.lock().has_liars = true;
     let lie_count = random.choose_item(&[1, 1, 2, 3, 6, usize::MAX]);
     let mut strategy = Strategy {
         lies: random.choose_subset(Lie::list_all(), lie_count),

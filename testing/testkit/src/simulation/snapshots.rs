@@ -4,7 +4,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use truckee_checker::{Action, Level, Write, WriteOutcome};
-use truckee_client::{Edit, Error};
+use truckee_client::Error;
 use truckee_manager::SnapshotError;
 
 use super::workload::RecordedFile;
@@ -26,7 +26,6 @@ pub(super) struct GridSnapshot {
 
 struct SnapshotRead {
     file_index: usize,
-    start_time: u64,
     version: u64,
 }
 
@@ -81,21 +80,21 @@ impl World {
     }
 
     /// Checks that each read of a snapshot has the earlier writes and lacks the later ones, and that all
-    /// reads agree. If servers lie, only a read that followed such a later write must have the highest version.
+    /// reads agree.
     pub(super) fn check_snapshot_reads(&self) -> Result<()> {
         if self.get_level() == Level::Integrity {
             return Ok(());
         }
-        let (history, has_liars) = (self.build_history(), self.state.lock().has_liars);
+        let history = self.build_history();
         for (index, snapshot) in self.state.lock().grid_snapshots.iter().enumerate() {
             let Some((end_time, unconfirmed_count)) = snapshot.result else { continue };
-            for &SnapshotRead { file_index, start_time, version: shown } in &snapshot.reads {
+            for &SnapshotRead { file_index, version: shown } in &snapshot.reads {
                 let has_cutoff = unconfirmed_count + self.plan.encoding.tolerated_liars()
                     < self.files[file_index].quorums.read.into();
                 let reads = snapshot.reads.iter().filter(|read| read.file_index == file_index);
                 let highest = reads.map(|read| read.version).max().unwrap_or(shown);
                 let prefix = format!("snapshot {index} shows version {shown} of file {file_index}");
-                ensure!(has_liars || shown == highest, "{prefix}, and also {highest}");
+                ensure!(shown == highest, "{prefix}, and also {highest}");
                 for operation in history.operations.iter().filter(|it| it.file == file_index as u64)
                 {
                     let Action::Write(Write {
@@ -109,8 +108,6 @@ impl World {
                         ensure!(version <= shown, "{prefix}, and lacks the earlier {version}");
                     } else if has_cutoff && operation.start_ns > end_time {
                         ensure!(version > shown, "{prefix}, and has the later {version}");
-                        let is_final = operation.end_ns < start_time;
-                        ensure!(!is_final || shown == highest, "{prefix}, and also {highest}");
                     }
                 }
             }
@@ -127,19 +124,22 @@ impl RecordedFile<'_> {
         tracing::info!(index, start_time, "reading a snapshot");
         let capability = self.file.get_capability();
         let read_capability = capability.to_read().context("the file has a write capability")?;
-        // With the write capability, the client would commit an empty version that the history lacks.
-        let read = async || {
+        let result = async {
             let client = self.get_client().open_snapshot(&index.to_string()).await?;
-            client.open_file(&read_capability).await?;
-            client.open_file(capability).await?.read(0, length).await
+            let is_undecided = match client.open_file(&read_capability).await {
+                Err(Error::Unavailable(cause)) if cause.has_undecided_snapshot_write() => true,
+                result => result.map(|_| false)?,
+            };
+            if is_undecided {
+                self.record_possible_empty_version();
+            }
+            let file = client.open_file(capability).await?;
+            if is_undecided {
+                world.count_event(Event::SnapshotWriteDecided);
+            }
+            file.read(0, length).await
         };
-        let mut result = read().await;
-        if matches!(&result, Err(Error::Unavailable(cause)) if cause.has_undecided_snapshot_write())
-        {
-            let edit = Edit::new().retry_on_conflict().ignore_leases().use_reserve();
-            let _outcome = self.record_write(Vec::new(), None, self.file.commit(edit)).await?;
-            result = read().await;
-        }
+        let result = result.await;
         let is_scratch = world.plan.scratch_file_index == Some(self.index);
         let version = match result {
             Ok(read) if is_scratch => {
@@ -164,7 +164,7 @@ impl RecordedFile<'_> {
             Err(error) => bail!("unexpected error for snapshot {index}: {error}"),
         };
         world.count_event(Event::SnapshotRead);
-        let read = SnapshotRead { file_index: self.index, start_time, version };
+        let read = SnapshotRead { file_index: self.index, version };
         world.state.lock().grid_snapshots[index].reads.push(read);
         Ok(Ok(()))
     }

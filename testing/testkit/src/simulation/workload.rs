@@ -363,6 +363,13 @@ impl RecordedFile<'_> {
             .map(drop)
     }
 
+    /// Records an empty version that the client may commit by itself from now on, with an unknown outcome.
+    pub(super) fn record_possible_empty_version(&self) {
+        let Actor { world, number, .. } = self.actor;
+        let start_time = world.advance_clock();
+        world.recorder.begin_write(*number, self.index as u64, start_time, Vec::new(), None);
+    }
+
     /// Runs and records `commit`. The outer error is one that no fault should cause.
     pub(super) async fn record_write(
         &self,

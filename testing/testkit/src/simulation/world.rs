@@ -86,8 +86,6 @@ pub(super) struct State {
     pub(super) open_writes: Vec<OpenWrite>,
     pub(super) named_versions: NamedVersions,
     pub(super) grid_snapshots: Vec<GridSnapshot>,
-    /// Whether any server has begun to lie.
-    pub(super) has_liars: bool,
     /// The client key of each write of an exclusive handle, by its start time.
     pub(super) exclusive_write_authors: BTreeMap<u64, PublicKey>,
     /// The handles that use cache leases, by file index and client number.

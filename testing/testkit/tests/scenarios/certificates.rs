@@ -9,9 +9,9 @@ use tokio::time::sleep;
 use truckee_client::Error;
 use truckee_format::{ShareIndex, SignedRoot, SigningKey, Version};
 use truckee_protocol::{
-    AcceptorReport, Epoch, FileRequest, Fork, Placement, PlacementCertificate, RecoveryRequest,
-    RecoveryStep, Refusal, Reply, Request, Response, Role, RootCertificate, ServerId, ServerState,
-    ServerVote, VoteCertificate, VotePhase,
+    AcceptorReport, Epoch, FileRequest, Fork, HeadRequest, Placement, PlacementCertificate,
+    RecoveryRequest, RecoveryStep, Refusal, Reply, Request, Response, Role, RootCertificate,
+    ServerId, ServerState, ServerVote, VoteCertificate, VotePhase,
 };
 use truckee_testkit::run_simulation;
 use truckee_transport::{Caller, Handler, Outcome};
@@ -131,6 +131,20 @@ fn former_members_cannot_certify_a_losing_proposal() {
             writer.assert_readable_and_writable(&contents).await;
         });
     }
+}
+
+#[test]
+fn read_request_plants_no_forged_root() {
+    run_simulation(async {
+        let mut writer = RawWriter::start().await;
+        let root = forge_root(&writer, 7..8, &writer.build_edit(1)).await;
+        move_shares(&mut writer).await;
+        let (epoch, carried_root) = (writer.placement.epoch, Some((root, Arc::default())));
+        let request = HeadRequest { epoch, carried_root, ..HeadRequest::default() };
+        let response = writer.send_as_member(7, FileRequest::ReadHead(request)).await;
+        assert_eq!(response, Err(Refusal::Syncing));
+        assert_eq!(writer.read_head(7, None).await.version, Version(1));
+    });
 }
 
 #[test]

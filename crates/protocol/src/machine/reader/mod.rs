@@ -14,6 +14,7 @@ use truckee_format::{
 };
 
 use self::snapshot::MemberWait;
+pub use self::snapshot::SnapshotRound;
 pub use self::write_back::WriteBack;
 use super::Timer;
 use crate::{
@@ -32,7 +33,7 @@ pub enum ReadGoal {
     /// Only the roots of R shares. The result may be stale, so no read may return it.
     Roots,
     /// The latest version, after which the snapshot with this serial gains none. It asks all members.
-    Snapshot(Stamp),
+    Snapshot(Stamp, SnapshotRound),
 }
 
 /// The inputs of one round. The caller takes them after its read has begun.
@@ -158,6 +159,7 @@ impl Reader {
     pub fn new(plan: ReadPlan) -> Self {
         Self {
             head: plan.known_root.clone(),
+            member_wait: MemberWait::new(plan.goal),
             plan,
             reports: BTreeMap::new(),
             head_holders: ShareSet::default(),
@@ -170,7 +172,6 @@ impl Reader {
             is_polling_all: false,
             is_root_overdue: false,
             false_holders: FalseHolders::default(),
-            member_wait: MemberWait::default(),
             is_finished: false,
         }
     }
@@ -216,7 +217,7 @@ impl Reader {
             }
             ReaderEvent::NoShare(index) => {
                 self.awaited.remove(index);
-                if matches!(self.plan.goal, ReadGoal::Snapshot(_)) {
+                if matches!(self.plan.goal, ReadGoal::Snapshot(..)) {
                     self.member_wait.absent_shares.insert(index);
                 }
             }
@@ -313,7 +314,7 @@ impl Reader {
         match self.plan.goal {
             ReadGoal::Blocks => 0,
             ReadGoal::Roots => placement.quorums.read.into(),
-            ReadGoal::Snapshot(_) => placement.members.len(),
+            ReadGoal::Snapshot(..) => placement.members.len(),
             _ if expects_fast_root || self.plan.is_active_writer => placement.quorums.read.into(),
             _ => placement.quorums.read.max(placement.quorums.write).into(),
         }

@@ -107,20 +107,31 @@ impl HandoverMachine {
         takeover
     }
 
+    /// Returns whether the sync rule can reach no verdict on the reports so far.
+    fn needs_sync_reports(&self, host: &mut impl ShareHost) -> bool {
+        match self.round.build_sync_round(host).decide_step(&host.build_acceptor_report()) {
+            SyncStep::Wait => true,
+            SyncStep::Adopt { candidate, .. } => host.get_machine().is_fenced_body(&candidate.body),
+            SyncStep::Vote => false,
+        }
+    }
+
     fn evaluate_reports<H: ShareHost>(
         &mut self,
         host: &mut H,
         actions: &mut Vec<RepairAction>,
     ) -> Result<Option<RepairOutcome>, H::Error> {
         if !self.round.is_closed() {
-            if self.round.has_unsynced_share(host)
-                && self.round.build_sync_round(host).decide_step(&host.build_acceptor_report())
-                    == SyncStep::Wait
-            {
+            if self.round.has_unsynced_share(host) && self.needs_sync_reports(host) {
                 return Ok(None);
             }
             let needs_reports = match self.build_takeover(host).decide_step() {
                 TakeoverStep::Wait => return Ok(None),
+                TakeoverStep::Recover { candidate, .. }
+                    if host.get_machine().is_fenced_body(&candidate.body) =>
+                {
+                    return Ok(None);
+                }
                 // A false holder is known only after the fetch, and more reports may then be needed.
                 TakeoverStep::Recover { candidate, .. } => {
                     !host.build_acceptor_report().covers_proposal(&candidate)
@@ -168,6 +179,11 @@ impl HandoverMachine {
         match takeover.decide_step() {
             TakeoverStep::Wait => Ok(Some(RepairOutcome::TooFewPeers)),
             TakeoverStep::Proceed => self.apply_sync_rule(host, actions),
+            TakeoverStep::Recover { candidate, .. }
+                if host.get_machine().is_fenced_body(&candidate.body) =>
+            {
+                Ok(Some(RepairOutcome::TooFewPeers))
+            }
             TakeoverStep::Recover { candidate, holders } => {
                 actions.push(RepairAction::AdoptProposal {
                     source: self.round.placement.clone(),

@@ -9,7 +9,7 @@ use super::{
     InspectionMachine, PeerRound, RepairAction, RepairEvent, RepairMachine, RepairOutcome,
 };
 use crate::machine::share::{ReadAccess, ReadGrant, ShareHost};
-use crate::{MembershipState, ServerId, ShareSet, SyncStep};
+use crate::{MembershipState, ServerId, ShareSet, SyncRound, SyncStep};
 
 /// Adopts the proposals that [`crate::SyncRound`] demands, one at a time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -19,6 +19,15 @@ pub(super) struct SyncAdoption {
 }
 
 impl SyncAdoption {
+    /// Feeds `peers` and the results of the attempts to the sync rule.
+    fn build_sync_round<'a>(&self, host: &impl ShareHost, peers: &'a PeerRound) -> SyncRound<'a> {
+        let mut round = peers.build_sync_round(host);
+        for (proposal, denying_shares) in &self.attempted_proposals {
+            round.reject_candidate(proposal.clone(), *denying_shares);
+        }
+        round
+    }
+
     /// Starts the next adoption and returns `None`, or returns the rule's verdict on `peers`. `event`
     /// has ended the previous adoption, if there was one.
     pub(super) fn adopt_next_proposal<H: ShareHost>(
@@ -33,10 +42,7 @@ impl SyncAdoption {
         {
             attempt.1 = denying_shares;
         }
-        let mut round = peers.build_sync_round(host);
-        for (proposal, denying_shares) in &self.attempted_proposals {
-            round.reject_candidate(proposal.clone(), *denying_shares);
-        }
+        let round = self.build_sync_round(host, peers);
         // An old disk may hold the body, and have lost its confirmation or a higher ballot. Those need
         // no fetch, and so no k holders.
         if let Some(held) = host.get_open_proposal().map(|held| round.find_highest_proposal(held)) {
@@ -46,6 +52,12 @@ impl SyncAdoption {
         Ok(match round.decide_step(&host.build_acceptor_report()) {
             SyncStep::Wait => Some(RepairOutcome::TooFewPeers),
             SyncStep::Vote => Some(RepairOutcome::Done),
+            SyncStep::Adopt { candidate, .. }
+                if host.get_machine().is_fenced_body(&candidate.body) =>
+            {
+                self.attempted_proposals.push((candidate, ShareSet::default()));
+                return self.adopt_next_proposal(host, peers, RepairEvent::Completed, actions);
+            }
             SyncStep::Adopt { candidate: proposal, holders } => {
                 self.attempted_proposals.push((proposal.clone(), ShareSet::default()));
                 let (source, votes) = (peers.placement.clone(), round.collect_votes(&proposal));
@@ -173,10 +185,10 @@ impl RepairMachine for SyncMachine {
         let mut outcome = self.advance_sync(host, event, actions)?;
         let mut may_lack_root = false;
         if let Some(RepairOutcome::Done | RepairOutcome::TooFewPeers) = outcome
-            && let Phase::Adopting(peers, _) = &self.phase
+            && let Phase::Adopting(peers, adoption) = &self.phase
             && self.awaits_all_members
         {
-            let round = peers.build_sync_round(host);
+            let round = adoption.build_sync_round(host, peers);
             may_lack_root = round.may_restore_unreported_write();
             if may_lack_root || round.may_restore_reported_proposal(&host.build_acceptor_report()) {
                 outcome = Some(RepairOutcome::TooFewPeers);

@@ -9,7 +9,7 @@ use truckee_format::{ShareIndex, SignedBallot, SignedProposal, SignedRoot, Versi
 use super::control_v1::decode_control_v1;
 use crate::{
     CastVote, DisplacedBallots, Epoch, FastVotes, Finality, Incarnation, LeaseRecord,
-    MembershipState, PlacementRegister, ServerId, SignedPlacement, SignedTombstone,
+    MembershipState, PlacementRegister, ServerId, SignedPlacement, SignedTombstone, SnapshotFence,
     get_root_version,
 };
 
@@ -70,13 +70,17 @@ pub struct Control {
     pub lease_control: LeaseControl,
     /// The evidence for the highest version that the share knows to be final.
     pub finality: Option<Finality>,
+    /// The stale bodies that the share refuses. It is stored as a prefix.
+    #[borsh(skip)]
+    pub snapshot_fence: SnapshotFence,
 }
 
 impl Control {
     /// Decodes a stored record of any released version.
-    pub fn from_stored_bytes(bytes: &[u8]) -> io::Result<Self> {
+    pub fn from_stored_bytes(mut bytes: &[u8]) -> io::Result<Self> {
+        let snapshot_fence = SnapshotFence::decode_prefix(&mut bytes)?;
         match bytes.first() {
-            Some(&CONTROL_VERSION) => borsh::from_slice(bytes),
+            Some(&CONTROL_VERSION) => Ok(Self { snapshot_fence, ..borsh::from_slice(bytes)? }),
             _ => decode_control_v1(bytes),
         }
     }
@@ -95,6 +99,7 @@ impl Control {
             synced_boot_id: boot_id,
             tombstone: None,
             finality: None,
+            snapshot_fence: SnapshotFence::default(),
             fast_votes: FastVotes::default(),
             hash_only_proposal: None,
             retained_votes: Vec::new(),

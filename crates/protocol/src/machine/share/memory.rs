@@ -174,9 +174,13 @@ impl ShareHost for MemoryShare {
     }
 
     fn build_retention_report(&self) -> RetentionReport {
-        RetentionReport::new(&self.retained_list, &self.catalog, self.unix_ms, |version| {
-            self.retained_copies.get(&version).copied().unwrap_or(CopyState::Missing)
-        })
+        let report =
+            RetentionReport::new(&self.retained_list, &self.catalog, self.unix_ms, |version| {
+                self.retained_copies.get(&version).copied().unwrap_or(CopyState::Missing)
+            });
+        let fence_serial =
+            self.control.snapshot_fence.get_reported_serial(self.latest_root.as_ref());
+        RetentionReport { fence_serial, ..report }
     }
 
     fn get_catalog(&self) -> Arc<Catalog> {

@@ -1,7 +1,7 @@
 //! Which shares may answer a read or a commit.
 
 use super::{ShareHost, ShareMachine};
-use crate::{Epoch, HeadRequest, Refusal};
+use crate::{Epoch, HeadRequest, Refusal, SnapshotAccess};
 
 /// What a share's answers to reads and commits count for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -38,10 +38,13 @@ impl<H: ShareHost> ShareMachine<'_, H> {
     }
 
     /// Fails unless the share may answer `request`. A share that cannot vote yet may still adopt a stale
-    /// proposal, so it answers no snapshot read.
+    /// proposal, so it answers no snapshot read. Send the answer to a fence only once the log is durable.
     pub fn check_head_request(&mut self, request: &HeadRequest) -> Result<ReadAccess, Refusal> {
-        if request.needs_durable_catalog {
+        if request.snapshot_access != SnapshotAccess::None {
             self.check_vote(request.epoch)?;
+        }
+        if let SnapshotAccess::Fence(serial) = request.snapshot_access {
+            self.promise_snapshot_fence(serial)?;
         }
         self.check_read(request.epoch)
     }

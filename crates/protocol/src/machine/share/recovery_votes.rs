@@ -47,7 +47,11 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         {
             return Err(Refusal::Invalid("the certificate is for another recovery ballot".into()));
         }
-        self.check_rank(subject.rank)
+        self.check_rank(subject.rank)?;
+        match request.build_vote().phase {
+            VotePhase::Accept => self.check_snapshot_fence(&request.ballot.origin.body),
+            VotePhase::Promise | VotePhase::Confirm => Ok(()),
+        }
     }
 
     /// Returns whether `request` would make the share a holder of a stale body. The driver must then first

@@ -1,10 +1,71 @@
-//! Frees the versions that only deleted snapshots show. The signed catalog proves that, so it asks no peer.
+//! A share's rules for snapshots: its fence against stale bodies, and the freeing of versions.
+
+use truckee_format::{ProposalBody, Stamp};
 
 use super::{ShareHost, ShareMachine};
-use crate::RetentionReport;
+use crate::{Refusal, RetentionReport, SyncState, get_root_version};
+
+/// Returns whether the fence of `host` keeps it from becoming a holder of `body`.
+fn is_fenced_body(host: &impl ShareHost, body: &ProposalBody) -> bool {
+    let (fence, acceptor) = (&host.get_control().snapshot_fence, host.get_acceptor());
+    body.stamp < fence.serial
+        && body.version > get_root_version(acceptor.latest_root)
+        && acceptor.accepted.is_none_or(|held| held.body != *body)
+        && (host.get_catalog().snapshots.iter())
+            .any(|snapshot| body.stamp < snapshot.serial && snapshot.serial <= fence.serial)
+        && fence.exempt_body != Some((body.version, body.compute_digest()))
+}
 
 impl<H: ShareHost> ShareMachine<'_, H> {
-    /// Frees each listed version that has no reason left in the server's catalog.
+    /// Returns whether the fence keeps the share from becoming a holder of `body`.
+    pub fn is_fenced_body(&self, body: &ProposalBody) -> bool {
+        is_fenced_body(self.host, body)
+    }
+
+    /// Returns whether a sync may ignore `body`: the fence covers it, and nothing indicates a lost vote.
+    pub(crate) fn has_refused_body(host: &H, body: &ProposalBody) -> bool {
+        is_fenced_body(host, body)
+            && host.get_control().voted_epoch.is_some()
+            && host.get_sync_state() <= SyncState::Restarted
+    }
+
+    /// Raises the fence to `serial`, which an honest peer has reported.
+    pub(crate) fn adopt_snapshot_fence(&mut self, serial: Stamp) -> Result<(), H::Error> {
+        if serial <= self.host.get_control().snapshot_fence.serial {
+            return Ok(());
+        }
+        self.update_control(|control| control.snapshot_fence.serial = serial)
+    }
+
+    /// Fails if the fence covers `body`, and starts the inspection that may exempt it.
+    pub(super) fn check_snapshot_fence(&mut self, body: &ProposalBody) -> Result<(), Refusal> {
+        if !self.is_fenced_body(body) {
+            return Ok(());
+        }
+        self.host.request_repair(true);
+        // The sender then collects new reports, which may exclude the body.
+        Err(Refusal::Recovering)
+    }
+
+    /// Raises the fence to `serial`, but not beyond the catalog. Fails while an exempt body has no root.
+    pub fn promise_snapshot_fence(&mut self, serial: Stamp) -> Result<(), Refusal> {
+        let latest_version = get_root_version(self.host.get_acceptor().latest_root);
+        let mut fence = self.host.get_control().snapshot_fence;
+        if fence.exempt_body.take().is_some_and(|(version, _)| version > latest_version) {
+            return Err(Refusal::Recovering);
+        }
+        fence.serial = fence.serial.max(serial.min(self.host.get_catalog().serial));
+        self.log_vote(|control| control.snapshot_fence = fence)
+    }
+
+    /// Lets `body` pass the fence. Its holders must exceed [`crate::Quorums::get_stale_holder_limit`].
+    pub(crate) fn exempt_stale_body(&mut self, body: &ProposalBody) -> Result<(), H::Error> {
+        let exempt_body = Some((body.version, body.compute_digest()));
+        self.update_control(|control| control.snapshot_fence.exempt_body = exempt_body)
+    }
+
+    /// Frees each listed version that has no reason left in the server's catalog. The signed catalog proves
+    /// that, so it asks no peer.
     pub fn free_snapshot_versions(&mut self) -> Result<(), H::Error> {
         let RetentionReport { stored_versions, missing_versions, .. } =
             self.host.build_retention_report();

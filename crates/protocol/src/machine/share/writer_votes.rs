@@ -84,6 +84,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         if !proposal.is_repeated && self.host.get_catalog().is_stale_body(&proposal.body) {
             return Err(Refusal::StaleStamp);
         }
+        self.check_snapshot_fence(&proposal.body)?;
         self.check_cache_leases()?;
         self.retain_vote_before_proposal(proposal)
             .map_err(|error| self.host.convert_error(error))?;

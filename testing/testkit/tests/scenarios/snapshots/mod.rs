@@ -2,6 +2,7 @@
 
 mod catalog;
 mod contents;
+mod fences;
 mod outcomes;
 mod paused_writers;
 mod space;

@@ -171,7 +171,6 @@ fn snapshot_does_not_change_if_all_holders_of_a_write_were_stopped() {
 
 /// One liar and two stopped servers hold the write, and the first read sees no holder.
 #[test]
-#[should_panic(expected = "the snapshot has changed")]
 fn snapshot_does_not_change_if_a_liar_hides_a_write() {
     run_simulation(async {
         let writer = RawWriter::start().await;
@@ -236,7 +235,6 @@ fn members_without_a_share_block_no_snapshot_read_beside_two_stopped_racks() {
 
 /// The four holders are enough to start a recovery, and too few to supply the blocks.
 #[test]
-#[should_panic(expected = "the archive is unreadable")]
 fn archive_with_an_unfinished_write_is_readable_with_a_read_capability() {
     run_simulation(async {
         let grid = start_grid(12, 0);
