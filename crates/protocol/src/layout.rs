@@ -74,6 +74,19 @@ impl RackLayout {
         Ok(absent_counts.filter(|count| quorums.is_writable_without(encoding, *count)).count())
     }
 
+    /// Returns whether the servers in `racks`, which has one label for each, can be R members of the most even
+    /// placement of a new file with the default encoding.
+    pub fn can_hold_read_quorum<'a>(&self, racks: impl IntoIterator<Item = &'a str>) -> bool {
+        let compare_counts = || -> Result<bool, PlacementError> {
+            let encoding = self.resolve_encoding(Encoding::default())?;
+            let share_counts = self.spread_shares(encoding.total_shares())?;
+            let counts = count_rack_sizes(racks).into_iter().zip(share_counts);
+            let member_count: usize = counts.map(|(servers, shares)| servers.min(shares)).sum();
+            Ok(member_count >= self.compute_quorums(&encoding)?.read.into())
+        };
+        compare_counts().unwrap_or(false)
+    }
+
     /// Returns whether the most even placement of exactly `encoding` survives two racks and f liars.
     pub fn is_fully_durable(&self, encoding: &Encoding) -> bool {
         self.compute_quorums(encoding).is_ok_and(|quorums| quorums.is_fully_durable(encoding))

@@ -332,7 +332,7 @@ impl CatalogQuorums {
     /// The lying servers that every grid tolerates. One of many racks tolerates about a third of its servers
     /// in a decision.
     pub const LIAR_COUNT: usize = 2;
-    /// The servers that may lack an acknowledged catalog in any racks. No default encoding has so small an R.
+    /// The servers that may lack an acknowledged catalog in any racks.
     const MAX_SCATTERED_ABSENCE_COUNT: usize = 4;
     /// From this many racks on, a rack has at most one share of a new file with the default encoding.
     const SINGLE_SHARE_RACK_COUNT: usize = 10;

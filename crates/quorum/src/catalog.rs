@@ -9,8 +9,8 @@ use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, timeout_at};
 use truckee_protocol::{
-    Catalog, CatalogQuorums, CatalogReply, CatalogRequest, Refusal, Reply, Request, ServerId,
-    ServerState, VerifiedRoster,
+    Catalog, CatalogQuorums, CatalogReply, CatalogRequest, RackLayout, Refusal, Reply, Request,
+    ServerId, ServerState, VerifiedRoster,
 };
 use truckee_transport::{Lane, Pool};
 
@@ -124,6 +124,13 @@ impl GridRound {
             entry.state != ServerState::Lost && self.failures.contains_key(&entry.id) != has_replied
         });
         servers.map(|entry| entry.rack.as_str())
+    }
+
+    /// Returns whether the servers without a usable reply are too few to complete a write, or to tell a
+    /// client that no newer catalog exists.
+    pub fn has_tolerable_absence(&self) -> bool {
+        self.quorums.is_tolerable_absence(self.list_racks(false))
+            && !RackLayout::from_roster(&self.roster).can_hold_read_quorum(self.list_racks(false))
     }
 
     /// Returns whether a server has delivered a newer roster, which needs a new round.

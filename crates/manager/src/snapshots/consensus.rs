@@ -37,7 +37,7 @@ pub(super) struct GridState {
 
 /// Fails if the servers without a reply in `round` may be a quorum of some file.
 fn check_absence(round: &GridRound) -> Result<(), Unavailable> {
-    match round.quorums.is_tolerable_absence(round.list_racks(false)) {
+    match round.has_tolerable_absence() {
         true => Ok(()),
         false => Err(round.build_error("reaching every file's servers", 0)),
     }

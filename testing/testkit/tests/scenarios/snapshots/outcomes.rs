@@ -5,7 +5,7 @@ use std::sync::Arc;
 use truckee_client::Error;
 use truckee_manager::SnapshotError;
 use truckee_protocol::{CatalogRequest, Request};
-use truckee_testkit::{SimulatedGrid, run_simulation};
+use truckee_testkit::{GridOptions, SimulatedGrid, run_simulation};
 use truckee_transport::{Caller, Handler};
 
 use super::support::*;
@@ -47,6 +47,23 @@ fn repeated_change_stores_the_catalog_that_it_reports() {
         interrupt_change(&grid, delete()).await;
         assert!(matches!(delete().await, Err(SnapshotError::NotFound(_))));
         assert_eq!(list_snapshot_names(&grid).await, [""; 0]);
+    });
+}
+
+/// Two of five racks have six shares of a 3-of-14 file, which is its read quorum.
+#[test]
+fn change_is_indeterminate_while_a_read_quorum_of_the_default_encoding_lacks_it() {
+    run_simulation(async {
+        let options = GridOptions { rack_count: 5, server_count: 15, ..Default::default() };
+        let grid = SimulatedGrid::start(options);
+        create_snapshot(&grid, "first").await;
+        [0, 5, 10, 1, 6].into_iter().for_each(|server| grid.kill_server(server));
+        assert_eq!(create_snapshot(&grid, "second").await, 5);
+        grid.kill_server(11);
+        let creation = create_manager(&grid).0.create_snapshot("third").await;
+        assert!(matches!(creation, Err(SnapshotError::Unconfirmed(_))), "{creation:?}");
+        let deletion = create_manager(&grid).0.delete_snapshot("first").await;
+        assert!(matches!(deletion, Err(SnapshotError::Unconfirmed(_))), "{deletion:?}");
     });
 }
 
