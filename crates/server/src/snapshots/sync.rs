@@ -1,6 +1,6 @@
 //! Keeps a server with a new or old disk out of the catalog's quorums until it has adopted its peers' state.
 //!
-//! A sync asks every server, so only a request about the catalog starts one.
+//! A sync asks every server. So until the grid has a catalog, only a request about it starts one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use truckee_format::Stamp;
 use truckee_protocol::{CatalogRegister, CatalogRequest, Refusal, Reply, Request};
 use truckee_quorum::{Failure, GridRound};
 use truckee_store::{Disk, StoreError};
@@ -23,6 +24,9 @@ const SYNC_TIMEOUT: Duration = Duration::from_secs(3);
 /// The wait for the servers beyond the quorum, and the interval at which their refusals are counted.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(100);
 const WITNESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The pause before an attempt that no request has started. It doubles after each failure.
+const FIRST_SYNC_DELAY: Duration = Duration::from_secs(10);
+const MAX_SYNC_DELAY: Duration = Duration::from_secs(160);
 
 /// Whether a server counts in the catalog's quorums.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -151,14 +155,35 @@ impl Server {
         Ok(())
     }
 
-    /// Runs one attempt after each request for it.
+    /// Resolves once the server has been unsynced for `delay` in a grid with a catalog. An outage could leave
+    /// too few peers for a later sync.
+    async fn wait_until_sync_is_due(&self, delay: Duration) {
+        self.pool.get_catalog_cell().wait_for_successor(Stamp(0)).await;
+        sleep(delay).await;
+        while self.get_voter_state() == VoterState::Synced
+            || !self.rollback_detector.has_asked_witnesses()
+        {
+            sleep(FIRST_SYNC_DELAY).await;
+        }
+    }
+
+    /// Runs one attempt after each request for it, and further ones while the server is unsynced.
     pub(super) async fn run_catalog_syncs(&self) {
+        let mut delay = FIRST_SYNC_DELAY;
         loop {
-            self.snapshots.sync.sync_request.notified().await;
+            tokio::select! {
+                biased;
+                () = self.snapshots.sync.sync_request.notified() => {}
+                () = self.wait_until_sync_is_due(delay) => {}
+            }
             if let Err(error) = self.sync_catalog().await {
                 tracing::warn!(%error, "cannot save the snapshot catalog after its sync");
             }
             self.snapshots.sync.attempt_end.notify_waiters();
+            delay = match self.get_voter_state() {
+                VoterState::Synced => FIRST_SYNC_DELAY,
+                VoterState::New | VoterState::Suspected => MAX_SYNC_DELAY.min(2 * delay),
+            };
         }
     }
 }

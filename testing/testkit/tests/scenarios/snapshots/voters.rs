@@ -118,6 +118,23 @@ async fn start_grid_with_trusted_backups() -> SimulatedGrid {
 }
 
 #[test]
+fn copied_disks_sync_the_catalog_before_an_outage_needs_them() {
+    run_simulation(async {
+        let grid = start_grid(11, 0);
+        create_snapshot(&grid, "first").await;
+        for server in 0..4 {
+            grid.kill_server(server);
+            mark_disk_as_copy(&grid, server);
+            grid.start_server(server);
+            sleep(Duration::from_secs(30)).await;
+        }
+        (9..11).for_each(|server| grid.kill_server(server));
+        create_snapshot(&grid, "second").await;
+        assert_eq!(list_snapshot_names(&grid).await, ["first", "second"]);
+    });
+}
+
+#[test]
 fn trusted_old_disks_decide_no_catalog_without_its_holders() {
     run_simulation(async {
         let grid = start_grid_with_trusted_backups().await;
