@@ -7,7 +7,7 @@
 **Cause.** The reader counted silent members as possible holders, but not the f that may lie. Its read also left no trace. So a later takeover that saw four claims in eight reports could not tell
 two holders and two liars from an acknowledged write that two liars deny.
 
-**Fix.** Unless all members answer without a stale proposal, the reader has the others log a [fence](../../docs/snapshot-protocol.md#fences). A fenced share refuses the stale body from any source, until it sees more claims than a finished read allows.
+**Fix.** Unless all members answer without a stale proposal, the reader has the others log a [fence](../../docs/snapshot-fences.md). A fenced share refuses the stale body from any source, until it sees more claims than a finished read allows.
 
 | Other option | Why not |
 |---|---|
