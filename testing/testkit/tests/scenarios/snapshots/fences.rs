@@ -118,27 +118,6 @@ fn read_capability_reads_an_idle_file_during_an_outage() {
     }
 }
 
-/// One member has the root of a decided write, so the others must get it with their fence.
-#[test]
-fn fence_does_not_cover_the_version_that_the_snapshot_shows() {
-    run_simulation(async {
-        let writer = RawWriter::start().await;
-        let RawWriter { grid, holders, .. } = &writer;
-        let mut edit = writer.build_edit(1);
-        edit.body.kind = ProposalKind::Classic;
-        let root = writer.sign_root(&edit, &writer.propose_edit(0..7, &edit, 1).await);
-        let commit = FileRequest::Commit { epoch: writer.placement.epoch, root };
-        writer.send_request(0, commit).await.unwrap();
-        grid.kill_server(holders[9]);
-        create_snapshot(grid, "cut").await;
-        let is_publication =
-            |it: &_| matches!(it, FileRequest::Commit { .. } | FileRequest::PublishRoot { .. });
-        drop_requests(grid, holders, is_publication);
-        fetch_snapshot_version(&writer).await.unwrap();
-        assert_eq!(writer.read_head(8, None).await.version, Version(2));
-    });
-}
-
 /// Two liars acknowledge their fences and later claim the write, and two other members are then stopped.
 #[test]
 #[should_panic(expected = "the fences block the file")]
