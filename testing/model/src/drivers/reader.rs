@@ -29,7 +29,7 @@ pub(crate) struct ClientKnowledge {
 #[derive(Clone, Hash)]
 enum Phase {
     Idle,
-    Reading { machine: Reader, required: Visibility, knowledge: ClientKnowledge },
+    Reading { machine: Box<Reader>, required: Visibility, knowledge: ClientKnowledge },
     WritingBack(WriteBackDriver),
 }
 
@@ -159,7 +159,7 @@ impl ReaderDriver {
             range,
             goal,
         });
-        self.phase = Phase::Reading { machine, required, knowledge };
+        self.phase = Phase::Reading { machine: Box::new(machine), required, knowledge };
         let expiries = std::iter::repeat_n(ReaderEvent::Timer(Timer::Hedge), hedge_count);
         self.apply_events([ReaderEvent::Start].into_iter().chain(expiries), context);
     }
