@@ -1,11 +1,20 @@
-# `sync --delete` removes a directory that moves within the source during the run (open)
+# A backup lost a directory that moved within its source during the run
 
 Found by a model tester (backup).
 
-**Symptom.** The backup has the directory at neither path, and the exit code is 0. It is in the backup's trash, and the next run copies it again.
+**Symptom.** The source had the directory throughout. `sync --delete` removed it from its old path, did not copy it to the new one, and exited with 0.
 
-**Cause.** The new parent was listed before the move, and the old one after it. A source in a snapshot is not affected.
+**Cause.** The walk lists directories at different times. An entry that moves from a later one to an earlier one is in neither listing.
 
-**Not built yet.** Deleting nothing once any source directory has changed would never delete in a busy tree. Next: before the removals, list the changed directories again, and copy their new entries.
+**Fix.** The overlap search already lists the source before the walk. It now keeps a hash of each entry's identity, which the walk removes. If any remain, a scan looks for them. One that still exists has moved, so `sync` walks again, up to three times in all, and then fails the entry. It removes only what was extra in every walk, because a later walk can miss another entry.
 
-**Test.** `backup_keeps_a_directory_that_is_moved_during_the_sync`, an expected failure.
+| Option | Why not |
+|---|---|
+| Remove nothing if a source directory has a new version | A busy source would fail every night |
+| Fail for each missed entry | So would a farm that moves finished frames, and the entry would still have no copy |
+| `--snapshot` in the manual | The backup machine would need a manager's credential or a schedule, and a local source has none |
+
+**Cost.** About 16 bytes for each source entry. One more listing of the source if an entry has disappeared during the walk, and one more walk if it has moved.
+An entry can still be missed if it moves during both the walk and one of the two scans, or if a missed file is also replaced before the second scan. No sequence of listings excludes that; `--snapshot` does.
+
+**Tests.** `entries_that_move_during_a_backup_are_copied_to_their_new_paths`, `local_directory_that_moves_during_an_upload_is_copied_to_its_new_path`. `new_and_removed_entries_of_a_busy_source_neither_fail_nor_repeat_the_walk` checks that other changes fail nothing.

@@ -15,4 +15,5 @@ mod properties;
 mod random_trees;
 mod removals;
 mod restores;
+mod source_moves;
 mod usage;

@@ -9,7 +9,7 @@ use crate::harness::*;
 
 /// Runs `line`, and `action` while the command is blocked in printing its first change, after which
 /// `condition` holds.
-fn run_with_pause(
+pub fn run_with_pause(
     grid: &Grid,
     line: &str,
     condition: impl FnMut() -> bool,
@@ -312,7 +312,6 @@ fn restore_replaces_no_file_in_a_directory_that_has_left_the_target() {
 
 /// Bug 288. The deep path keeps the walk from reaching the directory before the pause.
 #[test]
-#[should_panic(expected = "the backup lacks the moved directory")]
 fn backup_keeps_a_directory_that_is_moved_during_the_sync() {
     let grid = start_grid();
     let path = "work/".repeat(150) + "final";

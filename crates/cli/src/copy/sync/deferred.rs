@@ -42,13 +42,44 @@ impl Synchronizer {
         entries: DeferredEntries,
     ) -> Result<()> {
         let DeferredEntries { blocked_pairs, links, extra_children, .. } = &entries;
-        if blocked_pairs.is_empty() && links.is_empty() && extra_children.is_empty() {
+        let may_be_walked_again =
+            directory.path.as_os_str().is_empty() && !self.source_nodes.unlisted_entries.is_empty();
+        let is_complete = blocked_pairs.is_empty() && links.is_empty() && extra_children.is_empty();
+        if is_complete && !may_be_walked_again {
             return Box::pin(self.finish_directory(&directory, &source.1)).await;
         }
         directory.close_records();
         let entries = entries.into();
         self.deferred_directories.lock().push(DeferredDirectory { directory, source, entries });
         Ok(())
+    }
+
+    /// Returns the paths of the deferred entries that replace a directory with a file, or the reverse.
+    pub(super) fn list_blocked_paths(&self) -> BTreeSet<PathBuf> {
+        let mut paths = BTreeSet::new();
+        for DeferredDirectory { directory, entries, .. } in &*self.deferred_directories.lock() {
+            let entries = entries.lock();
+            paths.extend(entries.blocked_pairs.iter().map(|it| directory.path.join(&it.name)));
+        }
+        paths
+    }
+
+    /// Forgets all deferred entries, and returns the paths of those that `--delete` would have removed.
+    pub(super) fn discard_deferred_directories(&self) -> BTreeSet<PathBuf> {
+        let mut paths = BTreeSet::new();
+        for deferred in self.deferred_directories.lock().drain(..) {
+            let names = deferred.entries.into_inner().extra_children.into_keys();
+            paths.extend(names.map(|name| deferred.directory.path.join(name)));
+        }
+        paths
+    }
+
+    /// Limits `--delete` to `paths`.
+    pub(super) fn retain_extra_children(&self, paths: &BTreeSet<PathBuf>) {
+        for DeferredDirectory { directory, entries, .. } in &*self.deferred_directories.lock() {
+            let children = &mut entries.lock().extra_children;
+            children.retain(|name, _| paths.contains(&directory.path.join(name)));
+        }
     }
 
     /// Calls `visit` for each of `directories` that still has its path, with its records open.

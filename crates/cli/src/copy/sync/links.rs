@@ -29,7 +29,7 @@ use crate::output::escape_path;
 pub const LINK_FINGERPRINT: SourceFingerprint = [0; _];
 
 /// What all names of one file have in common.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Identity {
     Local { device: u64, inode: u64 },
     Grid(Option<FileId>),

@@ -14,6 +14,7 @@ mod level_cache;
 mod links;
 mod local_records;
 mod mappings;
+mod moved_entries;
 mod overlap;
 mod properties;
 mod removal;
@@ -147,14 +148,7 @@ pub async fn sync_tree(
             synchronizer.visit_file(root, pair).await?;
             return root.flush_directory().await;
         }
-        let ancestors = Ancestors { copy: root.to_node()?, ..Ancestors::default() };
-        let children = source_root.fetch_listing().await?;
-        let ancestors = ancestors.enter_directory(&source_root)?;
-        synchronizer.record_source_omissions(&root.path, &source_root)?;
-        synchronizer
-            .sync_directory(root.clone(), (&source_root, description), children, &ancestors)
-            .await?;
-        synchronizer.sync_deferred_entries().await
+        synchronizer.sync_root_directory(description).await
     };
     let result = Box::pin(sync_root).await;
     synchronizer.level_cache.evict_oldest_levels();
@@ -280,6 +274,7 @@ impl Synchronizer {
         Listing { mut children, failures }: Listing,
         ancestors: &Ancestors,
     ) -> Result<()> {
+        children.values().for_each(|child| self.source_nodes.unlisted_entries.remove_entry(child));
         let mut extra_children = directory.list_children().await?;
         directory.remove_temporary_files(&mut extra_children, &children)?;
         for (name, error) in failures {

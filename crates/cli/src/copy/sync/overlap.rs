@@ -16,6 +16,7 @@ use truckee_mount::{compute_file_bits, extract_file_bits};
 
 use super::SyncOptions;
 use super::export_probe::{Listings, check_exports};
+use super::moved_entries::UnlistedEntries;
 use crate::copy::mounts::{is_in_mount, is_placeholder};
 use crate::copy::{Ancestors, Node, Walk};
 use crate::exit::UsageError;
@@ -33,6 +34,7 @@ pub struct SourceNodes {
     mounted_file_bits: HashSet<u64>,
     /// Whether each local device is a mount.
     devices: BTreeMap<u64, bool>,
+    pub unlisted_entries: UnlistedEntries,
 }
 
 impl SourceNodes {
@@ -111,6 +113,7 @@ async fn search_source(
             escape_path(path)
         );
         nodes.lock().record_node(node);
+        nodes.lock().unlisted_entries.insert_entry(node);
         listings.record_entry(path, node, true);
         if !node.is_directory() {
             return Ok(false);

@@ -99,6 +99,10 @@ impl Report {
         self.update_counts(|counts| counts.allows_removals = !counts.has_failed_copy);
     }
 
+    pub fn has_failed_copy(&self) -> bool {
+        self.counts.lock().has_failed_copy
+    }
+
     pub fn allows_removals(&self) -> bool {
         self.counts.lock().allows_removals
     }

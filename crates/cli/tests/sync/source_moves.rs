@@ -1,0 +1,67 @@
+//! An entry that moves within the source during a sync is copied, and no other change repeats the walk.
+
+use std::fs;
+
+use crate::harness::*;
+use crate::restores::run_with_pause;
+
+/// The walk lists this directory long after it has created the marker.
+fn build_deep_path() -> String {
+    ["work"; 40].join("/")
+}
+
+#[test]
+fn entries_that_move_during_a_backup_are_copied_to_their_new_paths() {
+    let (grid, deep_path) = (start_grid(), build_deep_path());
+    for name in ["final/reel", "notes", "obsolete"] {
+        write_file(&grid, &format!("tree/{deep_path}/{name}"), name);
+    }
+    run_lines(&grid, &["sync tree main:show", "sync main:show output", "mkdir main:show/marker"]);
+    run_lines(&grid, &[&format!("rm main:show/{deep_path}/obsolete")]);
+    let has_marker = || grid.get_path("output/marker").exists();
+    let outcome = run_with_pause(&grid, "sync -v --delete main:show output", has_marker, || {
+        for name in ["final", "notes"] {
+            run_lines(&grid, &[&format!("mv main:show/{deep_path}/{name} main:show/{name}")]);
+        }
+    });
+    outcome.expect_failure(0, "walked again");
+    for name in ["final/reel", "notes"] {
+        assert_eq!(fs::read_to_string(grid.get_path("output").join(name)).unwrap(), name);
+    }
+    assert_eq!(fs::read_dir(grid.get_path("output").join(deep_path)).unwrap().count(), 0);
+}
+
+#[test]
+fn local_directory_that_moves_during_an_upload_is_copied_to_its_new_path() {
+    let (grid, deep_path) = (start_grid(), build_deep_path());
+    write_file(&grid, &format!("tree/{deep_path}/final/reel"), "reel");
+    run_lines(&grid, &["sync tree main:show"]);
+    fs::create_dir(grid.get_path("tree/marker")).unwrap();
+    let has_marker = || list_names(&grid, "main:show").contains("marker");
+    let outcome = run_with_pause(&grid, "sync -v --delete tree main:show", has_marker, || {
+        let old_path = grid.get_path(&format!("tree/{deep_path}/final"));
+        fs::rename(old_path, grid.get_path("tree/final")).unwrap();
+    });
+    outcome.expect_failure(0, "walked again");
+    grid.assert_contents("main:show/final/reel", b"reel");
+}
+
+#[test]
+fn new_and_removed_entries_of_a_busy_source_neither_fail_nor_repeat_the_walk() {
+    let (grid, deep_path) = (start_grid(), build_deep_path());
+    write_file(&grid, &format!("tree/{deep_path}/removed"), "removed");
+    write_file(&grid, "tree/slot", "file");
+    run_lines(&grid, &["sync tree main:show"]);
+    fs::remove_file(grid.get_path("tree/slot")).unwrap();
+    write_file(&grid, "tree/slot/child", "child");
+    fs::create_dir(grid.get_path("tree/marker")).unwrap();
+    let has_marker = || list_names(&grid, "main:show").contains("marker");
+    let outcome = run_with_pause(&grid, "sync -v --delete tree main:show", has_marker, || {
+        write_file(&grid, "tree/new", "new");
+        fs::remove_file(grid.get_path(&format!("tree/{deep_path}/removed"))).unwrap();
+    });
+    let errors = outcome.expect_failure(0, "changes");
+    assert!(!errors.contains("walked again"), "{errors}");
+    assert_eq!(list_names(&grid, &format!("main:show/{deep_path}")), "");
+    grid.assert_contents("main:show/slot/child", b"child");
+}
