@@ -85,6 +85,51 @@ impl Scenario {
         assert_equal_trees(&self.grid, "tree", "output");
     }
 
+    /// Returns whether any file has `contents` after a purge of the trash.
+    fn has_file_after_purge(&self, contents: &str) -> bool {
+        self.purge_and_download();
+        let output = self.grid.get_path("output");
+        let is_match = |path: &String| fs::read(output.join(path)).unwrap() == contents.as_bytes();
+        list_files(&output).iter().any(is_match)
+    }
+
+    /// Returns a random file of the model, and its directory on the grid with a final slash.
+    fn choose_file_and_directory(&mut self) -> (String, String) {
+        let file = self.choose_file();
+        let directory = format!("main:show/{}", &file[..file.rfind('/').map_or(0, |it| it + 1)]);
+        (file, directory)
+    }
+
+    /// No sync without `--force` destroys a tree that another sync has written and a colleague has moved in.
+    fn check_moved_directory(&mut self) {
+        let work = format!("delivery {}", self.generator.random::<u64>());
+        let (path, (_, directory)) = (self.generate_path(), self.choose_file_and_directory());
+        _ = fs::remove_dir_all(self.grid.get_path("delivery"));
+        write_file(&self.grid, &format!("delivery/{path}"), &work);
+        let move_line = format!("mv main:delivery {directory}delivery");
+        run_lines(&self.grid, &["sync delivery main:delivery", &move_line]);
+        self.change_model();
+        self.run_and_kill("sync -v --delete tree main:show");
+        assert_ne!(run_line(&self.grid, "sync --delete tree main:show").exit_code, Some(0));
+        assert!(self.has_file_after_purge(&work), "'{work}' is lost");
+        run_lines(&self.grid, &["sync --delete --force tree main:show"]);
+        self.assert_model();
+    }
+
+    /// A sync of one file changes no other name in its directory.
+    fn check_single_file(&mut self) {
+        let (file, directory) = self.choose_file_and_directory();
+        let old_contents = fs::read(self.grid.get_path("tree").join(&file)).unwrap();
+        let new_contents = self.generator.random::<u64>().to_string();
+        write_file(&self.grid, &format!("tree/{file}"), &new_contents);
+        let link_line = format!("ln main:show/{file} {directory}link");
+        run_lines(&self.grid, &[&link_line, &format!("sync --force tree/{file} {directory}")]);
+        self.grid.assert_contents(&format!("main:show/{file}"), new_contents.as_bytes());
+        self.grid.assert_contents(&format!("{directory}link"), &old_contents);
+        run_lines(&self.grid, &["sync --delete --force tree main:show"]);
+        self.assert_model();
+    }
+
     /// No sync without `--force` destroys a colleague's save, and one with it makes an exact copy.
     fn check_sync(&mut self, is_save_concurrent: bool) {
         let work = format!("work {}", self.generator.random::<u64>());
@@ -102,10 +147,8 @@ impl Scenario {
             !is_save_concurrent
                 || run_line(&self.grid, "cp work main:show/saved").exit_code == Some(0)
         });
-        self.purge_and_download();
-        let output = self.grid.get_path("output");
-        let has_work = |path: &String| fs::read(output.join(path)).unwrap() == work.as_bytes();
-        assert!(!is_saved || list_files(&output).iter().any(has_work), "'{work}' is lost");
+        let has_work = self.has_file_after_purge(&work);
+        assert!(!is_saved || has_work, "'{work}' is lost");
         run_lines(&self.grid, &["sync --delete --force tree main:show"]);
         self.assert_model();
     }
@@ -165,5 +208,9 @@ fn random_trees_match_their_model() {
         if round == 1 {
             scenario.grid.kill_servers(&scenario.grid.list_servers()[..2]);
         }
+    }
+    for _ in 0..2 {
+        scenario.check_moved_directory();
+        scenario.check_single_file();
     }
 }
