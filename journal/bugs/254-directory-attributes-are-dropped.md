@@ -11,6 +11,8 @@ A restore first puts the attributes of a directory or an empty file in the trash
 
 **Options.** A retained version of a directory would keep its pages too, and no command could restore only its attributes.
 
-**Cost.** A directory without a record needs `--force` once, if its source has lost an attribute. A restore reads each directory's attributes twice.
+**Cost.** A local directory without a record needs `--force` once, if its source has lost an attribute. A restore reads each directory's attributes twice.
 
 **Tests.** `sync_reverts_no_change_of_a_directory_on_the_grid`, `changed_attributes_and_mode_of_a_local_directory_are_not_reverted`, `restore_puts_attributes_without_a_version_in_the_trash`.
+
+**Second fix.** The refusal also stopped a nightly backup that release 0.3.0 had written, and a refused root ended the command with exit code 5, before its links and removals. A directory with the tag of 0.3.0 is now updated, and its dropped attributes go to the trash, as they do with `--force`. A refused root fails as an entry. Test: `directory_attributes_that_a_sync_drops_without_a_record_go_to_the_trash`.

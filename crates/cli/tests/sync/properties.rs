@@ -8,6 +8,9 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::{CWD, Mode, mkfifoat};
 
+use truckee_client::Edit;
+use truckee_directory::{Attributes, SyncTag};
+
 use crate::common::generate_data;
 use crate::harness::*;
 
@@ -149,4 +152,35 @@ fn invalid_arguments_change_nothing() {
     grid.assert_contents("main:a/b/c/file", b"input");
     assert_changes(&grid, "tree/file main:single", &["create file"]);
     assert_changes(&grid, "main:single/file output", &["create file"]);
+}
+
+#[test]
+fn directory_attributes_that_a_sync_drops_without_a_record_go_to_the_trash() {
+    let grid = start_grid();
+    write_file(&grid, "tree/scene", "scene");
+    xattr::set(grid.get_path("tree"), "user.status", b"approved").unwrap();
+    run_lines(&grid, &["sync tree main:legacy", "cp -r tree main:unsynced"]);
+    let capability = run_line(&grid, "cap main:legacy --write").expect_text();
+    // Release 0.3.0 gives each directory this tag.
+    let edit = Edit::new().update_metadata(|metadata| {
+        Ok(SyncTag::default().replace_in_metadata(Attributes::from_metadata(metadata), metadata))
+    });
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = grid.connect_client();
+        let file = client.open_file(&capability.parse().unwrap()).await.unwrap();
+        #[expect(clippy::disallowed_methods, reason = "a directory is never marked as replaced")]
+        file.commit(edit).await.unwrap();
+    });
+    xattr::remove(grid.get_path("tree"), "user.status").unwrap();
+    run_line(&grid, "sync tree main:unsynced").expect_failure(3, "conflict");
+    run_lines(&grid, &["sync tree main:legacy", "sync --force tree main:unsynced"]);
+    for name in ["legacy", "unsynced"] {
+        let path = format!("{name}/directory.displaced-attributes");
+        run_lines(
+            &grid,
+            &[&format!("trash restore main:{path}"), &format!("sync main:{name} {name}")],
+        );
+        let get_value = |path: &str| xattr::get(grid.get_path(path), "user.status").unwrap();
+        assert_eq!((get_value(name), get_value(&path)), (None, Some(b"approved".into())));
+    }
 }

@@ -16,11 +16,36 @@ use crate::copy::differences::list_differences;
 use crate::copy::extended_attributes::add_extended_attributes;
 use crate::copy::node::{Description, NodeVersion};
 use crate::copy::upload::find_custom_encoding;
+use crate::exit::AppliedSteps;
 
 /// Returns `current` with the mode, owner and modification time of `source`.
 fn merge_attributes(current: Attributes, source: Attributes) -> Attributes {
     let Attributes { mode, user_id, group_id, modification_time, .. } = source;
     Attributes { mode, user_id, group_id, modification_time, ..current }
+}
+
+/// Puts the extended attributes of `current` in the trash of `parent`, on an empty file whose name
+/// extends `name`, unless `source` has them all.
+pub(in crate::copy) async fn trash_dropped_attributes(
+    (parent, name): (&Directory, &[u8]),
+    current: &Description,
+    source: &Description,
+    steps: &AppliedSteps,
+) -> Result<()> {
+    let attributes = &current.extended_attributes;
+    if attributes.iter().all(|(name, value)| source.extended_attributes.get(name) == Some(value)) {
+        return Ok(());
+    }
+    let name = [&build_displaced_prefix(name), &b"attributes"[..]].concat();
+    let metadata = Attributes { mode: 0o600, ..Attributes::new(FileKind::File) }.to_metadata();
+    let edit = add_extended_attributes(Edit::new().set_metadata(metadata), attributes.clone());
+    let directories = parent.get_directories();
+    let write_attributes = async |file: &File| directories.commit_edit(file, edit).await;
+    steps.record_step();
+    let (file, _) =
+        parent.store_file(&name, FileKind::File, Precondition::Any, write_attributes).await?;
+    parent.remove_file(&name, Precondition::File(file.get_capability().get_file_id())).await?;
+    Ok(())
 }
 
 impl Restorer {
@@ -63,8 +88,13 @@ impl Restorer {
         let is_directory = attributes.kind == FileKind::Directory;
         // Neither a directory nor an empty file gets a version.
         if let Some((parent, entry)) = slot.filter(|_| current.size == 0) {
-            Box::pin(self.trash_dropped_attributes((parent, &entry.name), &current, source))
-                .await?;
+            Box::pin(trash_dropped_attributes(
+                (parent, &entry.name),
+                &current,
+                source,
+                &self.steps,
+            ))
+            .await?;
         }
         let edit = if is_directory { edit.retain_parent(Retention::Never) } else { edit };
         match slot {
@@ -75,33 +105,6 @@ impl Restorer {
             }
         }
         self.report_change(if has_other_bytes { "update" } else { "attributes" }, path);
-        Ok(())
-    }
-
-    /// Puts the extended attributes of `current` in the trash of `parent`, on an empty file whose name
-    /// extends `name`, unless `source` has them all.
-    pub(super) async fn trash_dropped_attributes(
-        &self,
-        (parent, name): (&Directory, &[u8]),
-        current: &Description,
-        source: &Description,
-    ) -> Result<()> {
-        let attributes = &current.extended_attributes;
-        if attributes
-            .iter()
-            .all(|(name, value)| source.extended_attributes.get(name) == Some(value))
-        {
-            return Ok(());
-        }
-        let name = [&build_displaced_prefix(name), &b"attributes"[..]].concat();
-        let metadata = Attributes { mode: 0o600, ..Attributes::new(FileKind::File) }.to_metadata();
-        let edit = add_extended_attributes(Edit::new().set_metadata(metadata), attributes.clone());
-        let directories = parent.get_directories();
-        let write_attributes = async |file: &File| directories.commit_edit(file, edit).await;
-        self.steps.record_step();
-        let (file, _) =
-            parent.store_file(&name, FileKind::File, Precondition::Any, write_attributes).await?;
-        parent.remove_file(&name, Precondition::File(file.get_capability().get_file_id())).await?;
         Ok(())
     }
 

@@ -27,6 +27,7 @@ use truckee_directory::{
     Attributes, BulkOperation, Directories, Directory, Entry, FileKind, escape_name,
 };
 
+pub(super) use self::contents::trash_dropped_attributes;
 use self::locations::{Locations, build_displaced_name, build_displaced_prefix};
 use self::successors::Successors;
 use super::directory::restrict_grid_directory;
@@ -336,8 +337,13 @@ impl Restorer {
         let file = (parent.get_directories(), parent.get_file().clone());
         let description = node.fetch_description().await?;
         let current = Description::fetch_latest(file.1.clone()).await?;
-        Box::pin(self.trash_dropped_attributes((parent, b"directory"), &current, &description))
-            .await?;
+        Box::pin(trash_dropped_attributes(
+            (parent, b"directory"),
+            &current,
+            &description,
+            &self.steps,
+        ))
+        .await?;
         Box::pin(self.revert_file(&path.join(""), &description, file, None)).await
     }
 

@@ -2,7 +2,7 @@
 //! proof that no entry has failed, since the source may have moved its file to that entry.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -42,10 +42,9 @@ impl Synchronizer {
         entries: DeferredEntries,
     ) -> Result<()> {
         let DeferredEntries { blocked_pairs, links, extra_children, .. } = &entries;
-        let may_be_walked_again =
-            directory.path.as_os_str().is_empty() && !self.source_nodes.unlisted_entries.is_empty();
         let is_complete = blocked_pairs.is_empty() && links.is_empty() && extra_children.is_empty();
-        if is_complete && !may_be_walked_again {
+        // The root may be walked again, and its refusal must fail only an entry.
+        if is_complete && !directory.path.as_os_str().is_empty() {
             return Box::pin(self.finish_directory(&directory, &source.1)).await;
         }
         directory.close_records();
@@ -98,6 +97,9 @@ impl Synchronizer {
             directory.close_records();
             match result {
                 Ok(()) => Ok(()),
+                Err(error) if directory.path.as_os_str().is_empty() => {
+                    self.report_entry(Path::new("./"), Err(error)).await
+                }
                 Err(error) => self.report_entry(&directory.path, Err(error)).await,
             }
         };

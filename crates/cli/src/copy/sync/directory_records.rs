@@ -45,12 +45,19 @@ impl RecordedProperties {
     }
 }
 
+fn find_tag(directory: &Description) -> Option<SyncTag> {
+    let NodeVersion::Grid(_, view) = &directory.version else { return None };
+    SyncTag::from_metadata(&view.get_status().metadata)
+}
+
+/// Returns whether release 0.3.0 has synced the grid's `directory`, and has recorded no properties.
+pub fn has_legacy_tag(directory: &Description) -> bool {
+    find_tag(directory) == Some(SyncTag::default())
+}
+
 /// Returns the digest of the entry under which a sync first finished the grid's `directory`, and its record.
 pub fn find_grid_record(directory: &Description) -> Option<(u32, RecordedProperties)> {
-    let NodeVersion::Grid(_, view) = &directory.version else { return None };
-    // Release 0.3.0 writes the default.
-    let tag = SyncTag::from_metadata(&view.get_status().metadata)
-        .filter(|it| *it != SyncTag::default())?;
+    let tag = find_tag(directory).filter(|_| !has_legacy_tag(directory))?;
     Some((tag.get_entry_digest(), RecordedProperties(tag.source)))
 }
 

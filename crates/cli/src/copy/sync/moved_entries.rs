@@ -51,7 +51,7 @@ impl UnlistedEntries {
         self.0.lock().contains(&compute_entry_hash(node))
     }
 
-    pub fn is_empty(&self) -> bool {
+    fn is_empty(&self) -> bool {
         self.0.lock().is_empty()
     }
 }

@@ -16,12 +16,15 @@ use xattr::FileExt;
 
 use super::Synchronizer;
 use super::destination::{DestinationDirectory, Location};
-use super::directory_records::{RecordedProperties, build_directory_tag, find_grid_record};
+use super::directory_records::{
+    RecordedProperties, build_directory_tag, find_grid_record, has_legacy_tag,
+};
 use super::report::Action;
 use crate::copy::extended_attributes::USER_PREFIX;
 use crate::copy::local_names::list_names;
 use crate::copy::node::Description;
 use crate::copy::omissions::{Omissions, Property};
+use crate::copy::restore::trash_dropped_attributes;
 use crate::exit::ChangedDestination;
 use crate::transfer::mode::{OWNER_READ_WRITE, SET_ID_BITS};
 
@@ -232,10 +235,14 @@ impl Synchronizer {
             Location::Local(local) => local.records.lock().find_directory_properties(),
             _ => grid_record.map(|(_, record)| record),
         };
-        ensure!(
-            self.options.force || !properties.reverts_directory_change(&existing, record),
-            ChangedDestination::default()
-        );
+        if properties.reverts_directory_change(&existing, record) {
+            // A refusal would stop an existing backup whose source has merely lost an attribute.
+            ensure!(self.options.force || has_legacy_tag(&existing), ChangedDestination::default());
+            if let Some(grid) = directory.get_grid_directory().filter(|_| !self.options.dry_run) {
+                let (slot, steps) = ((grid, &b"directory"[..]), &self.report.steps);
+                Box::pin(trash_dropped_attributes(slot, &existing, source, steps)).await?;
+            }
+        }
         match &directory.location {
             Location::Local(local) if !self.options.dry_run => {
                 let names = list_names(&local.path)?;
