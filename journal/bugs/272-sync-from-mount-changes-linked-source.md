@@ -8,6 +8,8 @@ Found by a model tester (backup).
 
 **Fix.** The search records the inode number of each file of a source in a FUSE file system, and of each linked directory. They identify the grid's files.
 
-**Cost.** 8 bytes and a hash table's overhead for each such file. A destination in a mount is not compared with the links of a source on the grid.
+**Cost.** 16 bytes and a hash table's overhead for each such file.
 
 **Test.** `sync_from_a_mount_changes_nothing_that_its_source_links_to`.
+
+**Second fix.** A destination in a mount was still not compared with the links of a source on the grid. Both sides now use one key, which is derived from the inode number. A file's key has all 62 bits: with 44, a million files on each side would have caused a false refusal in one tree of 18. Test: `sync_to_a_mount_changes_nothing_that_its_source_links_to`.

@@ -11,3 +11,5 @@ Found by a model tester (backup).
 **Cost.** None.
 
 **Test.** `sync_from_a_mount_names_its_placeholders`.
+
+**Second fix.** A placeholder that an earlier release had copied counted as up to date, so `sync` never opened it and still exited with 0. The check now precedes that comparison. The test has no such copy.

@@ -17,6 +17,11 @@ use crate::{Directories, Directory, Entry, Error, FileKind, Result, TrashId};
 /// The bytes after which a name can extend that of its main file, as `db-wal` extends `db`.
 const SUFFIX_SEPARATORS: &[u8] = b"-.";
 
+/// Returns the names that the main files of the entry `name` would have.
+pub fn list_main_names(name: &[u8]) -> impl Iterator<Item = &[u8]> {
+    (1..name.len()).filter(|it| SUFFIX_SEPARATORS.contains(&name[*it])).map(|it| &name[..it])
+}
+
 /// The kind of command that uses a handle from [`crate::Directories::to_bulk`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BulkOperation {
@@ -158,7 +163,7 @@ impl Directory {
     pub(crate) async fn list_main_files(&self, name: &[u8]) -> Result<Vec<Entry>> {
         let read_entries = |tree: &Tree| {
             let mut entries = Vec::new();
-            for length in (1..name.len()).filter(|it| SUFFIX_SEPARATORS.contains(&name[*it])) {
+            for length in list_main_names(name).map(<[u8]>::len) {
                 let stored = tree.get_entry(&name[..length])?;
                 entries.extend(stored.filter(|it| it.kind == FileKind::File).zip(Some(length)));
             }

@@ -73,7 +73,7 @@ pub use attributes::{
     Attributes, FileKind, READ_ONLY_REASON, check_modifiable, copy_metadata, is_read_only_mode,
     mark_modified, mark_rewritten, touch_metadata,
 };
-pub use bulk::BulkOperation;
+pub use bulk::{BulkOperation, list_main_names};
 pub use creation::Creation;
 pub use directories::{Directories, DirectoryOptions, FileHold};
 pub use directory::{Directory, MAX_LIST_ENTRIES};

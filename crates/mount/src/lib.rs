@@ -57,7 +57,7 @@ use crate::fuse::linux::LinuxKernel;
 use crate::fuse::request_runner::{RequestRunner, RuntimeGuard};
 use crate::fuse::size_probe::{SizeProbe, get_device};
 use crate::fuse::watchdog::Watchdog;
-pub use crate::inode::number::{compute_file_bits, extract_file_bits, has_inode_number};
+pub use crate::inode::number::{compute_file_inode_number, extract_file_bits, has_inode_number};
 pub use crate::interrupt::run_with_interrupt;
 pub use crate::kernel::{
     CloseCause, InodeGuard, Kernel, MAX_REQUEST_BYTES, MAX_WRITE_BYTES, ProcessId, ThreadId,

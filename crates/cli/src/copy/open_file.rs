@@ -52,12 +52,8 @@ fn open_local_file(path: &Path, listed: &Metadata) -> Result<OpenFile> {
         Ok(OpenFile { description, data: Data::Buffered(data.into()) })
     };
     if listed.is_symlink() {
-        let target = fs::read_link(path)?.into_os_string().into_vec();
-        ensure!(
-            !super::mounts::is_placeholder(path, &target),
-            "it is a mount's placeholder for a linked directory or a deleted file; name the source as ALIAS:path"
-        );
-        return build_buffered(listed.clone(), target);
+        super::mounts::check_not_placeholder(path, listed)?;
+        return build_buffered(listed.clone(), fs::read_link(path)?.into_os_string().into_vec());
     }
     ensure!(listed.is_file(), "it is not a regular file, directory or symbolic link");
     // A FIFO or a symbolic link may have replaced the listed file.

@@ -2,6 +2,9 @@
 
 use std::process::Command;
 
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::libc;
+
 use crate::profiles::Fixture;
 
 #[test]
@@ -97,5 +100,47 @@ fn sync_to_a_mount_removes_no_locked_file() {
         run_sync(&fixture, "--delete main:source MOUNT/copy").expect_failure(1, "has locked");
         fixture.grid.assert_contents(&format!("main:copy/{name}"), b"small");
     }
+    run_sync(&fixture, "--delete main:source MOUNT/copy").expect_text();
+}
+
+#[test]
+fn sync_to_a_mount_changes_nothing_that_its_source_links_to() {
+    let fixture = Fixture::start();
+    fixture.run_script(
+        "mkdir -p show/shots files directories; echo scene > show/scene; echo other > files/scene",
+    );
+    fixture.run_lines(&[
+        "ln main:show/scene main:files/link",
+        "ln main:show/shots main:directories/link",
+    ]);
+    for source in ["files", "directories"] {
+        run_sync(&fixture, &format!("--delete --force main:{source} MOUNT/show"))
+            .expect_failure(1, "contains the source");
+    }
+    assert_eq!(fixture.run_script("ls -d show/shots; cat show/scene").trim(), "show/shots\nscene");
+}
+
+#[test]
+fn sync_to_a_mount_keeps_a_database_with_a_record_lock_and_its_neighbors() {
+    let fixture = Fixture::start();
+    fixture.run_script("mkdir -p source/data; cd source/data; touch db db-wal notes");
+    run_sync(&fixture, "main:source MOUNT/copy").expect_text();
+    let database = std::fs::File::open(fixture.mount.get_path("copy/data/db")).unwrap();
+    let (l_type, l_whence) = (libc::F_RDLCK as _, libc::SEEK_SET as _);
+    let lock = libc::flock { l_type, l_whence, l_start: 1 << 30, l_len: 1, l_pid: 0 };
+    fcntl(&database, FcntlArg::F_OFD_SETLK(&lock)).unwrap();
+    for line in [
+        "rm main:source/data/notes",
+        "put small main:source/data/db-wal",
+        "put small main:source/data/db-journal",
+        "put small main:source/data/db",
+        "rm -r main:source/data",
+    ] {
+        fixture.run_lines(&[line]);
+        run_sync(&fixture, "--delete main:source MOUNT/copy").expect_failure(1, "has locked");
+        let listing = fixture.run_script("cd copy/data; cat *; ls -A | xargs");
+        assert_eq!(listing.trim(), "db db-wal notes", "{line}");
+    }
+    drop(database);
     run_sync(&fixture, "--delete main:source MOUNT/copy").expect_text();
 }

@@ -18,7 +18,7 @@ pub(crate) fn compute_inode_number(file_id: FileId, path_hash: Option<u64>) -> u
 /// Returns whether a mount shows the live file `file_id` with `inode_number`. The probability of a false
 /// match is 2^-44.
 pub fn has_inode_number(file_id: FileId, inode_number: u64) -> bool {
-    extract_file_bits(inode_number) == compute_file_bits(file_id)
+    extract_file_bits(inode_number) == extract_file_bits(compute_file_inode_number(file_id))
 }
 
 /// Returns the part of `inode_number` that identifies its file.
@@ -26,7 +26,7 @@ pub fn extract_file_bits(inode_number: u64) -> u64 {
     inode_number.wrapping_sub(MIN_INODE_NUMBER) >> PATH_BIT_COUNT
 }
 
-/// Returns that part of each inode number of the live file `file_id`.
-pub fn compute_file_bits(file_id: FileId) -> u64 {
-    extract_file_bits(compute_inode_number(file_id, None))
+/// Returns the inode number of the live file `file_id`. Only a directory has others, through directory links.
+pub fn compute_file_inode_number(file_id: FileId) -> u64 {
+    compute_inode_number(file_id, None)
 }

@@ -26,6 +26,7 @@ use super::report::{Action, UnsupportedType};
 use super::{Pair, Synchronizer};
 use crate::copy::Node;
 use crate::copy::differences::list_differences;
+use crate::copy::mounts::check_not_placeholder;
 use crate::copy::node::{Description, GridOrigin, NodeVersion};
 use crate::copy::open_file::{Data, OpenFile, skip_holes, stream_pieces};
 use crate::copy::upload::find_custom_encoding;
@@ -224,6 +225,10 @@ impl Synchronizer {
         mut pair: Pair,
     ) -> Result<Option<Action>> {
         ensure!(pair.source.is_link() || has_own_contents(&pair.source), UnsupportedType);
+        // An earlier release may have left a current copy of it, so this attempt need not open it.
+        if let Node::Local(path, metadata) = &pair.source {
+            check_not_placeholder(path, metadata)?;
+        }
         self.record_source_omissions(&parent.path.join(&pair.name), &pair.source)?;
         let mut attempt_count = 1;
         loop {

@@ -4,15 +4,13 @@
 //! parent, so this searches both trees.
 
 use std::collections::{BTreeMap, HashSet};
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use truckee_client::FileId;
 use truckee_directory::Directories;
-use truckee_mount::{compute_file_bits, extract_file_bits};
+use truckee_mount::{compute_file_inode_number, extract_file_bits};
 
 use super::SyncOptions;
 use super::export_probe::{Listings, check_exports};
@@ -23,15 +21,32 @@ use crate::exit::UsageError;
 use crate::output::escape_path;
 use crate::target::Target;
 
+/// Identifies a file of a grid both there and in a mount. A directory has one inode number for each of its paths.
+#[derive(PartialEq, Eq, Hash)]
+enum FileKey {
+    File { inode_number: u64 },
+    Directory { file_bits: u64 },
+}
+
+fn compute_file_key(node: &Node) -> Option<FileKey> {
+    let inode_number = match node {
+        Node::Local(_, metadata) => metadata.ino(),
+        Node::Grid(..) => compute_file_inode_number(node.get_file_id()?),
+    };
+    Some(match node.is_directory() {
+        true => FileKey::Directory { file_bits: extract_file_bits(inode_number) },
+        false => FileKey::File { inode_number },
+    })
+}
+
 /// The nodes through which the source reaches files that other trees may own.
 #[derive(Default)]
 pub struct SourceNodes {
     /// The source's root, and a directory of each local file system below it.
     roots: BTreeMap<Option<u64>, Node>,
-    /// The files and directories that its links lead to.
-    linked_ids: HashSet<FileId>,
-    /// The same for a source in a mount, as parts of inode numbers. A mount does not show which files are links.
-    mounted_file_bits: HashSet<u64>,
+    /// The files and directories that its links lead to. A mount does not show which files are links, so it
+    /// contributes all its files.
+    linked_keys: HashSet<FileKey>,
     /// Whether each local device is a mount.
     devices: BTreeMap<u64, bool>,
     pub unlisted_entries: UnlistedEntries,
@@ -41,10 +56,7 @@ impl SourceNodes {
     /// Fails if the destination's `node` is a part of the source.
     pub fn check_not_source(&self, node: &Node) -> Result<()> {
         let is_source = self.roots.values().any(|root| node.is_same_file(root))
-            || node.get_file_id().is_some_and(|file_id| {
-                self.linked_ids.contains(&file_id)
-                    || self.mounted_file_bits.contains(&compute_file_bits(file_id))
-            });
+            || compute_file_key(node).is_some_and(|key| self.linked_keys.contains(&key));
         ensure!(!is_source || node.is_link(), "the destination's directory contains the source");
         Ok(())
     }
@@ -57,15 +69,13 @@ impl SourceNodes {
             Node::Local(path, metadata)
                 if *self.devices.entry(metadata.dev()).or_insert_with(|| is_in_mount(path)) =>
             {
-                let is_link = metadata.is_symlink()
-                    && path
-                        .read_link()
-                        .is_ok_and(|it| is_placeholder(path, it.as_os_str().as_bytes()));
-                let target = is_link.then(|| path.metadata().ok()).flatten();
-                self.mounted_file_bits
-                    .insert(extract_file_bits(target.map_or(metadata.ino(), |it| it.ino())));
+                let target = is_placeholder(path, metadata)
+                    .then(|| Node::from_local_path(path).ok())
+                    .flatten();
+                self.linked_keys.extend(compute_file_key(target.as_ref().unwrap_or(node)));
             }
-            _ => self.linked_ids.extend(node.get_file_id().filter(|_| node.is_link())),
+            _ if node.is_link() => self.linked_keys.extend(compute_file_key(node)),
+            _ => {}
         }
     }
 }

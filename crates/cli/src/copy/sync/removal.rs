@@ -14,7 +14,7 @@ use super::file::build_precondition;
 use super::report::Action;
 use super::{Pair, Synchronizer};
 use crate::copy::leased_files::find_leased_file;
-use crate::copy::mounts::lock_mounted_file;
+use crate::copy::mounts::{check_mounted_directory, check_mounted_file, lock_mounted_file};
 use crate::copy::node::Children;
 use crate::copy::{Ancestors, Node, Walk};
 use crate::exit::{find_cause, ignore_deleted};
@@ -41,6 +41,9 @@ impl Synchronizer {
             "it is this user's configuration directory, which has the aliases"
         );
         if !node.is_owned_directory() {
+            if let Node::Local(path, _) = node {
+                check_mounted_file(path)?;
+            }
             Box::pin(self.detach_kept_links(node)).await?;
             return match self.options.force {
                 true => Ok(build_precondition(Some(node), None)),
@@ -165,11 +168,13 @@ impl Synchronizer {
         (source, parent): (&Node, &DestinationDirectory),
         children: Children,
     ) -> Result<()> {
-        let leased_file = match parent.get_grid_directory() {
-            Some(directory) if !children.is_empty() && self.report.allows_removals() => {
-                find_leased_file(directory).await?
+        let leased_file = match &parent.location {
+            _ if children.is_empty() || !self.report.allows_removals() => None,
+            Location::Grid(directory) => find_leased_file(directory).await?,
+            Location::Local(directory) => {
+                check_mounted_directory(&directory.path).map(|()| None)?
             }
-            _ => None,
+            Location::Missing => None,
         };
         let delete_child = async |(name, listed): (OsString, Node)| {
             let mut path = parent.path.join(&name);
