@@ -19,6 +19,7 @@ mod mount_workload;
 mod process;
 mod proxy;
 mod scenario;
+mod snapshot_workload;
 mod workload;
 
 use std::time::Instant;
@@ -27,6 +28,7 @@ use faults::Fault;
 use mount_workload::MountWorkload;
 use rand::seq::SliceRandom;
 use scenario::{Scenario, Topology};
+use snapshot_workload::SnapshotWorkload;
 use strum::VariantArray;
 
 /// The writes that race on one file at once. On an overloaded machine, their latency grows steeply
@@ -109,5 +111,21 @@ fn mount_rules_hold_for_large_asynchronous_and_cached_reads() {
         },
     );
     mounts.finish_and_check();
+    scenario.finish_and_check();
+}
+
+#[test]
+fn snapshots_and_retained_versions_keep_their_contents() {
+    use Fault::*;
+    let mut scenario = Scenario::start(TWELVE_RACKS, SHORT_FORM_RACER_COUNT);
+    let direct_config_path = scenario.grid.layout.get_client_path();
+    let snapshots = SnapshotWorkload::start(direct_config_path, &scenario.workload.config_paths);
+    snapshots.wait_for_progress();
+    let faults = [KilledServers, BlockedReplies, SplitNetwork, OldDisks, Liars, KilledGrid];
+    run_faults(&faults, |fault| {
+        scenario.run_round(fault);
+        snapshots.wait_for_progress();
+    });
+    snapshots.finish_and_check();
     scenario.finish_and_check();
 }
