@@ -13,3 +13,6 @@
 **Cost.** One round trip for another user's change through a pinned inode. A user with `CAP_FSETID` other than root loses the bits too.
 
 **Test.** `truncating_open_clears_the_set_id_bits_unless_it_is_by_root`, `pinned_inode_permits_no_change_that_the_current_mode_may_deny`, and the expected failure `stale_save_after_a_buffered_read_of_the_header_is_refused`.
+
+**Later.** A model tester of the connectors found that `ftruncate` and `fallocate` kept set-ID bits that another machine had set after the `open`, because Linux decides by its cached mode. For a user other than root the commit now always clears them.
+The test is `resize_clears_set_id_bits_that_another_machine_has_set_after_the_open`.

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 
@@ -14,7 +16,9 @@ use tempfile::TempDir;
 
 use crate::common::{Outcome, generate_data, run_command, wait_until};
 use crate::exits::assert_newest_version_is_restorable;
-use crate::harness::{Mount, is_long_run, open_read_write, start_grid, wait_for_release};
+use crate::harness::{
+    Mount, assert_errno, is_long_run, open_read_write, start_grid, wait_for_release,
+};
 use crate::smb_client::SmbClient;
 
 const PACKAGED_CONFIG: &str = include_str!("../../../../packaging/smb.conf");
@@ -244,6 +248,45 @@ fn copy_that_asks_for_the_size_before_each_range_does_not_mix_versions() {
     let result = copy_chunk(2);
     assert!(!fs::read(mount.get_path("copy")).unwrap().contains(&b'B'), "{result:?}");
     assert!(result.is_ok() || result.is_err_and(|it| it.raw_os_error() == Some(libc::ESTALE)));
+}
+
+/// `smbd` calls `fstat` again before the copy, whose length its client has from the first one.
+#[test]
+fn copy_of_the_shown_size_does_not_cut_a_larger_version() {
+    let (grid, root) = start_grid();
+    let (mount, target) = (Mount::start(&grid, &root, &[]), format!("{root}/scene"));
+    for repeats_status in [true, false] {
+        grid.run_with_input(&["put", "-", &target], &[b'A'; 30_000]).expect_text();
+        let source = fs::File::open(mount.get_path("scene")).unwrap();
+        let destination = mount.open_or_create("copy");
+        let size = source.metadata().unwrap().len() as usize;
+        grid.run_with_input(&["put", "-", &target], &[b'B'; 50_000]).expect_text();
+        if repeats_status {
+            source.metadata().unwrap();
+        }
+        let copy =
+            |length| copy_file_range(&source, Some(&mut 0), &destination, Some(&mut 0), length);
+        assert_eq!(copy(size), Err(rustix::io::Errno::STALE), "repeats_status={repeats_status}");
+        assert_eq!(copy(source.metadata().unwrap().len() as usize), Ok(50_000));
+        assert!(fs::read(mount.get_path("copy")).unwrap() == [b'B'; 50_000]);
+    }
+}
+
+/// These are the calls with which `smbd` opens a file, and serves a download of the first size.
+#[test]
+fn reopened_descriptor_does_not_cut_a_larger_version() {
+    let (grid, root) = start_grid();
+    let (mount, target) = (Mount::start_in_shared_namespace(&grid, &root), format!("{root}/scene"));
+    grid.run_with_input(&["put", "-", &target], b"old").expect_text();
+    let mut options = fs::File::options();
+    let path_file =
+        options.read(true).custom_flags(libc::O_PATH).open(mount.get_path("scene")).unwrap();
+    assert_eq!(path_file.metadata().unwrap().len(), 3);
+    grid.run_with_input(&["put", "-", &target], b"larger").expect_text();
+    let file = fs::File::open(format!("/proc/self/fd/{}", path_file.as_raw_fd())).unwrap();
+    assert_eq!(file.metadata().unwrap().len(), 6);
+    assert_errno(file.read_at(&mut [0; 3], 0), rustix::io::Errno::STALE);
+    assert_eq!(file.read_at(&mut [0; 6], 0).unwrap(), 6);
 }
 
 #[test]

@@ -47,9 +47,7 @@ impl Volume {
         let drop_flag = drop_flag.or_else(|| open_file.find_rewrite_drop_flag());
         base.record_rewrite_read(offset, drop_flag.filter(|_| !reader.is_pinned()));
         if !reader.is_pinned() && data.len() == length as usize {
-            // The size comes first, since another client's change between the two would replace it.
-            let size = Some(session.get_size()).filter(|_| session.is_current(view.get_status()));
-            let size = size.unwrap_or(contents.size);
+            let size = session.get_visible_size(&view);
             if bytes.end < size {
                 session.raise_size_for_read(handle, &open_file.node, size).await;
             }
@@ -103,6 +101,7 @@ impl Volume {
         let drop_flag = drop_flag.or_else(|| open_file.find_rewrite_drop_flag());
         session.set_page_drop_flag(node.number, drop_flag.clone());
         session.verify_page_size(node, length).await?;
+        open_file.check_copied_pages()?;
         session.wait_for_truncations(node, offset..offset + data.len() as u64).await?;
         if data.len() < length as usize {
             node.state.lock().kernel_size.record_short_read(offset + data.len() as u64);

@@ -416,6 +416,7 @@ impl Filesystem for Dispatcher {
                     if has_flag(flags, OFlags::TRUNC) {
                         volume.drop_privileges(handle, (caller, user_id)).await;
                     }
+                    volume.inherit_shown_size(handle, caller);
                     let cache_flags = volume.select_cache_flags(handle, caller);
                     let add_descriptor = || writers.add_descriptor(handle, flags);
                     reply.opened(handle, cache_flags.unwrap_or_else(add_descriptor));
@@ -735,10 +736,13 @@ impl Filesystem for Dispatcher {
         mode: FallocateFlags,
         reply: ReplyEmpty,
     ) {
-        let caller = get_caller(request);
+        let (caller, user_id) = (get_caller(request), get_user_id(request));
         self.run_interruptible(request, async move |volume, _| {
             let call = InodeCall { number, caller, handle: Some(handle), is_exclusive: true };
-            let change = Box::pin(volume.allocate_range(handle, offset, length, mode, caller));
+            let change = Box::pin(async {
+                volume.allocate_range(handle, offset, length, mode, caller).await?;
+                volume.finish_allocation(handle, (caller, user_id)).await
+            });
             send_status(reply, volume.write_back.run_inode_call(call, change).await);
         });
     }

@@ -1,12 +1,13 @@
 //! `stat`, `chmod`, `chown`, `utimens` and `truncate`.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, INodeNo, OpenAccMode, Owner, SetAttr, TimeOrNow,
 };
-use truckee_client::{Expiry, File};
+use truckee_client::{Expiry, File, Version, VersionView};
 use truckee_directory::{Attributes, FileKind};
 
 use crate::errno::Result;
@@ -15,14 +16,12 @@ use crate::inode::{EntryState, Node};
 use crate::kernel::ThreadId;
 use crate::namespace::permissions::ROOT_USER_ID;
 use crate::open_file::OpenFile;
+use crate::open_file::shown_sizes::{PREFERRED_IO_BYTES, ShownSize};
 use crate::session::kernel_cache::MAX_PROBE_WAIT;
 use crate::session::{Change, FlushScope, Session, SizeRequest};
 use crate::volume::Volume;
 use crate::write::attribute_change::{AttributeChange, SET_GROUP_ID, TimeChange, store_group};
 use crate::write::changes::check_file_size;
-
-/// `st_blksize`, by which programs size their buffers. Each read request costs a round trip.
-const PREFERRED_IO_BYTES: u32 = 1 << 20;
 
 pub(crate) fn to_file_type(kind: FileKind) -> FileType {
     match kind {
@@ -43,13 +42,23 @@ impl Volume {
         &self,
         file: &File,
     ) -> truckee_client::Result<InodeAttributes> {
+        Ok(self.fetch_attributes_and_view(file).await?.0)
+    }
+
+    /// Like [`Self::fetch_attributes`], and also returns the version if `file` is open.
+    async fn fetch_attributes_and_view(
+        &self,
+        file: &File,
+    ) -> truckee_client::Result<(InodeAttributes, Option<VersionView>)> {
         let result = match self.write_back.find_session(file.get_capability().get_file_id()) {
-            Some(session) => Box::pin(session.fetch_attributes(file)).await,
-            None => file.get_status().await.map(|status| InodeAttributes::from(&status)),
+            Some(session) => {
+                Box::pin(session.fetch_attributes_and_view(file)).await.map(|it| (it.0, Some(it.1)))
+            }
+            None => file.get_status().await.map(|status| (InodeAttributes::from(&status), None)),
         };
         match result {
             Err(truckee_client::Error::Deleted) => {
-                Ok(InodeAttributes { is_deleted: true, ..InodeAttributes::default() })
+                Ok((InodeAttributes { is_deleted: true, ..InodeAttributes::default() }, None))
             }
             result => result,
         }
@@ -157,10 +166,10 @@ impl Volume {
         }
         let fetch_snapshot = async {
             if let Some(pin) = node.get_pin() {
-                return Ok(pin.get_status().into());
+                return Ok((pin.get_status().into(), None));
             }
             let file = node.file.to_cached();
-            tokio::join!(biased; self.fetch_attributes(&file), self.renew_path(caller, &node, None))
+            tokio::join!(biased; self.fetch_attributes_and_view(&file), self.renew_path(caller, &node, None))
                 .0
         };
         let check_entry = async {
@@ -175,7 +184,7 @@ impl Volume {
             }
         };
         let (snapshot, entry_result) = tokio::join!(biased; fetch_snapshot, check_entry);
-        let mut snapshot: InodeAttributes = snapshot?;
+        let (mut snapshot, mut shown_view): (InodeAttributes, _) = snapshot?;
         entry_result?;
         let session = self.write_back.find_session(node.get_file_id());
         let build_request = |size, version| SizeRequest {
@@ -192,7 +201,7 @@ impl Volume {
             && session.wait_for_page_users(build_request(snapshot.size, snapshot.version)).await
         {
             has_waited = true;
-            snapshot = Box::pin(self.fetch_attributes(&node.file)).await?;
+            (snapshot, shown_view) = Box::pin(self.fetch_attributes_and_view(&node.file)).await?;
         }
         // The kernel would adopt the size 0, and `sendfile` would report the end of the file.
         if snapshot.is_deleted && node.kind != FileKind::Directory {
@@ -204,6 +213,11 @@ impl Volume {
             && Some(pin.get_status().version) != snapshot.version
         {
             return Ok(self.build_file_attr(&node, pin.get_status().into()));
+        }
+        let base_version = session.as_ref().map_or(Version(0), |it| it.get_base().version);
+        let shown_size = ShownSize::new(&snapshot, base_version, epoch);
+        if node.kind == FileKind::File && handle.is_none() {
+            self.recent_paths.lock().record_status((caller, number), shown_size, follows_lookup);
         }
         if let Some(session) = session {
             let had_pages = session.has_pages(number);
@@ -237,6 +251,9 @@ impl Volume {
             Box::pin(session.prepare_size_reply(&node, request, may_resize)).await?;
             session.record_known_size(request, handle);
             session.record_shown_size(request);
+            for open_file in self.list_status_users(&node, request, handle) {
+                open_file.record_shown_size(shown_size, shown_view.as_ref(), !follows_lookup);
+            }
             if !(request.is_seek || had_pages) {
                 self.protect_pass_size(&node, size)?;
             }
@@ -245,6 +262,31 @@ impl Volume {
             Box::pin(node.prepare_reply(&*self.kernel, reply, MAX_PROBE_WAIT)).await?;
         }
         Ok(file_attr)
+    }
+
+    /// Follows the `open` of `handle` by `caller`, which may rely on the size of an `O_PATH` descriptor.
+    pub(crate) fn inherit_shown_size(&self, handle: FileHandle, caller: ThreadId) {
+        let Ok(open_file) = self.open_files.get_handle(handle) else { return };
+        let size = self.recent_paths.lock().take_reopened_size(caller, open_file.node.number);
+        size.into_iter().for_each(|size| open_file.record_reopened_size(size));
+    }
+
+    /// Returns the readable descriptors of `node` whose user gets the reply to `request`. An `fstat` names
+    /// no `handle`, so those are the descriptors of its process, or else the only one.
+    fn list_status_users(
+        &self,
+        node: &Node,
+        SizeRequest { caller, follows_lookup, .. }: SizeRequest,
+        handle: Option<FileHandle>,
+    ) -> Vec<Arc<OpenFile>> {
+        let modes = self.list_access_modes(node);
+        let pid = LazyCell::new(|| self.kernel.get_process_id(caller).pid);
+        let is_user = |it: &Arc<OpenFile>| match handle {
+            Some(handle) => it.handle == handle,
+            None => (modes.len() == 1 && !follows_lookup) || it.base.process.pid == *pid,
+        };
+        let readers = modes.iter().filter(|(_, can_read, _)| *can_read);
+        readers.flat_map(|it| self.open_files.get_handle(it.0)).filter(is_user).collect()
     }
 
     fn build_attribute_change(&self, request: &SetAttr) -> AttributeChange {
@@ -310,6 +352,9 @@ impl Volume {
         if request.size.is_none() {
             change.required_user_id =
                 Box::pin(self.check_permission(&node, user_id, &request)).await?;
+        } else {
+            // Linux has decided by its cached mode.
+            change.drops_privileges |= user_id != ROOT_USER_ID;
         }
         let session = self.write_back.find_session(node.get_file_id());
         // The write-back of an earlier store would replace the time. During a truncation it would block.

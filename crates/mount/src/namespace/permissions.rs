@@ -62,6 +62,19 @@ impl Volume {
         self.check_permission(&node, user_id, &SetAttr::default()).await.map(drop)
     }
 
+    /// Follows a `fallocate` of `handle` by `user_id`. Linux clears only the set-ID bits that it has cached.
+    pub async fn finish_allocation(
+        &self,
+        handle: FileHandle,
+        (caller, user_id): (ThreadId, u32),
+    ) -> Result<()> {
+        if user_id == ROOT_USER_ID {
+            return Ok(());
+        }
+        let change = Change::Attributes(AttributeChange::from_write(true));
+        Box::pin(self.open_files.get_handle(handle)?.apply_change(caller, change)).await
+    }
+
     /// Follows the `O_TRUNC` of `handle` by `user_id`, after which Linux does not clear the set-ID bits.
     pub async fn drop_privileges(&self, handle: FileHandle, (caller, user_id): (ThreadId, u32)) {
         if let Ok(open_file) = self.open_files.get_handle(handle)

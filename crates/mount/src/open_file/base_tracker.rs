@@ -36,6 +36,9 @@ struct TrackerState {
     /// Whether it has passed the check of an extension, which covers no overwrite from offset 0.
     has_extended: bool,
     has_written: bool,
+    /// The kind of its last save, if that was refused. Each later change is checked as such a save, because
+    /// `smbd` follows a failed `ftruncate` with a write past the end.
+    refused_kind: Option<SaveKind>,
     /// Whether a write has needed no check. Refusing a later resize would leave half of a save.
     has_unchecked_write: bool,
     /// Whether it is a shell's redirection or has locked the file, so that its save is no base.
@@ -214,6 +217,7 @@ impl BaseTracker {
             0 => Some(SaveKind::Overwrite),
             _ => (start < size).then_some(SaveKind::Edit(start)),
         };
+        let kind = kind.filter(|_| start == 0).or(state.refused_kind).or(kind);
         state.has_unchecked_write |= kind.is_none();
         kind
     }
@@ -229,6 +233,7 @@ impl BaseTracker {
         let has_read = state.read_pass.is_some();
         match new_size {
             0 => Some(SaveKind::Replacement),
+            _ if state.refused_kind.is_some() => state.refused_kind,
             _ if state.is_saving || state.has_unchecked_write => None,
             _ if new_size < size => (!(has_read && has_locks)).then_some(SaveKind::Overwrite),
             _ => (new_size > size && !has_read && !state.has_extended).then_some(EXTENSION),
@@ -238,6 +243,7 @@ impl BaseTracker {
     /// Fails with `ESTALE` unless the process may begin a save of `kind` over the version `status`.
     pub(crate) fn check_save(&self, kind: SaveKind, status: &FileStatus) -> Result<SaveVerdict> {
         let (state, table) = (&mut *self.state.lock(), &mut self.write_back.bases.lock());
+        state.refused_kind = None;
         if kind == SaveKind::Replacement {
             table.rewrite_reads.remove_read(self.process, self.file_id);
         }
@@ -251,6 +257,9 @@ impl BaseTracker {
         if let Some(base) = table.find_base(self.process, &self.path)
             && self.write_back.is_save_stale((&base, path), kind, (self.file_id, status))
         {
+            // A later write replaces only a part.
+            state.refused_kind =
+                Some(if kind == SaveKind::Replacement { SaveKind::Overwrite } else { kind });
             return Err(table.refuse_save(&base, path, "nothing was written"));
         }
         if kind == EXTENSION {

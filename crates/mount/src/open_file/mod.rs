@@ -4,6 +4,7 @@ pub(crate) mod base_tracker;
 mod range_copy;
 pub(crate) mod read_pass;
 pub(crate) mod read_run;
+pub(crate) mod shown_sizes;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -54,7 +55,13 @@ impl OpenFile {
         let is_barrier =
             matches!(change, Change::Truncate(_) | Change::Rewrite | Change::Allocate { .. });
         let is_emptied = matches!(change, Change::Truncate(0));
+        let is_rewrite = is_emptied || matches!(change, Change::Rewrite);
+        // A read can see the change before this call returns, and a pass can start before the change.
+        let mark_rewrite =
+            || is_rewrite.then(|| self.session.add_rewrite_barrier(self.base.process.pid));
+        mark_rewrite();
         self.session.apply_change((self.handle, caller), change).await?;
+        mark_rewrite();
         if is_barrier {
             self.session.add_write_barrier(caller);
             self.session.refresh_writer_pages(self.handle, caller).await;

@@ -20,6 +20,7 @@ use crate::errno::Result;
 use crate::inode::contents::Contents;
 use crate::kernel::{ThreadId, is_maximal_request};
 use crate::open_file::OpenFile;
+use crate::open_file::shown_sizes::{ShownSize, ShownSizes};
 use crate::session::barriers::{BarrierSource, Epoch};
 use crate::session::page_rebase::get_rewrite_time;
 use crate::session::pass_pins::SharedPin;
@@ -72,6 +73,10 @@ struct Pass {
     empty_read_count: usize,
     /// Whether a read has returned data.
     has_data: bool,
+    /// Whether the last read has returned data, and has stopped before the end of the file.
+    has_remainder: bool,
+    /// The size that its program was shown before its first read.
+    shown_size: Option<ShownSize>,
     /// The epoch at which its last request arrived.
     epoch: Epoch,
     /// The thread of that request, if its call may have a further one.
@@ -86,6 +91,7 @@ pub(crate) struct PassTracker {
     last_status: Mutex<Option<(VersionView, Instant, Epoch)>>,
     /// Whether the descriptor has had a `read` request that bypasses the page cache.
     has_direct_read: AtomicBool,
+    pub(super) shown_sizes: ShownSizes,
 }
 
 impl PassTracker {
@@ -115,6 +121,11 @@ impl Pass {
                 || self.depends_on_extents
                 || (needs_size && newer.get_status().size != self.view.get_status().size)
                 || blake3::hash(&newer.read(0, self.end).await?) != self.hasher.finalize()))
+    }
+
+    /// Returns whether its program has asked for the size, and has read only a part of the file.
+    fn is_partial_copy(&self) -> bool {
+        self.has_remainder && self.shown_size.is_some()
     }
 
     /// Returns what serves a superseded pass, or `None` if that has reached its end.
@@ -202,12 +213,16 @@ impl OpenFile {
         is_continued: impl FnOnce(&mut Pass) -> bool,
     ) -> Result<Option<Pass>> {
         let mut slot = self.passes.current.lock();
-        // Its version lacks a buffered write.
-        let is_overwritten =
-            |it: &Pass| !it.is_superseded && self.session.has_write_after(it.epoch);
-        slot.take_if(|pass| is_overwritten(pass) || !is_continued(pass));
+        slot.take_if(|pass| !is_continued(pass));
         let Some(pass) = slot.clone() else { return Ok(None) };
         drop(slot);
+        // Its version lacks a buffered write.
+        let is_overwritten = !pass.is_superseded && self.session.has_write_after(pass.epoch);
+        self.check_local_rewrite(&pass, reader)?;
+        if is_overwritten {
+            self.passes.current.lock().take();
+            return Ok(None);
+        }
         pass.pin.as_ref().and_then(|pin| pin.request_reader());
         Ok((!self.end_pass_at_barrier(&pass, reader)?).then_some(pass))
     }
@@ -222,14 +237,46 @@ impl OpenFile {
         let Some(source) = pass.is_superseded.then(find_barrier).flatten() else {
             return Ok(false);
         };
+        // A file server locks other files for other clients.
+        let is_unrelated = pass.is_partial_copy()
+            && self.session.get_lock_epoch() <= pass.epoch
+            && !self.session.has_write_after(pass.epoch);
+        if source == BarrierSource::Bystander || is_unrelated {
+            return self.fail_pass(pass, reader);
+        }
         self.passes.end_pass();
+        if self.may_continue_call(pass, reader) { Err(Errno::EINTR.into()) } else { Ok(true) }
+    }
+
+    /// Returns whether the request of `reader` may belong to the same call as the last one of `pass`.
+    fn may_continue_call(&self, pass: &Pass, reader: Option<ThreadId>) -> bool {
         let split_caller = pass.split_caller.filter(|it| Some(*it) == reader);
-        let is_in_call =
-            split_caller.is_some_and(|it| !self.session.has_call_ended(it, pass.epoch));
-        match source {
-            BarrierSource::Bystander => Err(Errno::ESTALE.into()),
-            _ if is_in_call => Err(Errno::EINTR.into()),
-            _ => Ok(true),
+        split_caller.is_some_and(|it| !self.session.has_call_ended(it, pass.epoch))
+    }
+
+    /// Ends `pass` with `ESTALE`. Linux replaces the error of a call's later request with a short count,
+    /// so such a request only ends its call, and the next one fails.
+    fn fail_pass<T>(&self, pass: &Pass, reader: Option<ThreadId>) -> Result<T> {
+        if self.may_continue_call(pass, reader) {
+            self.passes.current.lock().iter_mut().for_each(|it| it.split_caller = None);
+            return Err(Errno::EINTR.into());
+        }
+        self.passes.end_pass();
+        let (pid, path) = (self.base.process.pid, &self.node.get_location().path);
+        tracing::warn!("process {pid} must read {path} again: it has been rewritten");
+        Err(Errno::ESTALE.into())
+    }
+
+    /// Fails `pass` if it would continue in another local process's rewrite, unless a lock orders the two.
+    fn check_local_rewrite(&self, pass: &Pass, reader: Option<ThreadId>) -> Result<()> {
+        let (session, pid) = (&self.session, self.base.process.pid);
+        let is_ordered = || match pass.is_partial_copy() {
+            true => session.has_own_lock_after(pass.epoch, pid),
+            false => self.write_back.barriers.has_lock_after(pass.epoch, pid),
+        };
+        match pass.has_remainder && session.has_other_rewrite(pass.epoch, pid) && !is_ordered() {
+            true => self.fail_pass(pass, reader),
+            false => Ok(()),
         }
     }
 
@@ -341,9 +388,32 @@ impl OpenFile {
             seek_time: None,
             empty_read_count: 0,
             has_data: false,
+            has_remainder: false,
+            shown_size: None,
             epoch,
             split_caller: None,
         }
+    }
+
+    /// Returns a pass of `reader` in `view`, which an `fstat` has just described, if `latest` is a larger
+    /// rewrite. That version is whole for a program that stops at its size, and for one that reads on.
+    fn begin_pass_at_status(
+        &self,
+        (view, time, epoch): (VersionView, Instant, Epoch),
+        latest: &VersionView,
+        reader: ThreadId,
+    ) -> Option<Pass> {
+        let (session, user) = (&self.session, (self.base.process.pid, Some(reader)));
+        let is_needed = time.elapsed() < MAX_START_DELAY
+            && view.get_status().size < latest.get_status().size
+            && get_rewrite_time(&view) != get_rewrite_time(latest)
+            && !session.is_current(view.get_status())
+            && session.find_barrier(epoch, user, None).is_none();
+        is_needed.then(|| Pass {
+            pin: Some(session.pass_pins.share_pin(&view, || None)),
+            depends_on_extents: true,
+            ..Self::begin_pass(&view, epoch)
+        })
     }
 
     /// Moves `pass` to `latest`, unless that is another client's rewrite.
@@ -372,6 +442,7 @@ impl OpenFile {
         reader: Option<ThreadId>,
     ) -> Result<()> {
         let Some(pass) = slot else { return Ok(()) };
+        self.check_local_rewrite(pass, reader)?;
         self.follow_version(pass, latest).await?;
         // A run has already kept the call at one version.
         pass.split_caller = None;
@@ -411,6 +482,10 @@ impl OpenFile {
                     let (user, request) = ((self.base.process.pid, thread), (bytes.clone(), epoch));
                     let (view, data) = runs.read_range(session, reader, user, request).await?;
                     self.passes.observe_version(view.get_status().version);
+                    let status = self.passes.shown_sizes.aligned_version.lock().take();
+                    if pass.is_none() && bytes.start == 0 && is_maximal_request(length) {
+                        pass = status.and_then(|it| self.begin_pass_at_status(it, &view, thread));
+                    }
                     self.advance_pass(&mut pass, &view, Some(thread)).await?;
                     match pass {
                         Some(pass) => (pass, data),
@@ -421,6 +496,15 @@ impl OpenFile {
                     }
                 }
             };
+        if !pass.has_data {
+            pass.shown_size = self.passes.shown_sizes.get_last_size();
+        }
+        let shown_size = self.passes.shown_sizes.find_reopened_size(bytes.end).or(pass.shown_size);
+        self.check_shown_size(shown_size, bytes.end, &pass.view).inspect_err(|_| {
+            // The request succeeds once its program has asked for the size again.
+            let shown_size = self.passes.shown_sizes.get_last_size();
+            self.passes.current.lock().iter_mut().for_each(|it| it.shown_size = shown_size);
+        })?;
         if pass.is_superseded {
             data = match pass.get_own_version()? {
                 Some(own_version) => Box::pin(own_version.reader.read_range(bytes)).await?.1,
@@ -428,6 +512,8 @@ impl OpenFile {
             };
         }
         pass.add_bytes(&data);
+        pass.has_remainder = !data.is_empty() && pass.end < session.get_visible_size(&pass.view);
+        self.passes.shown_sizes.record_read(pass.end);
         let is_split = is_maximal_request(length) && data.len() as u64 == length;
         (pass.epoch, pass.split_caller) = (epoch, is_split.then_some(thread));
         let view = pass.view.clone();

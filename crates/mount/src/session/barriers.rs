@@ -82,6 +82,11 @@ impl MountBarriers {
         self.locking_processes.lock().0.contains(&pid)
     }
 
+    /// Returns whether process `pid` is known to have locked or unlocked any file after `epoch`.
+    pub(crate) fn has_lock_after(&self, epoch: Epoch, pid: u32) -> bool {
+        self.locking_processes.lock().0.peek(&pid).is_some_and(|it| it.0 > epoch)
+    }
+
     fn advance_epoch(&self) -> Epoch {
         Epoch(self.count.fetch_add(1, Ordering::SeqCst) + 1)
     }
@@ -93,6 +98,8 @@ pub(super) struct FileBarriers {
     last_lock: Epoch,
     last_write: Epoch,
     writing_threads: EpochTable,
+    /// The openers of the descriptors that have emptied the file.
+    rewriting_processes: EpochTable,
     /// Each has the newest version that its process's barriers have shown.
     status_processes: EpochTable<Version>,
 }
@@ -126,6 +133,23 @@ impl Session {
         file.writing_threads.0.put(caller.0, (file.last_write, ()));
     }
 
+    /// Precedes and follows a truncation to 0 through a descriptor that process `opener_pid` has opened.
+    pub(crate) fn add_rewrite_barrier(&self, opener_pid: u32) {
+        let processes = &mut self.barriers.lock().rewriting_processes.0;
+        processes.put(opener_pid, (self.write_back.barriers.advance_epoch(), ()));
+    }
+
+    /// Returns whether a process other than `pid` has begun a rewrite on this mount after `epoch`.
+    pub(crate) fn has_other_rewrite(&self, epoch: Epoch, pid: u32) -> bool {
+        let pids = self.barriers.lock().rewriting_processes.list_later_ids(epoch, |()| true);
+        pids.is_none_or(|pids| pids.iter().any(|it| *it != pid))
+    }
+
+    /// Returns whether process `pid` has locked the file, and it was locked or unlocked after `epoch`.
+    pub(crate) fn has_own_lock_after(&self, epoch: Epoch, pid: u32) -> bool {
+        self.get_lock_epoch() > epoch && self.write_back.barriers.has_locked_file(pid, self.file_id)
+    }
+
     /// Follows an `fstat` by `caller` that may have outdated a pass without data, in a descriptor of `opener_pid`.
     /// It has shown `version`, or else buffered changes.
     pub(crate) fn add_status_barrier(
@@ -150,7 +174,7 @@ impl Session {
     }
 
     /// Returns the epoch of the file's last lock or unlock.
-    pub(super) fn get_lock_epoch(&self) -> Epoch {
+    pub(crate) fn get_lock_epoch(&self) -> Epoch {
         self.barriers.lock().last_lock
     }
 

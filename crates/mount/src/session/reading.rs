@@ -135,12 +135,20 @@ impl Session {
 
     /// Returns the size and attributes of the latest version of `file`, with the buffered changes.
     pub(crate) async fn fetch_attributes(self: &Arc<Self>, file: &File) -> Result<InodeAttributes> {
+        Ok(self.fetch_attributes_and_view(file).await?.0)
+    }
+
+    /// Like [`Self::fetch_attributes`], and also returns that version.
+    pub(crate) async fn fetch_attributes_and_view(
+        self: &Arc<Self>,
+        file: &File,
+    ) -> Result<(InodeAttributes, VersionView)> {
         let fetch_view = || async { Ok((file.fetch_latest_view().await?, ())) };
         let (view, (), changes) = self.fetch_with_changes(fetch_view, capture_attributes).await?;
         self.extend_pages(&view).await;
         let mut snapshot = view.get_status().into();
         changes.iter().for_each(|add_change| add_change(&mut snapshot));
-        Ok(snapshot)
+        Ok((snapshot, view))
     }
 
     /// Returns the buffered size, and `attributes` with the buffered changes. It asks no server.
@@ -157,6 +165,15 @@ impl Session {
     /// Returns whether no other client is known to have changed the bytes since `status`.
     pub(crate) fn is_current(&self, status: &FileStatus) -> bool {
         self.inspect_state(|state| state.is_current(status.into()))
+    }
+
+    /// Returns the size of `view` with this mount's later changes, unless another client has replaced it.
+    pub(crate) fn get_visible_size(&self, view: &VersionView) -> u64 {
+        let status = view.get_status();
+        self.inspect_state(|state| match state.is_current(status.into()) {
+            true => state.get_size(),
+            false => status.size,
+        })
     }
 
     /// Records that `handle`, which can write, has read `bytes` from `view`.

@@ -7,6 +7,7 @@ use lru::LruCache;
 use truckee_client::FileId;
 
 use crate::kernel::ThreadId;
+use crate::open_file::shown_sizes::ShownSize;
 
 pub(crate) const MAX_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 const MAX_PATH_DEPTH: usize = 64;
@@ -16,6 +17,8 @@ pub(crate) struct RecentPaths {
     paths: LruCache<u32, Vec<INodeNo>>,
     /// The result of each thread's last lookup, until the thread asks for its attributes.
     last_lookups: LruCache<u32, INodeNo>,
+    /// The first size that a thread was shown after its lookup of a file, and whether it has asked again.
+    first_sizes: LruCache<(u32, INodeNo), (ShownSize, bool)>,
 }
 
 impl RecentPaths {
@@ -23,6 +26,7 @@ impl RecentPaths {
         Self {
             paths: LruCache::new(MAX_THREAD_COUNT),
             last_lookups: LruCache::new(MAX_THREAD_COUNT),
+            first_sizes: LruCache::new(MAX_THREAD_COUNT),
         }
     }
 
@@ -39,6 +43,31 @@ impl RecentPaths {
     pub(crate) fn take_lookup(&mut self, caller: ThreadId, number: INodeNo) -> bool {
         self.last_lookups.peek(&caller.0) == Some(&number)
             && self.last_lookups.pop(&caller.0).is_some()
+    }
+
+    /// Records that `caller` was shown `size` for the file `number`.
+    pub(crate) fn record_status(
+        &mut self,
+        (caller, number): (ThreadId, INodeNo),
+        size: ShownSize,
+        follows_lookup: bool,
+    ) {
+        if follows_lookup {
+            self.first_sizes.put((caller.0, number), (size, false));
+        } else if let Some((_, has_later_request)) = self.first_sizes.get_mut(&(caller.0, number)) {
+            *has_later_request = true;
+        }
+    }
+
+    /// Follows an `open` of `number` by `caller`. If its check of the permissions has followed no lookup,
+    /// it reopens a descriptor, and this returns the size from the `fstat` of that.
+    pub(crate) fn take_reopened_size(
+        &mut self,
+        caller: ThreadId,
+        number: INodeNo,
+    ) -> Option<ShownSize> {
+        let (size, has_later_request) = self.first_sizes.pop(&(caller.0, number))?;
+        (has_later_request && caller != ThreadId::UNMAPPED).then_some(size)
     }
 
     /// Records a lookup. The rest of the path stays for as long as the walk follows it.

@@ -34,6 +34,7 @@ mod rewrite_ends;
 mod round_trips;
 mod scans;
 mod sequential_reads;
+mod shown_sizes;
 mod snapshot_access;
 mod spills;
 mod split_calls;

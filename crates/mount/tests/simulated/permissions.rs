@@ -136,3 +136,29 @@ fn truncating_open_clears_the_set_id_bits_unless_it_is_by_root() {
         });
     }
 }
+
+#[test]
+fn resize_clears_set_id_bits_that_another_machine_has_set_after_the_open() {
+    for (user_id, expected) in [(OTHER_ID, 0o777), (ROOT_ID, 0o6777)] {
+        for is_allocation in [false, true] {
+            run_with_file(0o777, false, async |fixture, volume, root| {
+                let file = Process::new(volume, 1).open_file("file", O_WRONLY).await.unwrap();
+                change_remotely(fixture, build_request(Some(0o6777), None, None)).await;
+                let (handle, user, mut request) =
+                    (file.handle, (CALLER, user_id), SetAttr::default());
+                request.size = Some(10);
+                if is_allocation {
+                    let mode = fuser::FallocateFlags::empty();
+                    Box::pin(volume.allocate_range(handle, 0, 10, mode, CALLER)).await.unwrap();
+                    volume.finish_allocation(handle, user).await.unwrap();
+                } else {
+                    let change =
+                        volume.set_attributes_as_user(file.number, request, Some(handle), user);
+                    Box::pin(change).await.unwrap();
+                }
+                file.close_file().await.unwrap();
+                assert_eq!(read_stored_attributes(root).await.mode, expected, "{is_allocation}");
+            });
+        }
+    }
+}

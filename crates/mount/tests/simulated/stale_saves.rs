@@ -514,3 +514,25 @@ fn rename_of_a_directory_is_no_save_of_a_removed_file() {
         });
     }
 }
+
+/// `smbd` follows a failed `ftruncate` with a write of the last byte.
+#[test]
+fn refused_save_is_not_continued_past_the_end() {
+    for (new_size, has_read) in [(0, false), (2, false), (20, false), (20, true)] {
+        run_on_two_mounts(async |local, remote| {
+            remote.write_file("f", "old").await.unwrap();
+            local.read_file("f").await;
+            let file = local.open_file("f", libc::O_RDWR).await.unwrap();
+            if has_read {
+                file.read_bytes(0, 100).await.unwrap();
+            }
+            remote.write_file("f", "newer").await.unwrap();
+            assert_eq!(file.set_size(new_size).await, Err(Errno::ESTALE));
+            assert_eq!(file.get_size().await, Ok(5));
+            assert_eq!(file.write_bytes(19, "\0").await, Err(Errno::ESTALE), "size {new_size}");
+            assert_eq!(file.read_bytes(0, 100).await.unwrap(), "newer");
+            file.write_bytes(5, "!").await.and(file.close_file().await).unwrap();
+            assert_eq!(remote.read_file("f").await, "newer!");
+        });
+    }
+}

@@ -1,0 +1,132 @@
+//! Keeps a program that reads as many bytes as its `fstat` has shown from getting the start of a larger rewrite.
+//!
+//! Node, `rsync` and SMB clients never read past that size, so only an error can tell them of the rest.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::SystemTime;
+
+use fuser::Errno;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use truckee_client::{Version, VersionView};
+
+use crate::errno::Result;
+use crate::inode::attributes::InodeAttributes;
+use crate::open_file::OpenFile;
+use crate::session::barriers::Epoch;
+use crate::session::page_rebase::get_rewrite_time;
+
+/// `st_blksize`, by which programs size their buffers. Each read request costs a round trip.
+pub(crate) const PREFERRED_IO_BYTES: u32 = 1 << 20;
+/// The different sizes that one descriptor remembers.
+const MAX_SIZE_COUNT: usize = 16;
+
+/// The reply to an `fstat` or `SEEK_END` that has arrived at `epoch`.
+#[derive(Clone, Copy)]
+pub(crate) struct ShownSize {
+    size: u64,
+    version: Version,
+    rewrite_time: Option<SystemTime>,
+    epoch: Epoch,
+}
+
+impl ShownSize {
+    /// `base_version` stands for that of a `snapshot` with buffered changes.
+    pub(crate) fn new(snapshot: &InodeAttributes, base_version: Version, epoch: Epoch) -> Self {
+        let (size, rewrite_time) = (snapshot.size, snapshot.attributes.rewrite_time);
+        Self { size, version: snapshot.version.unwrap_or(base_version), rewrite_time, epoch }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct ShownSizes {
+    /// The sizes that one descriptor was shown and has not read up to, the oldest first.
+    sizes: Mutex<VecDeque<ShownSize>>,
+    /// Whether the first has preceded its `open`.
+    is_reopened: AtomicBool,
+    /// The version of the last size, with the time and epoch of its reply, if the size is a multiple of
+    /// [`PREFERRED_IO_BYTES`]. A program that reads to the end of the file has a request that ends there too.
+    pub(super) aligned_version: Mutex<Option<(VersionView, Instant, Epoch)>>,
+}
+
+impl ShownSizes {
+    pub(super) fn get_last_size(&self) -> Option<ShownSize> {
+        self.sizes.lock().back().copied()
+    }
+
+    pub(super) fn find_size(&self, size: u64) -> Option<ShownSize> {
+        self.sizes.lock().iter().find(|it| it.size == size).copied()
+    }
+
+    /// Returns an earlier size than the last on which a read up to `end` may rely. `smbd` reopens each
+    /// file, and passes only some sizes on to its client.
+    pub(super) fn find_reopened_size(&self, end: u64) -> Option<ShownSize> {
+        self.find_size(end).filter(|_| self.is_reopened.load(Ordering::Relaxed))
+    }
+
+    /// Follows a read up to `end`. The program's next one may start with no `fstat`.
+    pub(super) fn record_read(&self, end: u64) {
+        let sizes = &mut *self.sizes.lock();
+        if sizes.back().is_some_and(|last| last.size <= end) {
+            sizes.clear();
+        }
+    }
+}
+
+impl OpenFile {
+    /// Follows an `open` through `/proc/self/fd`, of a descriptor whose `fstat` has given `shown`.
+    pub(crate) fn record_reopened_size(&self, shown: ShownSize) {
+        self.passes.shown_sizes.is_reopened.store(true, Ordering::Relaxed);
+        self.record_shown_size(shown, None, true);
+    }
+
+    /// Follows the reply `shown`, from `view`, to the descriptor's user. Unless it `is_through_descriptor`, it only
+    /// replaces an earlier one.
+    pub(crate) fn record_shown_size(
+        &self,
+        shown: ShownSize,
+        view: Option<&VersionView>,
+        is_through_descriptor: bool,
+    ) {
+        self.finish_range_check();
+        let sizes = &mut *self.passes.shown_sizes.sizes.lock();
+        if is_through_descriptor || !sizes.is_empty() {
+            sizes.retain(|it| it.size != shown.size);
+            if sizes.len() == MAX_SIZE_COUNT {
+                sizes.remove(1);
+            }
+            sizes.push_back(shown);
+            let is_aligned = shown.size > 0 && shown.size.is_multiple_of(PREFERRED_IO_BYTES.into());
+            let view = view.filter(|it| is_aligned && it.get_status().size == shown.size);
+            *self.passes.shown_sizes.aligned_version.lock() =
+                view.map(|view| (view.clone(), Instant::now(), shown.epoch));
+        }
+    }
+
+    /// Fails with `ESTALE` if a read or copy from `view` that stops at `end` may rely on `shown`, and
+    /// another client or process has since rewritten the file with a larger size.
+    pub(super) fn check_shown_size(
+        &self,
+        shown: Option<ShownSize>,
+        end: u64,
+        view: &VersionView,
+    ) -> Result<()> {
+        let Some(shown) = shown.filter(|it| it.size == end) else { return Ok(()) };
+        let (session, pid) = (&self.session, self.base.process.pid);
+        let is_foreign_rewrite = get_rewrite_time(view) != shown.rewrite_time
+            && shown.version < view.get_status().version
+            && shown.version < session.inspect_state(|state| state.get_foreign_version());
+        if end >= session.get_visible_size(view)
+            || !(is_foreign_rewrite || session.has_other_rewrite(shown.epoch, pid))
+            || session.has_own_lock_after(shown.epoch, pid)
+        {
+            return Ok(());
+        }
+        let path = &self.node.get_location().path;
+        tracing::warn!(
+            "process {pid} must read {path} again: its size of {end} is of replaced contents"
+        );
+        Err(Errno::ESTALE.into())
+    }
+}

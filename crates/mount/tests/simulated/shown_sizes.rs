@@ -1,0 +1,147 @@
+//! A program that reads as many bytes as its `fstat` has shown gets one version, or an error.
+
+use fuser::Errno;
+use libc::{O_APPEND, O_RDONLY, O_RDWR, O_WRONLY};
+
+use crate::process::{File, Process, run_on_two_mounts};
+use crate::support::THREAD_ID_OFFSET;
+
+const MIB: u64 = 1 << 20;
+const STRANGER: u32 = 7;
+
+/// Opens `f` and calls `fstat`.
+async fn open_with_status(process: Process<'_>) -> File<'_> {
+    let file = process.open_file("f", O_RDONLY).await.unwrap();
+    // The first request stands for the permission check of the `open`.
+    file.get_size().await.and(file.get_size().await).unwrap();
+    file
+}
+
+#[test]
+fn read_that_would_cut_a_rewrite_at_the_shown_size_fails_until_the_next_fstat() {
+    for (is_local, first_length) in [(false, 0), (false, 2), (true, 0), (true, 2)] {
+        run_on_two_mounts(async |local, remote| {
+            let saver = if is_local { Process::new(local.volume, STRANGER) } else { remote };
+            saver.write_file("f", "aaaa").await.unwrap();
+            let file = open_with_status(local).await;
+            saver.write_file("f", "bbbbbb").await.unwrap();
+            if first_length > 0 {
+                file.read_bytes(0, first_length).await.unwrap();
+            }
+            for _ in 0..2 {
+                let result = file.read_bytes(first_length.into(), 4 - first_length).await;
+                assert_eq!(result, Err(Errno::ESTALE), "is_local={is_local}");
+            }
+            // Node asks from any thread of its pool.
+            assert_eq!(file.to_inherited(1 + THREAD_ID_OFFSET).get_size().await, Ok(6));
+            assert_eq!(file.read_bytes(0, 4).await.unwrap(), "bbbb");
+        });
+    }
+}
+
+#[test]
+fn shown_size_does_not_fail_a_follower_a_reload_or_a_read_to_the_end() {
+    for case in ["append", "same size", "larger request", "reload", "lock", "own save"] {
+        run_on_two_mounts(async |local, remote| {
+            remote.write_file("f", "aaaa").await.unwrap();
+            let file = open_with_status(local).await;
+            if case == "reload" {
+                file.read_bytes(0, 4).await.unwrap();
+            }
+            let (result, expected) = match case {
+                "append" => (remote.write_at("f", O_WRONLY | O_APPEND, 4, "bb").await, "aaaa"),
+                "same size" => (remote.write_file("f", "bbbb").await, "bbbb"),
+                "own save" => (local.write_file("f", "bbbbbb").await, "bbbb"),
+                "larger request" => (remote.write_file("f", "bbbbbb").await, "bbbbb"),
+                _ => (remote.write_file("f", "bbbbbb").await, "bbbb"),
+            };
+            result.unwrap();
+            if case == "lock" {
+                file.lock_file().await;
+            }
+            let data = file.read_bytes(0, expected.len() as u32).await;
+            assert_eq!(data, Ok(expected.into()), "{case}");
+        });
+    }
+}
+
+/// `cat` and `cp` have a request that ends at a multiple of 1 MiB, like a program that stops there.
+#[test]
+fn large_reads_that_directly_follow_the_fstat_of_an_aligned_size_get_its_version() {
+    run_on_two_mounts(async |local, remote| {
+        remote.write_file("f", &"a".repeat(1 << 20)).await.unwrap();
+        let file = open_with_status(local).await;
+        remote.write_file("f", &"b".repeat(3 << 19)).await.unwrap();
+        assert!(file.read_bytes(0, MIB as u32).await.unwrap() == "a".repeat(1 << 20));
+        assert_eq!(file.read_bytes(MIB, MIB as u32).await.unwrap(), "");
+        assert_eq!(file.read_bytes(0, MIB as u32).await.unwrap()[0], b'b');
+    });
+}
+
+#[test]
+fn rewrite_by_another_local_process_fails_an_unfinished_pass() {
+    run_on_two_mounts(async |local, _| {
+        let saver = Process::new(local.volume, STRANGER);
+        saver.write_file("f", "aaaa").await.unwrap();
+        let [download, follower, locker] = [
+            open_with_status(local).await,
+            open_with_status(local).await,
+            open_with_status(Process::new(local.volume, 3)).await,
+        ];
+        for (file, length) in [(&download, 2), (&follower, 4), (&locker, 2)] {
+            file.read_bytes(0, length).await.unwrap();
+        }
+        saver.write_file("f", "bbbbbb").await.unwrap();
+        locker.lock_file().await;
+        assert_eq!(download.read_bytes(2, 1).await, Err(Errno::ESTALE));
+        assert_eq!(download.read_bytes(0, 100).await.unwrap(), "bbbbbb");
+        assert_eq!(follower.read_bytes(4, 100).await.unwrap(), "bb");
+        assert_eq!(locker.read_bytes(2, 2).await.unwrap(), "bb");
+    });
+}
+
+/// Linux replaces the error of a call's later request with a short count.
+#[test]
+fn local_rewrite_during_a_split_call_fails_the_next_call_too() {
+    run_on_two_mounts(async |local, _| {
+        let saver = Process::new(local.volume, STRANGER);
+        saver.write_file("f", &"a".repeat(2 << 20)).await.unwrap();
+        let file = open_with_status(local).await;
+        file.read_bytes(0, MIB as u32).await.unwrap();
+        saver.write_file("f", &"b".repeat(2 << 20)).await.unwrap();
+        for errno in [Errno::EINTR, Errno::ESTALE] {
+            assert_eq!(file.read_bytes(MIB, MIB as u32).await.err(), Some(errno));
+        }
+    });
+}
+
+#[test]
+fn lock_on_another_file_fails_a_download_instead_of_mixing_it() {
+    for is_local in [false, true] {
+        run_on_two_mounts(async |local, remote| {
+            let saver = if is_local { Process::new(local.volume, STRANGER) } else { remote };
+            saver.write_file("document", "").await.unwrap();
+            saver.write_file("f", "aaaa").await.unwrap();
+            let file = open_with_status(local).await;
+            file.read_bytes(0, 2).await.unwrap();
+            saver.write_file("f", "bbbb").await.unwrap();
+            local.open_file("document", O_RDWR).await.unwrap().lock_file().await;
+            assert_eq!(file.read_bytes(2, 2).await, Err(Errno::ESTALE), "is_local={is_local}");
+            assert_eq!(file.read_bytes(0, 4).await.unwrap(), "bbbb");
+        });
+    }
+}
+
+/// A known bug: a program that reads a header of the latest version sends the same request.
+#[test]
+#[should_panic(expected = "the new contents are cut at the old size")]
+fn buffered_read_of_the_shown_size_has_one_version() {
+    run_on_two_mounts(async |local, remote| {
+        remote.write_file("f", "aaaa").await.unwrap();
+        let file = open_with_status(local).await;
+        remote.write_file("f", "bbbbbb").await.unwrap();
+        let result = file.read_bytes(0, 4096).await;
+        let is_cut = result.is_ok_and(|data| data.starts_with(b"bbbb"));
+        assert!(!is_cut, "the new contents are cut at the old size");
+    });
+}
