@@ -8,7 +8,7 @@
 
 **Fix.** None yet. If the servers are already full at the truncation, the writes do fail.
 
-**Options.** Committing each write after a lone truncation would fix it, but makes every redirection wait for a commit for each 4 KiB. It was neither built nor measured. Reserving space on the servers needs a change of the protocol.
+**Options.** Committing each write after a lone truncation would fix it, but makes every redirection wait for a commit for each 4 KiB. With `O_DSYNC`, which does the same, 512 such writes took 1.9 s instead of 0.09 s on one loaded machine, and each would take two more round trips over a network. That is the next step if the cost is accepted. Committing only the first write would pass the test, but miss servers that fill later. Reserving space on the servers needs a change of the protocol.
 
 **Cost.** None.
 

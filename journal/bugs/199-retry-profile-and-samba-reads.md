@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tests.** `retrying_upload_replaces_a_name_that_was_created_meanwhile`, `only_an_unconditional_retry_replaces_a_name_that_was_created_during_its_upload` and `test_file_of_unknown_size_gets_the_archive_encoding`. Expected failure: `read_succeeds_while_another_machine_writes_without_a_lock` in `mount/samba.rs`.
+
+**Next, not tried.** A mount could mark a lease that has no lock, so that `F_GETLK` for a read ignores it. A lock under such a lease must then publish its ranges before it returns, and each unlock must publish the mark again.

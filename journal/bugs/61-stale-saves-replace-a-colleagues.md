@@ -46,3 +46,6 @@ change of hands, and not under a write lock. `unchecked_saves` in `crates/mount/
 An exporter's save used to count as an edit after any process on its mount had read the file, which refused the other machine's exporter. A process that has
 saved the file before and never read it now stays blind (`export_succeeds_after_an_unrelated_read`). Its first save still counts as an edit, because `cat f` and then
 an unrelated export are the requests of `sed s/a/b/ f > t; mv t f`.
+
+**Further unchecked saves.** An audit has listed more, for which no fix has been tried. Each retains the replaced version. Three have expected failures in `indistinguishable_calls.rs`, whose comments name the program that needs the opposite result:
+`stale_save_between_two_clients_of_one_gateway_is_refused`, `stale_write_at_offset_0_after_a_header_read_is_refused` and `stale_edit_under_a_write_lock_on_another_file_is_refused`. A forgotten base and a 65th backup name have no test.

@@ -142,3 +142,37 @@ fn disk_cache_gives_its_space_to_a_save() {
     file.write_all(&data).and_then(|()| close_file(file)).unwrap();
     grid.assert_contents(&format!("{root}/scene"), &data);
 }
+
+#[test]
+fn save_that_exceeds_the_local_disk_leaves_its_space_free() {
+    let (grid, root) = start_grid();
+    let disk = SmallDisk::mount_tmpfs(64);
+    let option = format!("--recovery-directory={}", disk.0.path().display());
+    let (mount, target) = (Mount::start(&grid, &root, &[&option]), format!("{root}/scene"));
+    grid.run_with_input(&["put", "-", &target], b"old").expect_text();
+    let mut file = File::create(mount.get_path("scene")).unwrap();
+    assert_errno(file.write_all(&vec![1; 160 << 20]), Errno::NOSPC);
+    assert_errno(close_file(file), Errno::NOSPC);
+    grid.assert_contents(&target, b"old");
+    assert_eq!(fs::read_dir(disk.0.path()).unwrap().count(), 0);
+    wait_until("the spill file is freed", || {
+        let status = rustix::fs::statvfs(disk.0.path()).unwrap();
+        status.f_bavail == status.f_blocks
+    });
+}
+
+#[test]
+fn stop_on_a_full_local_disk_keeps_and_names_the_spilled_part() {
+    let (grid, root) = start_grid();
+    let disk = SmallDisk::mount_tmpfs(64);
+    let option = format!("--recovery-directory={}", disk.0.path().display());
+    let mount = Mount::start(&grid, &root, &[&option]);
+    grid.run_with_input(&["put", "-", &format!("{root}/scene")], b"old").expect_text();
+    let mut file = File::create(mount.get_path("scene")).unwrap();
+    file.write_all(&vec![1; 80 << 20]).unwrap();
+    send_signal(mount.get_pid(), Signal::TERM);
+    wait_until("the log names the directory", || mount.read_log().contains("a part of it is in"));
+    let directory = fs::read_dir(disk.0.path()).unwrap().next().unwrap().unwrap().path();
+    assert!(mount.read_log().contains(directory.to_str().unwrap()));
+    assert!(fs::read(directory.join("data")).unwrap().starts_with(&vec![1; 48 << 20]));
+}

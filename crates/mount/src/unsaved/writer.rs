@@ -76,6 +76,9 @@ fn link_spill_file(spill_file: &SpillFile, path: &Path) -> io::Result<File> {
 impl RecoveryFiles {
     /// Creates the files in a new directory under `parent`, and returns once `batches` are durable in them.
     /// A spill file becomes `data`, because the disk may have no space for a copy.
+    ///
+    /// After an error the directory stays if it has data, unless that is only the start of a rewrite whose
+    /// spill has failed. No command can apply that, and it would leave no space for other unsaved data.
     pub(crate) fn create(
         parent: &Path,
         origin: &RecoveryOrigin,
@@ -86,8 +89,26 @@ impl RecoveryFiles {
         let directory = tempfile::Builder::new()
             .prefix(&format!("{}-", humantime::format_rfc3339_seconds(SystemTime::now())))
             .permissions(Permissions::from_mode(0o700))
-            .tempdir_in(parent)?
-            .keep();
+            .tempdir_in(parent)?;
+        let result = Self::write_files(directory.path().into(), origin, batches, run_write);
+        let has_data = directory.path().join("data").metadata().is_ok_and(|it| it.blocks() > 0);
+        let exceeds_disk = matches!(batches, [batch] if batch.is_replacement
+            && batch.changes.get_spill_file().is_some_and(|it| !it.has_stored_range(0..MAX_FILE_BYTES)));
+        match result {
+            Err(error) if has_data && !exceeds_disk => {
+                let message = format!("{error}; a part of it is in {}", directory.keep().display());
+                Err(io::Error::new(error.kind(), message))
+            }
+            result => result.inspect(|_| drop(directory.keep())),
+        }
+    }
+
+    fn write_files(
+        directory: PathBuf,
+        origin: &RecoveryOrigin,
+        batches: &[UnsavedBatch],
+        run_write: &WriteRunner,
+    ) -> io::Result<Self> {
         let create_file = |name: &str| {
             OpenOptions::new().write(true).create_new(true).mode(0o600).open(directory.join(name))
         };
@@ -103,7 +124,7 @@ impl RecoveryFiles {
         );
         run_write(&|| changes.write_all_at(header.as_bytes(), 0))?;
         File::open(&directory)?.sync_all()?;
-        File::open(parent)?.sync_all()?;
+        File::open(directory.join(".."))?.sync_all()?;
         let (content_id, written_ranges) = (*content_id, RangeSet::new());
         let mut files = Self { directory, data, changes, content_id, written_ranges, size: 0 };
         files.save_batches(batches, linked_file, run_write).map(|()| files)

@@ -173,3 +173,45 @@ fn edit_in_place_has_the_time_of_its_commit() {
         assert!(time > build_time, "the edit is older than a build that has not seen it");
     });
 }
+
+/// Asserts that `save` is refused after its process has read `f` and another has saved it.
+fn assert_stale_save_is_refused(
+    is_local: bool,
+    save: impl AsyncFnOnce(Process) -> crate::process::Result,
+) {
+    run_on_two_mounts(async |local, remote| {
+        let colleague = if is_local { Process::new(local.volume, 7) } else { remote };
+        colleague.write_file("f", "old").await.unwrap();
+        local.read_file("f").await;
+        colleague.write_file("f", "new").await.unwrap();
+        assert_eq!(Box::pin(save(local)).await, Err(Errno::ESTALE), "the stale save has succeeded");
+    });
+}
+
+/// A program must be able to save what its own helper process has changed, as on a local file system.
+#[test]
+#[should_panic(expected = "the stale save has succeeded")]
+fn stale_save_between_two_clients_of_one_gateway_is_refused() {
+    assert_stale_save_is_refused(true, async |saver| saver.write_file("f", "stale").await);
+}
+
+/// A database updates its header after it has read it.
+#[test]
+#[should_panic(expected = "the stale save has succeeded")]
+fn stale_write_at_offset_0_after_a_header_read_is_refused() {
+    assert_stale_save_is_refused(false, async |saver| {
+        let file = saver.open_file("f", libc::O_RDWR).await?;
+        file.read_bytes(0, 1).await?;
+        file.write_bytes(0, "stale").await.and(file.close_file().await)
+    });
+}
+
+/// A lock file may order the edits of any other file.
+#[test]
+#[should_panic(expected = "the stale save has succeeded")]
+fn stale_edit_under_a_write_lock_on_another_file_is_refused() {
+    assert_stale_save_is_refused(false, async |saver| {
+        saver.open_file("other", O_WRONLY | O_CREAT).await?.lock_file().await;
+        saver.write_at("f", O_WRONLY, 1, "stale").await
+    });
+}
