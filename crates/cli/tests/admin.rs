@@ -554,3 +554,33 @@ fn new_grid_has_the_highest_feature_level_and_status_names_silent_servers() {
     assert_eq!(run_admin(&grid, &["upgrade", "status", "--json"]).expect_json::<Value>(), expected);
     run_admin(&grid, &["upgrade", "finalize"]).expect_failure(0, "Roster 1 needs no change");
 }
+
+#[test]
+fn revocation_outlasts_another_directory_that_has_signed_the_same_serial() {
+    // With two changes, the backup's serial is also above that of the servers.
+    for offline_change_count in [1, 2] {
+        let grid = Grid::start_with_options(&["--no-manager"]);
+        let target = grid.put_data(b"data");
+        let config =
+            run_admin(&grid, &["credential", "issue", "ana", "--output", "ana"]).expect_text();
+        fs::create_dir(grid.get_path("backup")).unwrap();
+        for name in ["authority.toml", "roster.toml"] {
+            fs::copy(grid.get_path(name), grid.get_path("backup").join(name)).unwrap();
+        }
+        let run_backup = |line: &str| {
+            run_admin(&grid, &[vec!["--grid", "backup"], line.split(' ').collect()].concat())
+        };
+        run_admin(&grid, &["credential", "revoke", "ana"]).expect_text();
+        grid.stop_servers();
+        for index in 0..offline_change_count {
+            run_backup(&format!("set server-01 --weight {}", index + 2)).expect_text();
+        }
+        grid.restart_servers();
+
+        let first_outcome = run_backup("drain server-02");
+        run_backup("drain server-02").expect_text();
+        grid.run(&["--config", &config, "get", &target, "-"]).expect_failure(4, "revoked");
+        first_outcome.expect_failure(1, "have signed different rosters");
+        assert_eq!(find_server(&grid, "server-02").unwrap()["state"], "draining");
+    }
+}

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use serde::{Deserialize, Serialize};
 use truckee_format::{PublicKey, Signature, Signed, SigningKey};
 use truckee_protocol::{Credential, Role, SignedCredential, VerifiedRoster};
-use truckee_transport::{Pool, PoolOptions, TlsNetwork};
+use truckee_transport::{Pool, PoolOptions, RosterCell, TlsNetwork};
 
 use crate::atomic_write::FileKind;
 use crate::file::{PrivateKey, Text, read_toml, relativize_path, resolve_path, write_toml};
@@ -154,7 +154,11 @@ impl ClientConfig {
     /// Returns a TLS pool that saves newer rosters to the roster file, and follows renewals of its
     /// credential. It needs a tokio runtime.
     pub fn connect_pool(&self) -> Result<Pool, ConfigError> {
-        let roster = open_roster(&self.roster_path, self.authority)?;
+        Ok(self.connect_with_roster(open_roster(&self.roster_path, self.authority)?))
+    }
+
+    /// Like [`Self::connect_pool`], with `roster` in place of the roster file.
+    pub fn connect_with_roster(&self, roster: RosterCell) -> Pool {
         let network = Arc::new(TlsNetwork::new(self.private_key.clone()));
         let site_caches = self.site_caches.iter().map(SiteCacheEntry::to_server_entry).collect();
         let options = PoolOptions { site_caches, ..PoolOptions::default() };
@@ -162,6 +166,6 @@ impl ClientConfig {
         if let Some(path) = &self.source_path {
             watch_credential(&pool, path.clone());
         }
-        Ok(pool)
+        pool
     }
 }

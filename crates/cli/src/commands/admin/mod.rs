@@ -1,6 +1,7 @@
 //! `truckee admin`: everything that needs the grid authority's key. Nothing here needs a file's key.
 
 mod credentials;
+mod divergence;
 mod files;
 mod inventory;
 mod placements;
@@ -111,7 +112,10 @@ impl SessionAction {
             Self::Remove(arguments) => arguments.remove_servers(session).await,
             Self::Recover => placements::recover_files(session).await,
             Self::TrustDisks(arguments) => arguments.trust_disks(session).await,
-            Self::Push => Ok(session.push_roster().await?.require_all_servers()?),
+            Self::Push => {
+                session.merge_diverged_rosters().await?;
+                Ok(session.push_roster().await?.require_all_servers()?)
+            }
             Self::Files { json } => files::print_files(session, json).await,
             Self::Tombstone(arguments) => arguments.install_tombstone(session).await,
             Self::Credential(action) => action.run(session).await,

@@ -32,6 +32,8 @@ pub struct AdminSession {
     /// Its key exists only in this process, so the placements that it signs never need revoking.
     pub manager: Arc<Manager>,
     pub pool: Pool,
+    /// The identity of `pool`.
+    pub identity: ClientConfig,
     pub entropy: Entropy,
     pub timeout: Duration,
     _lock: File,
@@ -109,7 +111,7 @@ impl AdminSession {
             &entropy,
         );
         let (pool, ClientConfig { private_key, credential, .. }) =
-            (identity.connect_pool()?, identity);
+            (identity.connect_pool()?, identity.clone());
         let manager_options = ManagerOptions::default();
         Ok(Self {
             manager: Manager::new(
@@ -121,6 +123,7 @@ impl AdminSession {
             )?,
             directory: directory.into(),
             pool,
+            identity,
             timeout: options.get_client_options().timeout,
             layout,
             authority,
@@ -178,6 +181,7 @@ impl AdminSession {
     ///
     /// A directory from a backup may be stale, and a change based on it would reuse a serial.
     pub async fn fetch_roster(&self) -> Result<Arc<VerifiedRoster>> {
+        self.merge_diverged_rosters().await?;
         self.probe_servers().await;
         let roster = self.pool.get_roster();
         save_roster_if_newer(&self.layout.get_roster_path(), &roster)?;
@@ -225,8 +229,18 @@ impl AdminSession {
         timeout(self.timeout, poll_server).await.unwrap_or(Err(Failure::UnsavedRoster))
     }
 
-    /// Sends the roster to every live server, and prints how many have saved it.
+    /// Sends the roster to every live server, and prints how many have saved it. It fails if one has
+    /// another roster with that serial.
     pub async fn push_roster(&self) -> Result<ProbeReport> {
+        let (pushed, report) = (self.pool.get_roster(), self.send_roster().await?);
+        let servers = report.roster.servers.iter();
+        let holders = servers.filter(|it| report.results.get(&it.id).is_some_and(Result::is_ok));
+        self.merge_server_rosters(pushed, holders, self.timeout).await?;
+        Ok(report)
+    }
+
+    /// Like [`Self::push_roster`], but compares only serials.
+    pub(super) async fn send_roster(&self) -> Result<ProbeReport> {
         let mut report = self.probe_servers().await;
         let serial = report.roster.serial;
         let confirmations = report.results.iter_mut().map(async |(server, result)| {
