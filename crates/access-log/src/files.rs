@@ -191,6 +191,21 @@ mod tests {
         assert!(directory.path().join("other.jsonl").exists());
     }
 
+    /// The log deletes its oldest file, whichever credential has filled the newer ones.
+    #[test]
+    #[should_panic(expected = "later records have evicted the first one")]
+    fn credential_cannot_evict_its_own_record() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = AccessLogConfig { directory: directory.path().into(), size_bytes: 64 << 10 };
+        let mut files = LogFiles::new(config);
+        files.append_records(&Vec::from_iter((0..2000).map(build_record))).unwrap();
+        let mut has_first_record = false;
+        for (_, path, _) in files.list_files().unwrap() {
+            read_records(&path, |it| has_first_record |= it == build_record(0)).unwrap();
+        }
+        assert!(has_first_record, "later records have evicted the first one");
+    }
+
     #[test]
     fn reader_accepts_crlf_and_bom_and_counts_malformed_lines() {
         let file = tempfile::NamedTempFile::new().unwrap();
