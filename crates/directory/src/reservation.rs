@@ -157,7 +157,7 @@ impl Directory {
         Some(self.start_reservation(self.shared.creation_series.claim_next_spare()?, None))
     }
 
-    /// Offers the recorded `spare` to the next creation. Its record is removed if none follows, or at a flush.
+    /// Offers the recorded `spare` to the next creation. It is freed if none follows, or at a flush.
     pub(crate) fn keep_spare(&self, spare: Reservation) {
         let (directory, file_id) = (self.clone(), spare.key.get_file_id());
         let mut cleanup = self.directories.get_client().register_cleanup();
@@ -166,9 +166,12 @@ impl Directory {
             let _ = timeout(MAX_SERIES_INTERVAL, cleanup.wait_for_flush()).await;
             let unused = (directory.shared.creation_series.0.lock().spare)
                 .take_if(|it| it.0.key.get_file_id() == file_id);
-            if unused.is_some() {
-                // After a failure, a reclaimer removes the record.
-                let _ = directory.remove_creation(file_id).await;
+            // After a failure, a reclaimer removes the record, for which it opens the file.
+            if let Some((spare, _)) = unused
+                && directory.remove_creation(file_id).await.is_ok()
+                && let Ok(Ok(file)) = spare.allocation.await
+            {
+                file.release_allocation();
             }
         });
         state.spare =

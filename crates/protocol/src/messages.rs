@@ -321,6 +321,14 @@ pub enum FileRequest {
     /// Discards the writer's confirmation of this version under this ballot, from which it will never sign a
     /// root. Needs the file's key.
     RetractConfirmation(Version, truckee_format::Ballot),
+    /// Removes the share of a file that its creator will never write, unless it has a version or a
+    /// proposal. Needs the file's key.
+    ReleaseAllocation,
+}
+
+impl FileRequest {
+    /// The feature level from which [`Self::ReleaseAllocation`] may be sent.
+    pub const RELEASE_ALLOCATION_FEATURE_LEVEL: u32 = 1;
 }
 
 /// One step in the life of a staging.

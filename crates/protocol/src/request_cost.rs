@@ -138,6 +138,7 @@ impl FileRequest {
             | Self::ProposeHashes { .. }
             | Self::CatchUpInReserve
             | Self::ReportMissingShares
+            | Self::ReleaseAllocation
             | Self::InstallTombstone(_) => DiskAccess::Vote,
         }
     }
@@ -181,6 +182,7 @@ impl FileRequest {
             | Self::ProposeHashes { .. }
             | Self::CatchUpInReserve
             | Self::ReportMissingShares
+            | Self::ReleaseAllocation
             | Self::ReportFork(_)
             | Self::GetTime
             | Self::GetRetainedList(_)

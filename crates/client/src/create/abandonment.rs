@@ -1,9 +1,25 @@
-//! Recognizes a creation that can never finish.
+//! Recognizes or ends a creation that can never finish.
+
+use truckee_protocol::{FileRequest, Request};
+use truckee_transport::Lane;
 
 use crate::File;
 use crate::salvage::has_only_empty_shares;
 
 impl File {
+    /// Asks the servers to remove the shares of a file from [`crate::Client::allocate_file`] now, and not
+    /// after their timeout. Nobody may have written the file, or write it later. It waits for no reply.
+    pub fn release_allocation(self) {
+        let (placement, pool) = (self.shared.remote.get_placement(), self.shared.remote.get_pool());
+        if pool.get_roster().feature_level >= FileRequest::RELEASE_ALLOCATION_FEATURE_LEVEL {
+            let key = self.get_capability().get_write_key().map(|key| key.get_signing_key());
+            let request = Request::File(placement.file_id, FileRequest::ReleaseAllocation);
+            for member in &placement.members {
+                drop(pool.send(member.server, Lane::Interactive, request.clone(), key));
+            }
+        }
+    }
+
     /// Returns whether the file has no version and can never get one, because the roster has revoked
     /// too many of its servers. The others discard it.
     pub async fn is_creation_abandoned(&self) -> bool {

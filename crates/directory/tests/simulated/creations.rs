@@ -288,3 +288,37 @@ fn record_of_a_file_that_lacks_a_write_quorum_of_shares_is_removed() {
         assert!(list_creations(&fixture.root).await.is_empty());
     });
 }
+
+#[test]
+fn shares_of_an_unused_spare_are_released_after_a_pause_or_a_flush() {
+    for is_flushed in [false, true] {
+        run_simulation(async {
+            let Fixture { grid, root } = Fixture::start(0).await;
+            let directories = root.get_directories();
+            create_series(&root, "named").await;
+            for _ in 0..3 {
+                directories.allocate_file().await.unwrap().write(0, "data").await.unwrap();
+            }
+            match is_flushed {
+                true => directories.get_client().flush_requests().await,
+                false => sleep(Duration::from_secs(3)).await,
+            }
+            let status = grid.create_manager().0.survey_grid().await;
+            assert_eq!((status.files.unfinished, status.files.degraded), (0, 0));
+        });
+    }
+}
+
+#[test]
+fn release_of_an_allocation_removes_no_written_share() {
+    run_simulation(async {
+        let Fixture { grid, root } = Fixture::start(0).await;
+        let file = root.get_directories().allocate_file().await.unwrap();
+        file.write(0, "data").await.unwrap();
+        let capability = file.get_capability().clone();
+        file.release_allocation();
+        sleep(Duration::from_secs(3)).await;
+        let file = grid.create_client().open_file(&capability).await.unwrap();
+        assert_eq!(file.read(0, 4).await.unwrap().data, "data");
+    });
+}

@@ -292,27 +292,44 @@ fn status_covers_a_partition_that_no_probe_has_detected() {
     }
 }
 
+/// Returns the status after a process has created a file without two servers, and has ended at once.
+async fn fetch_status_after_incomplete_creation(is_flushed: bool) -> GridStatus {
+    let grid = start_grid(10, 10, 0);
+    let _files = ModeledFile::create_many(&grid, FILE_COUNT, 100).await;
+    let manager = SimulatedManager::start_with_options(&grid, build_options());
+    sleep(Duration::from_secs(21)).await;
+    assert!(fetch_status(&grid).await.can_lose_two_racks);
+    manager.client.process.kill_process();
+    let ignore_writers =
+        |handler: &dyn Handler, caller: &Caller, request: Request| match caller.is_writer {
+            true => Outcome::Pending(Box::pin(std::future::pending())),
+            false => handler.handle_request(caller, request),
+        };
+    (0..2).for_each(|server| grid.set_interceptor(server, Some(Arc::new(ignore_writers))));
+    let creator = grid.create_client();
+    creator.create_file(Encoding::THREE_OF_TEN, 0).await.unwrap();
+    if is_flushed {
+        creator.flush_requests().await;
+    }
+    creator.process.kill_process();
+    sleep(Duration::from_secs(2)).await;
+    assert!(!survey_grid(&grid).await.can_lose_two_racks);
+    fetch_status(&grid).await
+}
+
 #[test]
 fn status_covers_a_creator_that_exits_before_its_stragglers_time_out() {
     run_simulation(async {
-        let grid = start_grid(10, 10, 0);
-        let _files = ModeledFile::create_many(&grid, FILE_COUNT, 100).await;
-        let manager = SimulatedManager::start_with_options(&grid, build_options());
-        sleep(Duration::from_secs(21)).await;
-        assert!(fetch_status(&grid).await.can_lose_two_racks);
-        manager.client.process.kill_process();
-        let ignore_writers =
-            |handler: &dyn Handler, caller: &Caller, request: Request| match caller.is_writer {
-                true => Outcome::Pending(Box::pin(std::future::pending())),
-                false => handler.handle_request(caller, request),
-            };
-        (0..2).for_each(|server| grid.set_interceptor(server, Some(Arc::new(ignore_writers))));
-        let creator = grid.create_client();
-        creator.create_file(Encoding::THREE_OF_TEN, 0).await.unwrap();
-        creator.flush_requests().await;
-        creator.process.kill_process();
-        sleep(Duration::from_secs(2)).await;
-        assert!(!survey_grid(&grid).await.can_lose_two_racks);
-        assert!(!fetch_status(&grid).await.can_lose_two_racks);
+        assert!(!fetch_status_after_incomplete_creation(true).await.can_lose_two_racks);
+    });
+}
+
+/// Bug 180: the creator dies before its report is due.
+#[test]
+#[should_panic(expected = "the answer is yes although a file lacks two servers")]
+fn status_covers_a_creator_that_is_killed_before_its_stragglers_time_out() {
+    run_simulation(async {
+        let status = fetch_status_after_incomplete_creation(false).await;
+        assert!(!status.can_lose_two_racks, "the answer is yes although a file lacks two servers");
     });
 }

@@ -38,8 +38,8 @@ use tokio::time::Instant;
 use truckee_format::{FileId, SignedRoot, View};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
-    Credential, FileRequest, Finality, MembershipState, Refusal, Reply, Request, Response, Role,
-    ServerId,
+    Credential, Epoch, FileRequest, Finality, MembershipState, Refusal, Reply, Request, Response,
+    Role, ServerId,
 };
 use truckee_transport::{Admission, Caller, Handler, NoticeSender, Outcome};
 pub(crate) use uploads::Uploads;
@@ -64,6 +64,7 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
         | FileRequest::ProposeHashes { .. }
         | FileRequest::CatchUpInReserve
         | FileRequest::ReportMissingShares
+        | FileRequest::ReleaseAllocation
         | FileRequest::Relay(_)
         | FileRequest::Stage { .. } => caller.is_writer,
         // A server knows file identifiers, and must not block their writers.
@@ -331,6 +332,16 @@ impl Server {
             }
             FileRequest::ReportMissingShares => {
                 self.digests.incomplete_files.lock().insert_file(share.hosted.get_file_id());
+                Ok(Reply::Done.into())
+            }
+            FileRequest::ReleaseAllocation => {
+                let is_unused = share.get_control().placement.epoch == Epoch(0)
+                    && share.store.get_latest_root().is_none()
+                    && share.store.get_accepted().is_none();
+                drop(share);
+                if is_unused {
+                    self.remove_share(file_id, Some(&hosted)).map_err(convert_store_error)?;
+                }
                 Ok(Reply::Done.into())
             }
             FileRequest::CatchUpInReserve => {
