@@ -11,7 +11,7 @@ Above 100,000 shares, `status` said "Yes" after a `put` that two servers had mis
 **Fix:** A flush ends that wait after 150 ms, and sends the report. Reporting at once was rejected: most creations on a busy grid return before their last server has answered, so the answer would always be `Unknown`.
 
 **A wrong guess:** That alone left the script failing. When the connections were cut a little later, the two servers had their shares and had missed only the first write, which nobody reports.
-That is open. The script passes with the attempt that bug 184 describes, if it includes version 1.
+They now get its root from their peers and catch up, by the fix of bug 184, which had first left out version 1.
 
 **Cost:** Up to 150 ms at the exit of a command whose creation has a silent server.
 

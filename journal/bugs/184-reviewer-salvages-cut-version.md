@@ -1,14 +1,26 @@
 # A reviewer can salvage a replaced version from servers that missed the save
 
-**Found by:** a model tester of caches and guards. **Open.**
+**Found by:** a model tester of caches and guards. **Fixed for saves, on servers that their peers can reach.**
 
 **Symptom:** 40 s after a save that three servers had missed, `salvage --at-version` with only a read capability returned the replaced bytes.
 
-**Cause:** A share serves its own latest version to any reader, and learns of a later one only at its next sweep or request.
+**Cause:** A share serves its own latest version to any reader, and learned of a later one only at its next sweep or request.
 
-**Tried:** A second after a write, or at a flush, the writer named its unreachable or silent members to f + 1 others, which published their root to them.
-The script and the test below then passed. But with a server down, it added three requests a second to in-place edits, which two tests of `one_round.rs` forbid, so it was withdrawn.
+| Option | Verdict |
+|---|---|
+| `salvage` refuses a version that has a successor | Not built. A modified client would ignore it |
+| Each share passes each root to its peers | Not built. It multiplies the messages of every healthy edit |
+| A share asks its peers before it serves a reader | Not built. It adds a round trip to cold reads |
+| The writer names the members that it cannot reach, after every write | Withdrawn. With a server down, it added three requests a second to in-place edits, which two tests of `one_round.rs` forbid |
+| The same, only for version 1 and for a root that changes the retained versions or shrinks the file | Built |
 
-**Next to try:** Do that only for version 1, and for a root that retains or shrinks its parent. A server that is cut off from all of its peers cannot know, so that narrows the exposure and does not end it.
+**Fix:** A second after such a write, or at a flush, the writer checks which members are unreachable or silent. It sends their indexes in `ForwardRoot` to f + 1 others, which publish their root to them. They then catch up.
+It needs feature level 1. It changes no quorum, since any reader could already publish a root.
 
-**Expected failure:** `reader_cannot_salvage_a_version_from_servers_that_missed_its_successor` in `crates/manager/tests/scenarios/status.rs`.
+**Cost:** A timer for each new or saved file, and no message on a healthy grid. With a member down, f + 1 requests for each such file and second.
+
+**Test:** `reader_cannot_salvage_a_version_from_servers_that_missed_its_successor`.
+
+**Open:** An edit in place is not forwarded (`reader_cannot_salvage_a_version_from_servers_that_missed_an_edit_in_place`).
+A server that hears from neither the writer nor a peer cannot know of the save, and could only refuse all readers (`reader_cannot_salvage_a_version_from_servers_that_are_cut_off_from_their_peers`).
+The peers try once, so such a server waits for its sweep after the partition heals. So it does if the writer is killed within the second.

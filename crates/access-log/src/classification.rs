@@ -72,6 +72,7 @@ pub(crate) fn classify_request(request: &FileRequest) -> Option<Access> {
         | FileRequest::ReportFork(_)
         | FileRequest::CatchUpInReserve
         | FileRequest::ReportMissingShares
+        | FileRequest::ForwardRoot(_)
         | FileRequest::ReleaseAllocation
         | FileRequest::ListUploads
         | FileRequest::Relay(_) => return None,

@@ -85,5 +85,8 @@ impl Client {
         };
         let probes = join_all(latencies.into_iter().map(probe_server));
         let _ = timeout(self.0.options.timeout, probes).await;
+        // The servers that have stayed silent get the last roots from their peers.
+        pool.get_flush_signal().send_replace(silence_timeout / 2);
+        let _ = timeout(silence_timeout, pool.get_flush_signal().closed()).await;
     }
 }

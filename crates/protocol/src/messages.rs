@@ -321,12 +321,17 @@ pub enum FileRequest {
     /// Discards the writer's confirmation of this version under this ballot, from which it will never sign a
     /// root. Needs the file's key.
     RetractConfirmation(Version, truckee_format::Ballot),
+    /// Makes the share publish its latest root to these members, which the writer cannot reach. Needs the
+    /// file's key.
+    ForwardRoot(Vec<ShareIndex>),
     /// Removes the share of a file that its creator will never write, unless it has a version or a
     /// proposal. Needs the file's key.
     ReleaseAllocation,
 }
 
 impl FileRequest {
+    /// The feature level from which [`Self::ForwardRoot`] may be sent.
+    pub const FORWARD_ROOT_FEATURE_LEVEL: u32 = 1;
     /// The feature level from which [`Self::ReleaseAllocation`] may be sent.
     pub const RELEASE_ALLOCATION_FEATURE_LEVEL: u32 = 1;
 }

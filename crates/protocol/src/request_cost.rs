@@ -138,6 +138,7 @@ impl FileRequest {
             | Self::ProposeHashes { .. }
             | Self::CatchUpInReserve
             | Self::ReportMissingShares
+            | Self::ForwardRoot(_)
             | Self::ReleaseAllocation
             | Self::InstallTombstone(_) => DiskAccess::Vote,
         }
@@ -182,6 +183,7 @@ impl FileRequest {
             | Self::ProposeHashes { .. }
             | Self::CatchUpInReserve
             | Self::ReportMissingShares
+            | Self::ForwardRoot(_)
             | Self::ReleaseAllocation
             | Self::ReportFork(_)
             | Self::GetTime

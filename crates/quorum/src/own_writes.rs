@@ -1,24 +1,30 @@
 //! What this process's writer tells the readers of the same handle, and the delivery of its root.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use tokio::time::Instant;
+use futures::future::join_all;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
 use truckee_format::{Hash, ShareIndex, SignedProposal, SignedRoot, SigningKey, Version};
 use truckee_protocol::{FileRequest, HeadRequest, Request, ShareSet};
-use truckee_transport::Lane;
+use truckee_transport::{Lane, PendingResponse};
 
-use crate::remote_file::State;
+use crate::remote_file::{Shared, State};
 use crate::{RemoteFile, Round};
 
 /// A client that wrote this recently is expected to write the next version too.
 pub(crate) const ACTIVE_WRITER_DURATION: Duration = Duration::from_secs(1);
+/// How long after a write its unreachable members get the root from their peers.
+const DELIVERY_CHECK_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct OwnWrites {
     /// The last proposal of a body that had never been proposed before.
     pub(crate) proposal: Option<Arc<SignedProposal>>,
     last_root: Option<OwnRoot>,
+    /// When the last root was signed whose delivery a running task has yet to check.
+    unchecked_root_time: Option<Instant>,
 }
 
 struct OwnRoot {
@@ -68,10 +74,53 @@ impl RemoteFile {
             self.mark_confirmed(root);
             unsent_shares = self.get_placement().get_all_shares();
         }
+        // An edit in place costs no further request in an outage.
+        let needs_check = self.get_highest_root().is_none_or(|parent| {
+            parent.retained_digest != root.retained_digest || parent.size > root.size
+        });
         self.remember_root(root);
         let (root, key, signing_time) = (root.clone(), key.clone(), Instant::now());
-        self.0.state.lock().own_writes.last_root =
-            Some(OwnRoot { root, siblings, signing_time, key, unsent_shares });
+        let own_writes = &mut self.0.state.lock().own_writes;
+        own_writes.last_root = Some(OwnRoot { root, siblings, signing_time, key, unsent_shares });
+        if needs_check && own_writes.unchecked_root_time.replace(signing_time).is_none() {
+            let flush_signal = self.0.pool.get_flush_signal().subscribe();
+            self.0.pool.spawn_task(check_delivery(Arc::downgrade(&self.0), flush_signal));
+        }
+    }
+
+    /// Asks f + 1 members to forward this process's recent root to those that are unreachable or have been
+    /// silent for `min_silence`. Until they have it, those serve the replaced version to any reader, and no
+    /// manager of a large grid knows that they lag.
+    fn request_root_forwarding(&self, min_silence: Duration) -> Vec<PendingResponse> {
+        let (pool, placement) = (&self.0.pool, self.get_placement());
+        let key = self.0.state.lock().own_writes.last_root.as_ref().map(|own| own.key.clone());
+        let roster = pool.get_roster();
+        let Some(key) =
+            key.filter(|_| roster.feature_level >= FileRequest::FORWARD_ROOT_FEATURE_LEVEL)
+        else {
+            return Vec::new();
+        };
+        let (mut reachable, mut unreachable) = (Vec::new(), Vec::new());
+        for index in placement.get_live_shares(&roster).iter() {
+            let server = placement.get_member(index).server;
+            match pool.estimate_latency(server) {
+                // A busy server has the write in its queue.
+                Some(latency) if latency < min_silence || pool.is_busy(server) => {
+                    reachable.push((latency, server))
+                }
+                _ => unreachable.push(index),
+            }
+        }
+        if unreachable.is_empty() {
+            return Vec::new();
+        }
+        self.publish_root();
+        reachable.sort_unstable();
+        let request = Request::File(self.0.file_id, FileRequest::ForwardRoot(unreachable));
+        let forwarders = reachable.into_iter().take(placement.encoding.tolerated_liars() + 1);
+        forwarders
+            .map(|(_, server)| pool.send(server, Lane::Interactive, request.clone(), Some(&key)))
+            .collect()
     }
 
     /// Sends this process's last root to the shares to which no other request has carried it.
@@ -114,6 +163,28 @@ impl RemoteFile {
         match &self.0.state.lock().own_writes.last_root {
             Some(own) => round.with_writer_key(&own.key),
             None => round,
+        }
+    }
+}
+
+/// Repeats [`RemoteFile::request_root_forwarding`] until the last unchecked root is one interval old, or
+/// until a flush.
+async fn check_delivery(shared: Weak<Shared>, mut flush_signal: watch::Receiver<Duration>) {
+    loop {
+        let is_flushing = timeout(DELIVERY_CHECK_DELAY, flush_signal.changed()).await.is_ok();
+        let Some(file) = shared.upgrade().map(RemoteFile) else { return };
+        let is_last_check = {
+            let root_time = &mut file.0.state.lock().own_writes.unchecked_root_time;
+            root_time
+                .take_if(|time| is_flushing || time.elapsed() >= DELIVERY_CHECK_DELAY)
+                .is_some()
+        };
+        let min_silence =
+            if is_flushing { *flush_signal.borrow() } else { DELIVERY_CHECK_DELAY / 2 };
+        let responses = file.request_root_forwarding(min_silence);
+        if is_last_check {
+            let _ = timeout(DELIVERY_CHECK_DELAY, join_all(responses)).await;
+            return;
         }
     }
 }

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use truckee_client::{Encoding, Error};
+use truckee_client::{Edit, Encoding, Error, Retention};
 use truckee_manager::{GridStatus, ManagerOptions, ServerHealth};
-use truckee_protocol::{FileRequest, HealthReport, Refusal, Reply, Request, ServerState};
+use truckee_protocol::{FileRequest, HealthReport, Refusal, Reply, Request, Role, ServerState};
 use truckee_testkit::{SimulatedGrid, run_simulation};
 use truckee_transport::{Caller, Handler, Outcome};
 
@@ -519,7 +519,8 @@ fn answer_is_no_beside_servers_that_withhold_replies_from_a_client() {
     });
 }
 
-/// Bug 180: four empty shares do not prove that the other six have no version.
+/// Bug 180: four empty shares do not prove that the other six have no version, and a creator that
+/// is killed releases no allocation.
 #[test]
 #[should_panic(expected = "an unused allocation counts as an unreadable file")]
 fn unused_allocation_on_dead_servers_is_no_unreadable_file() {
@@ -534,29 +535,67 @@ fn unused_allocation_on_dead_servers_is_no_unreadable_file() {
     });
 }
 
-/// Bug 184: nothing tells a server that has missed a write of it before the next sweep.
-#[test]
-#[should_panic(expected = "a reader has salvaged the replaced version")]
-fn reader_cannot_salvage_a_version_from_servers_that_missed_its_successor() {
-    run_simulation(async {
-        let grid = start_grid(10, 10, 0);
-        let (writer, reader) = (grid.create_client(), grid.create_client());
-        let file = writer.create_file(Encoding::THREE_OF_TEN, 0).await.unwrap();
-        let version = file.write(0, "cut").await.unwrap().version;
-        sleep(Duration::from_secs(3)).await;
-        let key = writer.key.get_public_key();
-        let drop_request = Arc::new(move |handler: &dyn Handler, caller: &Caller, request| {
-            match caller.key == key {
+/// Replaces a version while three servers ignore the writer, and their peers too if `are_peers_ignored`.
+/// Returns whether a reader can salvage that version 40 s later.
+async fn can_salvage_replaced_version(
+    retention: Retention,
+    does_writer_exit: bool,
+    are_peers_ignored: bool,
+) -> bool {
+    let grid = start_grid(10, 10, 0);
+    let reader = grid.create_client();
+    let file = grid.create_client().create_file(Encoding::THREE_OF_TEN, 0).await.unwrap();
+    let version = file.write(0, "cut").await.unwrap().version;
+    sleep(Duration::from_secs(3)).await;
+    // A new client's flush ends before the check that follows a write by a second.
+    let writer = grid.create_client();
+    let file = writer.open_file(file.get_capability()).await.unwrap();
+    let key = writer.key.get_public_key();
+    let drop_request =
+        Arc::new(move |handler: &dyn Handler, caller: &Caller, request| {
+            match caller.key == key || (are_peers_ignored && caller.role == Role::Server) {
                 true => Outcome::Pending(Box::pin(std::future::pending())),
                 false => handler.handle_request(caller, request),
             }
         });
-        (0..3).for_each(|server| grid.set_interceptor(server, Some(drop_request.clone())));
-        file.write(0, "new").await.unwrap();
-        sleep(Duration::from_secs(40)).await;
-        let result =
-            reader.salvage_version(&file.get_capability().to_read().unwrap(), version).await;
-        assert!(result.is_err(), "a reader has salvaged the replaced version");
+    (0..3).for_each(|server| grid.set_interceptor(server, Some(drop_request.clone())));
+    file.commit(Edit::new().write(0, "new").retain_parent(retention)).await.unwrap();
+    if does_writer_exit {
+        writer.flush_requests().await;
+        writer.process.kill_process();
+    }
+    sleep(Duration::from_secs(40)).await;
+    reader.salvage_version(&file.get_capability().to_read().unwrap(), version).await.is_ok()
+}
+
+#[test]
+fn reader_cannot_salvage_a_version_from_servers_that_missed_its_successor() {
+    for does_writer_exit in [false, true] {
+        run_simulation(async {
+            assert!(
+                !can_salvage_replaced_version(Retention::Always, does_writer_exit, false).await
+            );
+        });
+    }
+}
+
+/// Bug 184: nobody forwards the root of an edit that neither retains nor shrinks its parent.
+#[test]
+#[should_panic(expected = "a reader has salvaged the replaced version")]
+fn reader_cannot_salvage_a_version_from_servers_that_missed_an_edit_in_place() {
+    run_simulation(async {
+        let is_salvaged = can_salvage_replaced_version(Retention::Never, false, false).await;
+        assert!(!is_salvaged, "a reader has salvaged the replaced version");
+    });
+}
+
+/// Bug 184: a server that hears from neither the writer nor a peer cannot know of the write.
+#[test]
+#[should_panic(expected = "a reader has salvaged the replaced version")]
+fn reader_cannot_salvage_a_version_from_servers_that_are_cut_off_from_their_peers() {
+    run_simulation(async {
+        let is_salvaged = can_salvage_replaced_version(Retention::Always, false, true).await;
+        assert!(!is_salvaged, "a reader has salvaged the replaced version");
     });
 }
 

@@ -35,7 +35,7 @@ pub(crate) use queue::RequestQueues;
 pub(crate) use relay::RelayState;
 pub(crate) use root_demand::RootDemand;
 use tokio::time::Instant;
-use truckee_format::{FileId, SignedRoot, View};
+use truckee_format::{FileId, ShareIndex, SignedRoot, View};
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
     Credential, Epoch, FileRequest, Finality, MembershipState, Refusal, Reply, Request, Response,
@@ -64,6 +64,7 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
         | FileRequest::ProposeHashes { .. }
         | FileRequest::CatchUpInReserve
         | FileRequest::ReportMissingShares
+        | FileRequest::ForwardRoot(_)
         | FileRequest::ReleaseAllocation
         | FileRequest::Relay(_)
         | FileRequest::Stage { .. } => caller.is_writer,
@@ -334,6 +335,10 @@ impl Server {
                 self.digests.incomplete_files.lock().insert_file(share.hosted.get_file_id());
                 Ok(Reply::Done.into())
             }
+            FileRequest::ForwardRoot(indexes) => {
+                share.forward_root(&indexes);
+                Ok(Reply::Done.into())
+            }
             FileRequest::ReleaseAllocation => {
                 let is_unused = share.get_control().placement.epoch == Epoch(0)
                     && share.store.get_latest_root().is_none()
@@ -473,5 +478,18 @@ impl LockedShare<'_> {
         }
         self.record_root(root).map_err(|error| self.handle_store_error(error))?;
         self.check_fork()
+    }
+
+    /// Publishes the share's latest root to the members at `indexes`, which then catch up.
+    fn forward_root(&self, indexes: &[ShareIndex]) {
+        let Some(root) = self.store.get_latest_root().cloned() else { return };
+        let placement = &self.get_control().placement;
+        let peers = placement.get_all_shares().iter().filter(|index| {
+            indexes.contains(index) && placement.get_member(*index).server != self.server.id
+        });
+        let request =
+            FileRequest::PublishRoot { epoch: placement.epoch, root, siblings: Arc::default() };
+        let remote = self.server.open_remote_file(placement.clone());
+        remote.notify_shares(placement, peers.collect(), &request);
     }
 }

@@ -155,6 +155,7 @@ struct Peers {
     server_clocks: Mutex<ServerClocks>,
     pause_log: OnceLock<Arc<Mutex<pauses::PauseLog>>>,
     pause_checks: Once,
+    flush_signal: tokio::sync::watch::Sender<Duration>,
 }
 
 impl Drop for Peers {
@@ -200,6 +201,7 @@ impl Pool {
             server_clocks: Mutex::default(),
             pause_log: OnceLock::new(),
             pause_checks: Once::new(),
+            flush_signal: Default::default(),
         }))
     }
 
@@ -356,6 +358,12 @@ impl Pool {
     /// connection attempt if the backoff has passed.
     pub fn estimate_latency(&self, server: ServerId) -> Option<Duration> {
         self.find_peer(server)?.estimate_latency()
+    }
+
+    /// Returns the channel on which a flush announces that it has probed the servers. Its value is the
+    /// latency from which a server counts as silent. The flush then waits briefly until no receiver remains.
+    pub fn get_flush_signal(&self) -> &tokio::sync::watch::Sender<Duration> {
+        &self.0.flush_signal
     }
 
     /// Returns the record of the servers whose replies were useless.

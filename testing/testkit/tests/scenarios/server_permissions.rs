@@ -118,6 +118,7 @@ fn each_request_needs_its_role_and_key() {
             (FileRequest::ProposeHashes { epoch, proposal }, WRITERS),
             (FileRequest::CatchUpInReserve, WRITERS),
             (FileRequest::ReportMissingShares, WRITERS),
+            (FileRequest::ForwardRoot(vec![ShareIndex(1), ShareIndex(255)]), WRITERS),
             (FileRequest::ReleaseAllocation, WRITERS),
             (get_recorded("Stage"), WRITERS),
             (lease(LeaseRequest::Break(claim)), WRITERS),
