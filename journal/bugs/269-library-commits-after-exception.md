@@ -15,4 +15,4 @@ Accepting any `__exit__` would discard a log that a program's own context manage
 
 **Cost.** A log that is written through `fsspec.open` loses its unflushed lines at an exception, as one from `Path.open` does.
 
-**Tests.** The five tests about exceptions at the end of `test_commit_points.py`.
+**Tests.** The tests about exceptions in `test_commit_points.py`.

@@ -102,6 +102,7 @@ pub struct Edit {
     pub(crate) uses_reserve: bool,
     pub(crate) retention: Option<Retention>,
     pub(crate) continues_save: bool,
+    pub(crate) counts_as_whole_replacement: bool,
     pub(crate) frees_space_if_full: bool,
     pub(crate) list_change: Option<ListChange>,
     pub(crate) priority: Priority,
@@ -225,6 +226,12 @@ impl Edit {
     pub fn retain_parent(mut self, retention: Retention) -> Self {
         self.retention = Some(retention);
         self
+    }
+
+    /// Makes the retained parent count toward the same limit as `original`, of which it is a copy.
+    pub fn retain_copy_of(mut self, original: &crate::RetainedVersion) -> Self {
+        self.counts_as_whole_replacement = original.is_whole_replacement;
+        self.retain_parent(Retention::Always)
     }
 
     /// Like [`Edit::retain_parent`], unless that has been called.

@@ -167,8 +167,12 @@ impl Directory {
             let Some(id) = top.read_tree(|tree| tree.get_removal_id()).await? else {
                 return Ok(());
             };
-            let list_entries =
-                |directory: Directory| async move { directory.list_settled_entries(None).await };
+            // A closed directory still lets its entries be removed.
+            let list_entries = |directory: Directory| async move {
+                let mut entries = directory.list_settled_entries(None).await?;
+                entries.extend(directory.list_trash().await?.into_iter().map(|it| it.entry));
+                Ok(entries)
+            };
             let clear_mark = |_, entry: Entry| async move {
                 self.directories.clear_mark(&entry.get_capability()?, id).await
             };

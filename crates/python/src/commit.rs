@@ -93,11 +93,13 @@ impl OpenFile {
     /// Returns an edit without steps. It sets the modification time, and retains the replaced version
     /// as a mount does for a descriptor.
     pub(crate) fn start_edit(&self) -> Edit {
-        let retention = match self.save_limiter.lock().should_retain() {
+        let limiter = self.save_limiter.lock();
+        let retention = match limiter.should_retain() {
             true => Retention::Always,
             false => Retention::AfterOtherClient,
         };
-        mark_modified(Edit::new().retain_parent(retention))
+        let edit = mark_modified(Edit::new().retain_parent(retention));
+        if limiter.has_saved() { edit.continue_save() } else { edit }
     }
 
     /// Commits `edit`. With `base`, it fails with a conflict unless the file has those contents.

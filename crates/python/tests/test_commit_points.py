@@ -216,6 +216,49 @@ def test_exception_discards_the_changes_of_a_library(
     assert (stream.closed, path.read_bytes()) == (True, b"take one")
 
 
+@pytest.mark.parametrize("library", ["h5py.File", "zipfile.ZipFile"])
+def test_successful_exit_reports_the_discarded_file_of_a_library(
+    path: truckee.Path, library: str
+) -> None:
+    program = f"""
+        import h5py, sys, zipfile
+        with {library}(path.open("w+b"), "w"):
+            sys.exit(0)
+    """
+    result = run_program(path, program)
+    assert (result.returncode != 0, path.read_bytes()) == (True, b"take one")
+    assert "has discarded the uncommitted changes" in result.stderr
+
+
+def test_final_close_discards_after_an_exception_in_a_library(path: truckee.Path) -> None:
+    with pytest.raises(KeyError), contextlib.closing(path.open("wb")) as stream:  # noqa: SIM117
+        with zipfile.ZipFile(stream, "w"):
+            raise KeyError
+    assert path.read_bytes() == b"take one"
+
+
+def test_write_after_a_handled_exception_of_a_library_is_committed(path: truckee.Path) -> None:
+    stream = path.open("wb")
+    with pytest.raises(KeyError), zipfile.ZipFile(stream, "w"):
+        raise KeyError
+    stream.write(b"end")
+    del stream
+    gc.collect()
+    assert path.read_bytes().endswith(b"end")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec's wrapper hides the cause")
+@pytest.mark.parametrize("calls_tell", [False, True])
+def test_exception_discards_the_text_of_every_fsspec_url(
+    path: truckee.Path, calls_tell: bool
+) -> None:
+    file = fsspec.open(f"truckee://{path}", "w")
+    with pytest.raises(KeyError), file if calls_tell else file.open() as stream:
+        stream.write("half")
+        raise KeyError(stream.tell() if calls_tell else None)
+    assert path.read_bytes() == b"take one"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec's text wrapper flushes first")
 def test_truncation_of_an_fsspec_url_commits_nothing(path: truckee.Path) -> None:
     with fsspec.open(f"truckee://{path}", "r+") as stream:

@@ -43,6 +43,14 @@ def test_steady_overwrites_retain_only_a_rivals_change(
     assert sum(16 < version < own_version for version in versions) < 8
 
 
+def test_steps_of_one_object_displace_only_three_saves(path: truckee.Path) -> None:
+    saves = {path.open_file().write(0, b"1") for _ in range(13)}
+    file = path.open_file()
+    for _ in range(20):
+        file.write(0, b"2")
+    assert len(saves - {entry.version for entry in file.list_versions()}) <= 3
+
+
 def test_named_version_lasts_until_deleted(path: truckee.Path) -> None:
     file = path.open_file()
     version = file.keep_version("approved")

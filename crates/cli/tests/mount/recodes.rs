@@ -240,6 +240,15 @@ fn concurrent_write_is_carried_over_or_refused() {
 }
 
 #[test]
+fn copy_keeps_more_whole_replacements_than_edited_versions() {
+    let fixture = Fixture::start();
+    fixture.run_lines(&["put large main:f"; 21]);
+    let versions = read_versions(&fixture, "main:f");
+    fixture.run_line("recode main:f --profile archive").expect_text();
+    assert_eq!((versions.len(), read_versions(&fixture, "main:f")), (20, versions));
+}
+
+#[test]
 fn automatic_versions_outlast_a_short_trash_retention() {
     let fixture = Fixture::start();
     fixture.run_line("put large main:f").expect_text();

@@ -223,6 +223,18 @@ fn link_outlasts_a_restore_after_the_servers_forget_the_first_version_of_a_copy(
 }
 
 #[test]
+fn link_to_a_recoded_file_in_the_trash_is_named() {
+    let grid = start_grid();
+    run_lines(&grid, &["mkdir -p main:show/library", "mkdir main:show/shots"]);
+    run_lines(&grid, &["create main:show/library/tree --size 1MiB"]);
+    run_lines(&grid, &["ln main:show/library/tree main:show/shots/tree", "snapshot create first"]);
+    run_lines(&grid, &["recode -r main:show --profile archive"]);
+    run_lines(&grid, &["rm -r main:show/library main:show/shots"]);
+    run_line(&grid, "snapshot restore first main:show/shots")
+        .expect_failure(1, "for 'show/library'");
+}
+
+#[test]
 fn link_to_a_file_in_the_trash_is_named_until_that_is_restored() {
     let grid = start_grid();
     run_lines(

@@ -40,6 +40,8 @@ pub struct RetainedVersion {
     pub writer: Option<String>,
     /// The name from [`File::keep_version`]. It is `None` for a verify capability.
     pub name: Option<String>,
+    /// Whether it is an automatic version that one write has replaced entirely.
+    pub is_whole_replacement: bool,
 }
 
 /// The latest root, and the unexpired entries of its list, oldest first.
@@ -80,6 +82,7 @@ impl File {
                 expiry_time: entry.get_expiry_unix_ms().map(convert_time),
                 writer: open_name(&entry.writer_name)?,
                 name: open_name(&entry.name)?,
+                is_whole_replacement: entry.automatic.is_some_and(|it| it.is_whole_replacement),
             })
         };
         let mut entries = self.fetch_listing().await?.entries;

@@ -25,6 +25,11 @@ impl SaveLimiter {
             || self.last_save_time.is_some_and(|time| time.elapsed() >= MIN_SAVE_INTERVAL)
     }
 
+    /// Returns whether any save has been acknowledged.
+    pub fn has_saved(&self) -> bool {
+        self.last_save_time.is_some()
+    }
+
     /// Follows the acknowledgement of a save.
     pub fn record_save(&mut self, has_retained: bool) {
         self.retained_count = self.retained_count.saturating_add(has_retained.into());

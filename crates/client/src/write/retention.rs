@@ -119,11 +119,14 @@ impl Driver {
             builder.apply_change(change, parent)?;
             return Ok(to_update(builder.build_list()));
         }
+        let feature_level = context.remote.get_pool().get_roster().feature_level;
         let save = Save {
             parent,
             parent_tree_root: ContentId::from_root(head).tree_root,
             expiry_unix_ms: now_ms.saturating_add(convert_to_ms(context.settings.get_retention())),
-            is_whole_replacement: plan.count_replaced_bytes() == head.size,
+            // At level 0 only protected versions exceed 4, and a copy lacks the original's protections.
+            is_whole_replacement: plan.count_replaced_bytes() == head.size
+                || (edit.counts_as_whole_replacement && feature_level > 0),
             may_be_partial: edit.continues_save || head.written_size.is_some(),
         };
         let has_own_name = |entry: &RetainedEntry| {
@@ -136,7 +139,6 @@ impl Driver {
         if head.size > 0 {
             builder.retain_parent(save);
         }
-        let feature_level = context.remote.get_pool().get_roster().feature_level;
         let limits = ListLimits::from_feature_level(feature_level);
         builder.thin_versions(limits, plan.get_size(), history.get_open_version(), |entry| match (
             self.host.authorship.is_own_version(entry.version, head),

@@ -137,6 +137,21 @@ fn file_of_a_removed_directory_refuses_writes_until_it_is_restored() {
 }
 
 #[test]
+fn subtree_that_was_removed_from_a_removed_tree_is_writable_once_restored() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let shot = Shot::create(&fixture.root, "shot").await;
+        let top = fixture.root.open_path(&[b"shot".to_vec()]).await.unwrap();
+        let root = open_bulk_root(&fixture.root, BulkOperation::Mirror).await;
+        root.remove_tree(b"shot", Any).await.unwrap();
+        top.remove_tree(b"inner", Any).await.unwrap();
+        restore_name(&fixture.root, b"shot").await;
+        restore_name(&top, b"inner").await;
+        shot.save_scene().await.unwrap();
+    });
+}
+
+#[test]
 fn tree_removal_fails_or_the_racing_lock_save_or_creation_is_refused() {
     for rival in ["lock", "save", "creation"] {
         run_simulation(async {

@@ -329,6 +329,8 @@ fn restored_tree_has_a_journal_only_if_its_database_has_not_removed_it() {
             create_file(&tree, &journal_name).await;
             tree.remove_file(journal_name.as_bytes(), Any).await.unwrap();
             if name == "crashed" {
+                create_file(&tree, "crashed-wal").await;
+                tree.remove_file(b"crashed-wal", Any).await.unwrap();
                 create_file(&tree, &journal_name).await;
             }
             lease.release().await;
@@ -338,7 +340,10 @@ fn restored_tree_has_a_journal_only_if_its_database_has_not_removed_it() {
         }
         root.remove_directory(b"tree").await.unwrap();
         root.restore_tree(root.list_trash().await.unwrap()[0].id, b"tree").await.unwrap();
-        assert_eq!(list_names(&tree).await, ["committed", "crashed", "crashed-journal"]);
+        assert_eq!(
+            list_names(&tree).await,
+            ["committed", "crashed", "crashed-journal", "crashed-wal"]
+        );
     });
 }
 

@@ -64,8 +64,8 @@ class Stream(io.RawIOBase, Generic[Source]):
         self._error: BaseException | None = None
         self._is_in_call = False
         self._defers_commits = False
-        # Whether the last `flush` was a library's, after an exception in its `with` block.
-        self._is_abandoned = False
+        # The exception for which a library has ended its `with` block, until a further write.
+        self._library_exception: BaseException | None = None
         # The `id` of the outermost wrapper, which may have buffered data. Only its finalizer
         # commits, since the cycle collector runs the inner ones first.
         self._outermost_id = id(self)
@@ -146,12 +146,17 @@ class Stream(io.RawIOBase, Generic[Source]):
         with self._lock_stream():
             super().flush()
             if not (self._defers_commits or is_compressor):
-                self._is_abandoned = find_library_exception() is not None
-                if not self._is_abandoned:
+                self._library_exception = find_library_exception()
+                if self._library_exception is None:
                     self._run_commit(is_final=False)
+                else:
+                    report_discarded_changes(self._library_exception, self._path)
 
     def close(self) -> None:
-        if (exception := find_library_exception()) is not None:
+        exception = sys.exc_info()[1]
+        if exception is not None and (
+            exception is self._library_exception or find_library_exception() is not None
+        ):
             self.__exit__(None, exception, None)
         else:
             self._finish_changes()
@@ -166,7 +171,7 @@ class Stream(io.RawIOBase, Generic[Source]):
 
     def _release_source(self) -> None:
         with self._defer_commits():
-            self._source = None
+            self._source = self._library_exception = None
             super().close()
 
     def discard(self) -> None:
@@ -190,7 +195,7 @@ class Stream(io.RawIOBase, Generic[Source]):
         """Closes `wrapper`, and lets the interpreter print an error that no call has raised."""
         if id(wrapper) != self._outermost_id:
             return
-        if self._source is None or self._is_abandoned or self._is_inherited():
+        if self._source is None or self._library_exception is not None or self._is_inherited():
             self._release_source()
         else:
             wrapper.close()
@@ -296,6 +301,8 @@ class WriteStream(ReadStream[_native.Draft]):
         data = convert_to_bytes(buffer)
         with self._lock_source() as source:
             source.write_data(self._position, data)
+            if self._library_exception is not None:
+                self._library_exception = find_library_exception()
             self._position += len(data)
         return len(data)
 

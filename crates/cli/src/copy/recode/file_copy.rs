@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use truckee_client::{
-    Edit, Encoding, Error, File, RetainedVersion, Retention, TreeLevel, VersionView,
-};
+use truckee_client::{Edit, Encoding, Error, File, RetainedVersion, TreeLevel, VersionView};
 use truckee_directory::{Attributes, Directory, Entry, Precondition, SyncTag, copy_metadata};
 
 use super::Recoder;
@@ -118,7 +116,7 @@ impl Recoder {
         let ((file, view), mut previous) = (get_grid_version(&latest.description), None);
         let metadata = build_first_metadata(file, latest.description.attributes).await?;
         let mut copy_version = copy.commit(Edit::new().set_metadata(metadata)).await?.version;
-        for RetainedVersion { version, name, .. } in versions.iter().rev() {
+        for original @ RetainedVersion { version, name, .. } in versions.iter().rev() {
             let reader = file.open_version(*version).await?;
             let description = Description::from_view(file.clone(), reader.to_view()).await?;
             let first_byte = reader.read(0, 1).await?;
@@ -127,9 +125,8 @@ impl Recoder {
                 Some(level) => level,
                 None => get_grid_version(&source.description).1.fetch_tree_level(None).await?,
             };
-            // A separate edit retains the version even if the next one only appends, and does not count
-            // toward the limit on whole replacements.
-            let retaining_edit = Edit::new().write(0, first_byte).retain_parent(Retention::Always);
+            // A separate edit retains the version even if the next one only appends.
+            let retaining_edit = Edit::new().write(0, first_byte).retain_copy_of(original);
             match name {
                 Some(name) => _ = copy.keep_version(name).await?,
                 None => _ = copy.commit(retaining_edit).await?,

@@ -82,14 +82,14 @@ impl Restorer {
         Ok(())
     }
 
-    /// Fails if the file of the link `pair.source` is in a trash, whose purge would end the link.
-    async fn check_not_trashed(&self, pair: &Pair<'_>) -> Result<()> {
-        if self.owned_linked_ids.lock().contains(&pair.source.file_id) {
+    /// Fails if the file of `link` is in a trash, whose purge would end the link.
+    async fn check_not_trashed(&self, pair: &Pair<'_>, link: &Entry) -> Result<()> {
+        if self.owned_linked_ids.lock().contains(&link.file_id) {
             return Ok(());
         }
         let paths =
             self.trashed_paths.get_or_init(|| find_trashed_files(pair.parent.get_root())).await;
-        let Some(path) = paths.get(&pair.source.file_id) else { return Ok(()) };
+        let Some(path) = paths.get(&link.file_id) else { return Ok(()) };
         let message = format!(
             "the link's file is in the trash; run `trash restore` for '{}' first",
             escape_path(path)
@@ -106,7 +106,7 @@ impl Restorer {
             return match capability {
                 None => match self.check_linked_file(pair).await {
                     Err(error) if error.is::<LostFile>() => Err(error),
-                    _ => Box::pin(self.check_not_trashed(pair)).await,
+                    _ => Box::pin(self.check_not_trashed(pair, source)).await,
                 },
                 Some(_) => Ok(()),
             };
@@ -120,7 +120,9 @@ impl Restorer {
             if !entry.is_link() {
                 self.report_kept_owner(path, path);
                 return Ok(());
-            } else if has_same_access(entry) {
+            }
+            Box::pin(self.check_not_trashed(pair, entry)).await?;
+            if has_same_access(entry) {
                 return Ok(());
             } else if entry.is_writable() {
                 capability = Some(entry.get_capability()?);
@@ -131,7 +133,7 @@ impl Restorer {
             Some(capability) => capability.to_read().expect("a write capability has a read key"),
             None => {
                 self.check_linked_file(pair).await?;
-                Box::pin(self.check_not_trashed(pair)).await?;
+                Box::pin(self.check_not_trashed(pair, source)).await?;
                 source.get_capability()?
             }
         };
