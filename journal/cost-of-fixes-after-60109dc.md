@@ -1,7 +1,7 @@
-# What the fixes from 60109dc to c9516b1 cost
+# What the fixes after 60109dc cost
 
 Release builds of 60109dc and c9516b1 alternated three times, the old one first and without a warm-up run, on a virtual machine with 32 AMD EPYC vCPUs,
-128 GiB of memory and ext4. It ran nothing else, but its host had other tenants. No command failed and no run is omitted. The commits after c9516b1 were not measured.
+128 GiB of memory and ext4. It ran nothing else, but its host had other tenants. No command failed and no run is omitted. [A later series](#all-fixes-up-to-cb8adb8) repeats a part.
 
 **The host disturbed the builds unequally.** The vCPUs waited for 17 to 27 s in every run of c9516b1, and for 3 s or less in two runs of 60109dc.
 The lone read, for which no bug's record states a cost in this load, has a p50 ratio of 1.17. So a ratio of about 1.2 may be noise, and the larger ratios may be overstated.
@@ -78,3 +78,34 @@ from the cost that the bug's record states.
 - The ranges of `flock` and the unlock overlap, although their medians are about 1.3 times as high. Those of the mix, `ls -l`, creation and `get` overlap too.
 - The mix's rates in 60109dc span a factor of 1.6, so their ratio of 0.80 neither shows nor excludes a cost.
 - All servers were on one machine. A further round trip costs more on a real network.
+
+## All fixes up to cb8adb8
+
+60109dc and cb8adb8 alternated three times in the same way, on a quieter host. The vCPUs waited 20 s in the last run of cb8adb8, and about 2 s or less in the others. No command failed.
+The loads on six racks had a grid of their own. A rewrite replaces a file of 1 KiB on a mount, and an overwrite is 4 KiB through one `O_DSYNC` descriptor. `sync --delete` removes a directory of 500 files.
+
+| Figure | 60109dc | cb8adb8 | Ratio of the medians | Median against the range of 60109dc |
+|---|---|---|---|---|
+| Lone 4 KiB edit p50, ms | 1.14, 1.14, 1.17 | 1.09, 1.28, 1.44 | 1.12 | above |
+| - p99, ms | 2.65, 2.69, 2.81 | 2.62, 2.75, 3.17 | 1.02 | inside |
+| Lone 4 KiB read p50, ms | 0.25, 0.23, 0.25 | 0.22, 0.28, 0.28 | 1.12 | above |
+| Studio mix, writes/s | 4113, 4546, 4264 | 4801, 4795, 4946 | 1.13 | above |
+| - write p99, ms | 68.6, 52.7, 61.4 | 53.8, 41.0, 35.8 | 0.67 | below |
+| Six racks, lone edit p50, ms | 2.53, 2.56, 3.01 | 3.20, 4.09, 4.00 | 1.56 | above |
+| Six racks, studio mix, writes/s | 3689, 3002, 2919 | 3592, 2714, 2834 | 0.94 | below |
+| - write p99, ms | 29.2, 35.8, 35.8 | 70.7, 78.9, 70.7 | 1.97 | above |
+| - read p99, ms | 10.9, 13.3, 13.8 | 5.6, 5.1, 6.8 | 0.42 | below |
+| Mount, first `ls -l` of 500 files, ms | 1619, 1491, 1507 | 1456, 1648, 1649 | 1.09 | above |
+| Mount, rewrites 2 to 20 (median), ms | 4.8, 5.4, 4.8 | 6.9, 9.6, 7.8 | 1.61 | above |
+| - rewrites 161 to 260, with 128 versions | 4.8, 4.5, 5.2 | 6.2, 7.5, 7.6 | 1.58 | above |
+| Mount, a descriptor's first 16 overwrites (median), ms | 1.77, 1.52, 1.97 | 1.70, 3.13, 2.04 | 1.16 | above |
+| - its next 484 | 1.70, 1.50, 1.85 | 1.49, 1.93, 1.77 | 1.04 | inside |
+| Mount, SQLite commit (median of 100), ms | 25.1, 23.1, 28.7 | 40.1, 43.2, 42.7 | 1.70 | above |
+| `sync` of 500 new files, ms | 232, 329, 262 | 285, 321, 334 | 1.22 | inside |
+| `sync --delete`, ms | 50, 54, 66 | 294, 317, 338 | 5.8 | above |
+| `get --snapshot` of an idle file, ms | 20.4, 19.7, 26.0 | 20.6, 23.2, 21.9 | 1.07 | inside |
+
+- The main job on twelve racks shows no cost beyond the noise, so the earlier series' slower mix and edit p99 were probably the host's. The faster mix is no claim.
+- On six racks an edit takes a third round for [bug 110](bugs/110-commit-in-flight-below-ten-racks.md). The mix is a closed loop, so its waiting moves from the reads to the writes.
+- A list of 128 versions makes a rewrite no slower than a short one does. The rewrite's own cost was not traced; the default's uncached lookups of [bug 118](bugs/118-stopped-clock-grants-held-lock.md) are a likely part.
+- `sync --delete` marks each file, for [bug 155](bugs/155-bulk-commands-displace-files-in-use.md).
