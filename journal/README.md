@@ -236,7 +236,7 @@ Every tester and reviewer that the journal mentions is a model.
 | [earlier-figures](earlier-figures.md) | The figures that those replaced, with round trips of whole programs |
 | [peers](peers.md) | Every run against Ceph, and why the targets were missed |
 | [cost-of-correctness-fixes](cost-of-correctness-fixes.md) | What the fixes of losses and wrong answers cost |
-| [cost-of-fixes-after-60109dc](cost-of-fixes-after-60109dc.md) | What the fixes from 60109dc to c9516b1 cost, most of all in SQLite commits and `sync` |
+| [cost-of-fixes-after-60109dc](cost-of-fixes-after-60109dc.md) | What the fixes after 60109dc cost, most of all in SQLite commits, `sync` and edits below ten racks |
 | [where-the-time-goes](where-the-time-goes.md) | With 600 servers on one machine, they mostly wait for its cores or its disk |
 | [cost-of-the-pacer-and-disk-cache](cost-of-the-pacer-and-disk-cache.md) | What faster repair and the default disk cache cost |
 | [rehearsal-on-160-servers](rehearsal-on-160-servers.md) | The tail on 160 servers belongs to the clients' machines |
