@@ -13,7 +13,7 @@ use crate::output::escape_path;
 use crate::transfer::mode::{OWNER_BITS, PERMISSION_BITS, restrict_mode};
 
 /// Like [`restrict_mode`], but it never changes a mode that equals `source_mode`.
-fn restrict_directory_mode(mode: u16, source_mode: u16) -> u16 {
+pub fn restrict_directory_mode(mode: u16, source_mode: u16) -> u16 {
     if mode & 0o7777 == source_mode { mode } else { restrict_mode(mode, source_mode) }
 }
 

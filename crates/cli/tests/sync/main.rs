@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 mod conflicts;
+mod directory_records;
 mod encodings;
 mod file_systems;
 mod harness;

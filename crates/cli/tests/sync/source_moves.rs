@@ -65,3 +65,24 @@ fn new_and_removed_entries_of_a_busy_source_neither_fail_nor_repeat_the_walk() {
     assert_eq!(list_names(&grid, &format!("main:show/{deep_path}")), "");
     grid.assert_contents("main:show/slot/child", b"child");
 }
+
+/// A known bug: the replacement has another identity, so the scan takes it for a new file.
+#[test]
+#[should_panic(expected = "the file has no copy")]
+fn file_that_moves_and_is_replaced_during_an_upload_keeps_a_copy() {
+    let (grid, deep_path) = (start_grid(), build_deep_path());
+    write_file(&grid, &format!("tree/{deep_path}/notes"), "notes");
+    run_lines(&grid, &["sync tree main:show"]);
+    fs::create_dir(grid.get_path("tree/marker")).unwrap();
+    let has_marker = || list_names(&grid, "main:show").contains("marker");
+    let outcome = run_with_pause(&grid, "sync -v --delete tree main:show", has_marker, || {
+        write_file(&grid, "replacement", "edited");
+        for old_path in [&format!("tree/{deep_path}/notes"), "replacement"] {
+            fs::rename(grid.get_path(old_path), grid.get_path("tree/notes")).unwrap();
+        }
+    });
+    outcome.expect_failure(0, "changes");
+    let directories = ["main:show", &format!("main:show/{deep_path}")];
+    let has_copy = directories.iter().any(|it| list_names(&grid, it).contains("notes"));
+    assert!(has_copy, "the file has no copy");
+}

@@ -15,7 +15,10 @@ use tokio::task::spawn_blocking;
 use truckee_directory::{Directories, Directory, Error, SourceFingerprint};
 
 use super::content_digest::{ContentDigest, compute_content_digest};
-use super::directory_records::find_grid_record;
+use super::directory_records::{
+    build_initial_record, compute_unknown_entry_digest, find_grid_record, has_legacy_tag,
+    write_grid_record,
+};
 use super::file::compute_local_fingerprint;
 use super::grid_records::{compute_entry_digest, fetch_grid_history};
 use super::local_records::LocalRecords;
@@ -184,7 +187,7 @@ impl DestinationDirectory {
             location: Location::Missing,
             is_local: target.to_local_path().is_some(),
             names: Vec::new(),
-            entry_digest: compute_entry_digest(None, &[]),
+            entry_digest: compute_unknown_entry_digest(),
             salt: 0,
             steps,
             is_new: false,
@@ -212,7 +215,13 @@ impl DestinationDirectory {
         for name in root.names.clone() {
             root.entry_digest = compute_entry_digest(Some(&directory), &name);
             directory = match directory.find_entry(&name).await? {
-                Some(entry) => directory.open_directory(&entry).await?,
+                Some(entry) => {
+                    let child = directory.open_directory(&entry).await?;
+                    if Node::from_entry(&directory, entry).is_link() {
+                        root.entry_digest = compute_unknown_entry_digest();
+                    }
+                    child
+                }
                 None if is_dry_run => return Ok(Self { is_new: true, ..root }),
                 None => {
                     root.is_new = true;
@@ -277,7 +286,13 @@ impl DestinationDirectory {
             _ => {}
         }
         let path = fs::canonicalize(path)?;
-        let records = LocalRecords::open(&path, self.is_dry_run)?;
+        let mut records = LocalRecords::open(&path, self.is_dry_run)?;
+        if let (Some(record), Some(mode)) = (records.find_directory_properties(), source_mode)
+            && !self.is_dry_run
+            && record.restrict_mode(mode) != record
+        {
+            records.record_directory_properties(record.restrict_mode(mode))?;
+        }
         let location = Location::Local(LocalDirectory { path, records: records.into() });
         Ok(Self { location, ..self })
     }
@@ -285,14 +300,23 @@ impl DestinationDirectory {
     async fn open_grid(self, directory: Directory, source_mode: Option<u16>) -> Result<Self> {
         let view = directory.get_file().fetch_latest_view().await?;
         let state = Description::from_view(directory.get_file().clone(), view).await?;
+        let mut record = find_grid_record(&state);
+        // Otherwise the source lacks the directory, and an unknown entry counts as a move.
+        let is_written = source_mode.is_some() || self.path.as_os_str().is_empty();
+        if is_written && !has_legacy_tag(&state) {
+            let initial_record = build_initial_record(&state, self.entry_digest, source_mode);
+            if record != Some(initial_record) && !self.is_dry_run {
+                Box::pin(write_grid_record(&directory, initial_record)).await?;
+            }
+            record = Some(initial_record);
+        }
         if let Some(mode) =
             source_mode.filter(|it| *it != state.attributes.mode && !self.is_dry_run)
             && restrict_grid_directory(&directory, mode).await?
         {
             self.steps.record_step();
         }
-        let salt = self.salt
-            ^ find_grid_record(&state).map_or(0, |(digest, _)| digest ^ self.entry_digest);
+        let salt = self.salt ^ record.map_or(0, |it| it.entry_digest ^ self.entry_digest);
         let (initial_state, directory) =
             ((!self.is_new).then_some(state), directory.to_path_bound(&self.names));
         Ok(Self { location: Location::Grid(directory), initial_state, salt, ..self })

@@ -3,10 +3,13 @@
 //! A file's tag names only its directory, so it would survive a rename above it. Each directory therefore has a
 //! *salt* for the tags in it, which is 0 until it or one of its ancestors in the destination is moved.
 
-use truckee_client::{ExtendedAttributes, Version};
-use truckee_directory::{Attributes, SourceFingerprint, SyncTag};
+use anyhow::Result;
+use truckee_client::{Edit, ExtendedAttributes, Version};
+use truckee_directory::{Attributes, Directory, SourceFingerprint, SyncTag};
 
 use super::file::compute_digest;
+use super::grid_records::compute_entry_digest;
+use crate::copy::directory::restrict_directory_mode;
 use crate::copy::node::{Description, NodeVersion};
 use crate::transfer::mode::{OWNER_BITS, restrict_mode};
 
@@ -27,6 +30,13 @@ impl RecordedProperties {
 
     pub fn from_description(directory: &Description) -> Self {
         Self::new(&directory.attributes, &directory.extended_attributes)
+    }
+
+    /// Returns this record without the permissions that a sync removes for `source_mode` before it copies.
+    pub fn restrict_mode(mut self, source_mode: u16) -> Self {
+        let mode = u16::from_le_bytes([self.0[0], self.0[1]]);
+        self.0[..2].copy_from_slice(&restrict_directory_mode(mode, source_mode).to_le_bytes());
+        self
     }
 
     /// Returns whether someone has removed a permission since, which `source_mode` would grant again.
@@ -55,12 +65,60 @@ pub fn has_legacy_tag(directory: &Description) -> bool {
     find_tag(directory) == Some(SyncTag::default())
 }
 
-/// Returns the digest of the entry under which a sync first finished the grid's `directory`, and its record.
-pub fn find_grid_record(directory: &Description) -> Option<(u32, RecordedProperties)> {
-    let tag = find_tag(directory).filter(|_| !has_legacy_tag(directory))?;
-    Some((tag.get_entry_digest(), RecordedProperties(tag.source)))
+/// The contents of a directory's tag.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct GridRecord {
+    /// The digest of the owning entry through which a sync first opened the directory.
+    pub entry_digest: u32,
+    /// `None` until a sync has finished the directory.
+    pub properties: Option<RecordedProperties>,
 }
 
-pub fn build_directory_tag(entry_digest: u32, properties: RecordedProperties) -> SyncTag {
-    SyncTag::new(Version(0), entry_digest, properties.0)
+impl GridRecord {
+    pub fn to_tag(self) -> SyncTag {
+        let fingerprint = self.properties.map(|it| it.0).unwrap_or_default();
+        SyncTag::new(Version(0), self.entry_digest, fingerprint)
+    }
+}
+
+/// Returns the entry digest of a root that an alias or a link names, whose owning entry is unknown.
+pub fn compute_unknown_entry_digest() -> u32 {
+    compute_entry_digest(None, &[])
+}
+
+pub fn find_grid_record(directory: &Description) -> Option<GridRecord> {
+    let tag = find_tag(directory).filter(|_| !has_legacy_tag(directory))?;
+    let properties =
+        (tag.source != SourceFingerprint::default()).then_some(RecordedProperties(tag.source));
+    Some(GridRecord { entry_digest: tag.get_entry_digest(), properties })
+}
+
+/// Returns the record that `directory` needs before a sync writes to it through the entry `entry_digest`,
+/// because that sync may never finish it.
+pub fn build_initial_record(
+    directory: &Description,
+    entry_digest: u32,
+    source_mode: Option<u16>,
+) -> GridRecord {
+    let record = find_grid_record(directory);
+    let known_digest =
+        record.map(|it| it.entry_digest).filter(|it| *it != compute_unknown_entry_digest());
+    let properties = record.and_then(|it| it.properties);
+    GridRecord {
+        entry_digest: known_digest.unwrap_or(entry_digest),
+        properties: properties.map(|it| source_mode.map_or(it, |mode| it.restrict_mode(mode))),
+    }
+}
+
+/// Replaces the tag of `directory` with `record`, and keeps its attributes.
+pub async fn write_grid_record(directory: &Directory, record: GridRecord) -> Result<()> {
+    let edit = Edit::new().update_metadata(move |metadata| {
+        Ok(record.to_tag().replace_in_metadata(Attributes::from_metadata(metadata), metadata))
+    });
+    #[expect(
+        clippy::disallowed_methods,
+        reason = "a directory has no versions, and is never marked as replaced"
+    )]
+    directory.get_file().commit(edit.retry_on_conflict()).await?;
+    Ok(())
 }

@@ -16,9 +16,7 @@ use xattr::FileExt;
 
 use super::Synchronizer;
 use super::destination::{DestinationDirectory, Location};
-use super::directory_records::{
-    RecordedProperties, build_directory_tag, find_grid_record, has_legacy_tag,
-};
+use super::directory_records::{GridRecord, RecordedProperties, find_grid_record, has_legacy_tag};
 use super::report::Action;
 use crate::copy::extended_attributes::USER_PREFIX;
 use crate::copy::local_names::list_names;
@@ -233,7 +231,7 @@ impl Synchronizer {
         let grid_record = find_grid_record(&existing);
         let record = match &directory.location {
             Location::Local(local) => local.records.lock().find_directory_properties(),
-            _ => grid_record.map(|(_, record)| record),
+            _ => grid_record.and_then(|it| it.properties),
         };
         if properties.reverts_directory_change(&existing, record) {
             // A refusal would stop an existing backup whose source has merely lost an attribute.
@@ -265,12 +263,12 @@ impl Synchronizer {
                 if is_changed {
                     self.report.steps.record_step();
                 }
-                let entry_digest = grid_record.map_or(directory.entry_digest, |(digest, _)| digest);
+                let entry_digest = grid_record.map_or(directory.entry_digest, |it| it.entry_digest);
                 let expected =
                     Properties::from_source(if is_changed { source } else { &existing }, false);
                 let new_record =
                     RecordedProperties::new(&expected.attributes, &expected.extended_attributes);
-                let tag = build_directory_tag(entry_digest, new_record);
+                let tag = GridRecord { entry_digest, properties: Some(new_record) }.to_tag();
                 let edit = expected.build_edit(Some(&existing), tag, false);
                 #[expect(
                     clippy::disallowed_methods,
