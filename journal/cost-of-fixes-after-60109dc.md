@@ -106,6 +106,6 @@ The loads on six racks had a grid of their own. A rewrite replaces a file of 1 K
 | `get --snapshot` of an idle file, ms | 20.4, 19.7, 26.0 | 20.6, 23.2, 21.9 | 1.07 | inside |
 
 - The main job on twelve racks shows no cost beyond the noise, so the earlier series' slower mix and edit p99 were probably the host's. The faster mix is no claim.
-- On six racks an edit takes a third round for [bug 110](bugs/110-commit-in-flight-below-ten-racks.md). The mix is a closed loop, so its waiting moves from the reads to the writes.
+- On six racks an edit takes a third round for [bug 110](bugs/110-commit-during-rack-loss.md). The mix is a closed loop, so its waiting moves from the reads to the writes.
 - A list of 128 versions makes a rewrite no slower than a short one does. The rewrite's own cost was not traced; the default's uncached lookups of [bug 118](bugs/118-stopped-clock-grants-held-lock.md) are a likely part.
 - `sync --delete` marks each file, for [bug 155](bugs/155-bulk-commands-displace-files-in-use.md).

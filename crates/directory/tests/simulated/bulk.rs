@@ -338,7 +338,9 @@ fn recode_that_crashes_at_any_point_leaves_no_replaced_file_readable() {
             let replace = async move { parent.rename_entry(b"copy", &parent, b"scene", Any).await };
             let has_finished = run_until_crash(&fixture, &client, write_count, replace).await;
             let is_replaced = directory.find_settled_entry(b"copy").await.unwrap().is_none();
-            assert_eq!(file.read(0, 1).await.is_err(), is_replaced, "the recoded file is readable");
+            let is_readable = file.read(0, 1).await.is_ok();
+            assert!(is_readable || is_replaced, "a file that has its name is unreadable");
+            assert!(!(is_readable && is_replaced), "the recoded file is readable");
             if has_finished {
                 break;
             }

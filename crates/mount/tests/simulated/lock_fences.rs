@@ -364,3 +364,105 @@ fn unfinished_write_does_not_apply_under_the_holder_of_a_new_lock_file() {
         assert!(!has_late_write, "the file has changed under a new lock file");
     });
 }
+
+/// Bug 310: the renewal takes an append that overlaps the acquisition for another client's.
+#[test]
+#[should_panic(expected = "the mount's own append has ended its lock")]
+fn own_append_does_not_end_a_shared_lock() {
+    for step_count in 0..24 {
+        run_simulation(async {
+            let Scenario { first, .. } = &Scenario::start(10).await;
+            let log = Descriptor::open_file(first, "file", O_RDWR | O_APPEND).await;
+            let reader = Descriptor::open_file(first, "file", O_RDONLY).await;
+            let append_lines = async {
+                for _ in 0..8 {
+                    _ = log.write_bytes(0, "line").await;
+                }
+            };
+            let lock_file = async {
+                sleep(ROUND_TRIP * step_count / 4).await;
+                reader.set_lock(2, Read).await.unwrap();
+            };
+            join!(append_lines, lock_file);
+            sleep(5 * SECOND).await;
+            let result = reader.set_lock(2, Unlock).await;
+            assert_eq!(result, Ok(()), "the mount's own append has ended its lock");
+        });
+    }
+}
+
+/// Bug 311: a downgrade does not wait for an undecided change, and a shared successor does not fence.
+#[test]
+#[should_panic(expected = "the file has changed under a shared lock")]
+fn unfinished_rename_does_not_apply_after_a_downgrade() {
+    for round_trip_count in 0..8 {
+        run_simulation(async {
+            let Scenario { fixture, first, first_node, second } = &Scenario::start(5).await;
+            let (network, holder) = (fixture.grid.get_network(), lock_file(first).await);
+            let nodes = Vec::from_iter((6..10).map(|server| fixture.grid.get_node(server)));
+            let cut_links = async {
+                sleep(ROUND_TRIP * round_trip_count + ROUND_TRIP * 3 / 4).await;
+                network.block_direction(&[*first_node], &nodes);
+            };
+            _ = join!(Process::new(first, 1).rename_file("file", "other"), cut_links);
+            network.heal_partitions();
+            _ = holder.set_lock(1, Read).await;
+            let lock = Descriptor::open_file(second, "lock", O_RDONLY).await;
+            lock.set_lock(1, Read).await.unwrap();
+            let had_entry = has_entry(second, "file").await;
+            let third = fixture.start_volume().await;
+            Descriptor::create_file(&third, "unrelated", O_RDWR).await.release_file().await;
+            let has_entry = has_entry(second, "file").await;
+            assert_eq!(has_entry, had_entry, "the file has changed under a shared lock");
+        });
+    }
+}
+
+/// Bug 313: the library polls for a gap between the leases of a mount's appends.
+#[test]
+#[should_panic(expected = "a mount's appends have refused another client's")]
+fn library_appends_beside_a_mount_that_keeps_appending() {
+    run_simulation(async {
+        let scenario = Scenario::start(10).await;
+        let log = Descriptor::open_file(&scenario.first, "file", O_RDWR | O_APPEND).await;
+        let file = scenario.open_with_library("file").await;
+        let append_records = async {
+            loop {
+                log.write_bytes(0, vec![b'm'; 300]).await.unwrap();
+            }
+        };
+        let append_lines = async {
+            for _ in 0..20 {
+                sleep(SECOND).await;
+                let result = file.commit(Edit::new().append("line").retry_on_conflict()).await;
+                let is_refused = matches!(result, Err(Error::Leased { .. }));
+                assert!(!is_refused, "a mount's appends have refused another client's");
+                result.unwrap();
+            }
+        };
+        tokio::select! { biased; () = append_lines => {}, () = append_records => {} }
+    });
+}
+
+/// Bug 290: a new file's first write has no earlier version that a fence could follow.
+#[test]
+#[should_panic(expected = "the first write has applied under the next holder")]
+fn unfinished_first_write_of_an_earlier_file_does_not_apply_under_the_next_holder() {
+    for round_trip_count in 0..6 {
+        run_simulation(async {
+            let scenario = Scenario::start(5).await;
+            let file = Descriptor::create_file(&scenario.first, "new", O_RDWR).await;
+            let _first_lock = lock_file(&scenario.first).await;
+            file.write_bytes(0, "new").await.unwrap();
+            let delay = ROUND_TRIP * round_trip_count + ROUND_TRIP * 3 / 4;
+            scenario.interrupt_change(delay, file.sync_file()).await;
+            let (_second_lock, reader) =
+                (lock_file(&scenario.second).await, Process::new(&scenario.second, 1));
+            let contents = reader.read_file("new").await;
+            (8..10).for_each(|server| scenario.fixture.grid.kill_server(server));
+            scenario.open_with_library("new").await.append("!").await.unwrap();
+            let added_count = reader.read_file("new").await.len() - contents.len();
+            assert_eq!(added_count, 1, "the first write has applied under the next holder");
+        });
+    }
+}

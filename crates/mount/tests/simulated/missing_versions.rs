@@ -81,3 +81,23 @@ fn steady_overwrites_stop_retaining_until_a_pause() {
         assert_eq!(read_versions(mounts, "file").await[0], "099");
     });
 }
+
+/// Bug 306: the unlock of another file does not end a save.
+#[test]
+#[should_panic(expected = "the second save has retained nothing")]
+fn second_save_under_a_lock_file_retains_the_first() {
+    run_with_page_cache(async |mounts| {
+        let saver = Process::new(&mounts.local, 1);
+        let lock = saver.create_file("lock", O_RDWR).await.unwrap();
+        let file = saver.open_file("file", O_RDWR).await.unwrap();
+        for contents in ["one", "two"] {
+            lock.lock_file().await;
+            file.write_bytes(0, contents).await.unwrap();
+            lock.unlock_file().await;
+            sleep(3 * SECOND).await;
+        }
+        let versions = read_versions(mounts, "file").await;
+        assert_ne!(versions, ["old"], "the second save has retained nothing");
+        assert_eq!(versions, ["one", "old"]);
+    });
+}

@@ -141,6 +141,7 @@ fn open_small_read_and_close_take_twelve_requests() {
             // The directory needs a new lease.
             let counts = [count_requests(name).await, count_requests(name).await];
             assert!(counts[0] <= 18 && counts[1] <= 12, "{name}: {counts:?}");
+            eprintln!("COUNTS {name} {counts:?}");
         }
     });
 }

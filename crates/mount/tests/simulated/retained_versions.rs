@@ -96,6 +96,21 @@ fn killed_saves_that_are_larger_never_evict_the_last_complete_version() {
 }
 
 #[test]
+fn killed_saves_past_the_limit_never_evict_the_last_complete_version() {
+    run_with_page_cache(async |mounts| {
+        let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;
+        for contents in ["1", "2", "3", "complete"] {
+            Process::new(&volume, SURVIVOR_PID).write_file("f", contents).await.unwrap();
+        }
+        for index in 0..truckee_client::MAX_WHOLE_REPLACEMENTS + 20 {
+            let (saver, prefix) = (Process::new(&volume, 1), format!("long prefix {index}"));
+            saver.write_at("f", O_WRONLY | O_TRUNC | O_SYNC, 0, &prefix).await.unwrap();
+        }
+        assert!(read_versions(mounts, "f").await.contains(&"complete".into()));
+    });
+}
+
+#[test]
 fn killed_saves_that_write_everything_twice_never_evict_the_last_complete_version() {
     run_with_short_version_lists(async |mounts| {
         let volume = mounts.fixture.start_volume_with_kernel(Arc::new(KillingKernel)).await;

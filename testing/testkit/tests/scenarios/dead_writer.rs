@@ -158,10 +158,10 @@ async fn run_case(
                 phase => phase == Phase::Commit && reached_survivor_count == 0,
             };
         let is_decided = progress >= (Phase::Confirm, write_quorum);
-        (progress > (Phase::Confirm, 0), is_decided && !may_wait, may_wait)
+        (progress > (Phase::Confirm, 0), is_decided, may_wait)
     };
     let is_visible = match reopen_file(&grid, &file).await.read(0, write_bytes).await {
-        Err(Error::Unavailable(_)) if may_wait => false,
+        Err(Error::Unavailable(_)) if may_wait => must_be_visible,
         result => {
             let read = result.unwrap();
             let is_visible = read.version == Version(2);
@@ -312,8 +312,17 @@ fn dies_in_classic_commit_on_10_racks() {
 }
 
 #[test]
-fn dies_in_classic_commit_on_5_racks() {
-    run_all_cases(5, true, Phase::Commit);
+fn dies_in_each_classic_phase_on_4_racks() {
+    for phase in [Phase::Promise, Phase::Propose, Phase::Commit] {
+        run_all_cases(4, true, phase);
+    }
+}
+
+#[test]
+fn dies_in_each_classic_phase_on_5_racks() {
+    for phase in [Phase::Promise, Phase::Propose, Phase::Commit] {
+        run_all_cases(5, true, phase);
+    }
 }
 
 #[test]

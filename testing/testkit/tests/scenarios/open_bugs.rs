@@ -63,7 +63,7 @@ fn legacy_proposal_does_not_block_a_write_quorum() {
 }
 
 #[test]
-#[should_panic(expected = "Unavailable")]
+#[should_panic(expected = "the file is readable: Unavailable")]
 fn file_stays_readable_if_its_writer_and_two_of_five_racks_fail_between_confirmation_and_root() {
     run_simulation(async {
         let grid = start_grid(5, 0);
@@ -72,7 +72,7 @@ fn file_stays_readable_if_its_writer_and_two_of_five_racks_fail_between_confirma
         run_dying_writer(&grid, &file, &grid.list_servers(), crate::finality::is_second_commit)
             .await;
         kill_servers(&grid, &failed);
-        reopen_file(&grid, &file).await.get_status().await.unwrap();
+        reopen_file(&grid, &file).await.get_status().await.expect("the file is readable");
     });
 }
 
@@ -132,7 +132,7 @@ fn archive_with_an_unfinished_write_is_readable_after_a_restart_without_two_rack
 }
 
 #[test]
-#[should_panic(expected = "Unavailable")]
+#[should_panic(expected = "the file is readable: Unavailable")]
 fn archive_is_readable_after_a_restart_if_only_two_silent_racks_could_complete_its_write() {
     read_restarted_archive(4);
 }
@@ -152,6 +152,6 @@ fn read_restarted_archive(holder_count: usize) {
         kill_servers(&grid, &holders);
         crate::old_disks::start_servers(&grid, &holders[..10]);
         sleep(Duration::from_secs(600)).await;
-        reopen_file(&grid, &file).await.get_status().await.unwrap();
+        reopen_file(&grid, &file).await.get_status().await.expect("the file is readable");
     });
 }

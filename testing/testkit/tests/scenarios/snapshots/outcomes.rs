@@ -179,3 +179,19 @@ fn scheduled_snapshot_waits_for_a_files_servers() {
         }
     });
 }
+
+/// Bug 312: only the encoding of a new file counts, and the earlier files are still 3-of-14.
+#[test]
+#[should_panic(expected = "a read quorum of an earlier file lacks the snapshot")]
+fn change_is_indeterminate_while_a_read_quorum_of_an_earlier_default_lacks_it() {
+    run_simulation(async {
+        let options = GridOptions { rack_count: 5, server_count: 15, ..Default::default() };
+        let grid = SimulatedGrid::start(options);
+        let _file = crate::support::create_filled_file(&grid, 100).await;
+        (0..3).for_each(|_| _ = grid.add_server(5));
+        create_snapshot(&grid, "first").await;
+        [0, 5, 10, 1, 6, 11].into_iter().for_each(|server| grid.kill_server(server));
+        let creation = create_manager(&grid).0.create_snapshot("second").await;
+        assert!(creation.is_err(), "a read quorum of an earlier file lacks the snapshot");
+    });
+}
