@@ -11,6 +11,7 @@ mod increments;
 mod interruptions;
 mod leases;
 mod links;
+mod open_bugs;
 mod overlaps;
 mod properties;
 mod random_trees;
