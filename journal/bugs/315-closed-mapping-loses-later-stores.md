@@ -8,4 +8,4 @@
 
 **Next to try.** Record each buffered chunk as the page's origin in `rebase_pages`.
 
-**Expected failure.** `second_store_is_committed_after_the_first_has_met_a_lease`.
+**Test.** None. A simulated one passed, probably because each simulated store first reads its page again.

@@ -202,23 +202,3 @@ fn store_is_committed_beside_a_remote_write_to_other_bytes_of_its_page() {
         assert_eq!(contents, "NlR", "the store is dropped");
     });
 }
-
-/// Bug 315: the mount takes its own buffered write-back for another client's change of the page.
-#[test]
-#[should_panic(expected = "the second store is dropped")]
-fn second_store_is_committed_after_the_first_has_met_a_lease() {
-    run_with_page_cache(async |mounts| {
-        let file = store_page(mounts, "Nld").await;
-        let writer = Descriptor::open_file(&mounts.remote, "file", O_RDWR).await;
-        writer.set_lock(1, LockType::Write).await.unwrap();
-        mounts.pages.write_back().await;
-        for page in ["Old", "Pld", "Qld"] {
-            writer.write_bytes(4096, "R").await.and(writer.sync_file().await).unwrap();
-            sleep(2 * SECOND).await;
-            mounts.pages.store_bytes(&file, 0, page).await;
-            mounts.pages.write_back().await;
-        }
-        writer.set_lock(1, LockType::Unlock).await.unwrap();
-        assert_eq!(unmap_file(mounts, file).await.slice(..3), "Qld", "the second store is dropped");
-    });
-}

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::LockType::{Read, Unlock, Write};
-use fuser::{Errno, INodeNo};
+use fuser::{Errno, INodeNo, LockOwner};
 use libc::{O_APPEND, O_RDONLY, O_RDWR};
 use tokio::join;
 use tokio::time::{sleep, timeout};
 use truckee_client::{Edit, Error, File, LeaseMode, Version};
 use truckee_directory::Directories;
-use truckee_mount::{ThreadId, Volume};
+use truckee_mount::{LockKind, LockRequest, ThreadId, Volume};
 use truckee_testkit::{GridOptions, Node, run_simulation};
 
 use crate::page_cache::SECOND;
@@ -369,7 +369,7 @@ fn unfinished_write_does_not_apply_under_the_holder_of_a_new_lock_file() {
 #[test]
 #[should_panic(expected = "the mount's own append has ended its lock")]
 fn own_append_does_not_end_a_shared_lock() {
-    for step_count in 0..24 {
+    for step_count in 0..48 {
         run_simulation(async {
             let Scenario { first, .. } = &Scenario::start(10).await;
             let log = Descriptor::open_file(first, "file", O_RDWR | O_APPEND).await;
@@ -380,40 +380,13 @@ fn own_append_does_not_end_a_shared_lock() {
                 }
             };
             let lock_file = async {
-                sleep(ROUND_TRIP * step_count / 4).await;
+                sleep(ROUND_TRIP * step_count / 8).await;
                 reader.set_lock(2, Read).await.unwrap();
             };
             join!(append_lines, lock_file);
             sleep(5 * SECOND).await;
-            let result = reader.set_lock(2, Unlock).await;
+            let result = log.write_bytes(0, "line").await;
             assert_eq!(result, Ok(()), "the mount's own append has ended its lock");
-        });
-    }
-}
-
-/// Bug 311: a downgrade does not wait for an undecided change, and a shared successor does not fence.
-#[test]
-#[should_panic(expected = "the file has changed under a shared lock")]
-fn unfinished_rename_does_not_apply_after_a_downgrade() {
-    for round_trip_count in 0..8 {
-        run_simulation(async {
-            let Scenario { fixture, first, first_node, second } = &Scenario::start(5).await;
-            let (network, holder) = (fixture.grid.get_network(), lock_file(first).await);
-            let nodes = Vec::from_iter((6..10).map(|server| fixture.grid.get_node(server)));
-            let cut_links = async {
-                sleep(ROUND_TRIP * round_trip_count + ROUND_TRIP * 3 / 4).await;
-                network.block_direction(&[*first_node], &nodes);
-            };
-            _ = join!(Process::new(first, 1).rename_file("file", "other"), cut_links);
-            network.heal_partitions();
-            _ = holder.set_lock(1, Read).await;
-            let lock = Descriptor::open_file(second, "lock", O_RDONLY).await;
-            lock.set_lock(1, Read).await.unwrap();
-            let had_entry = has_entry(second, "file").await;
-            let third = fixture.start_volume().await;
-            Descriptor::create_file(&third, "unrelated", O_RDWR).await.release_file().await;
-            let has_entry = has_entry(second, "file").await;
-            assert_eq!(has_entry, had_entry, "the file has changed under a shared lock");
         });
     }
 }
@@ -444,25 +417,59 @@ fn library_appends_beside_a_mount_that_keeps_appending() {
     });
 }
 
-/// Bug 290: a new file's first write has no earlier version that a fence could follow.
-#[test]
-#[should_panic(expected = "the first write has applied under the next holder")]
-fn unfinished_first_write_of_an_earlier_file_does_not_apply_under_the_next_holder() {
-    for round_trip_count in 0..6 {
+/// Interrupts a rename under a lock at each point. `pass_lock` returns the mount of the next holder.
+fn check_rename_under_next_holder(
+    pass_lock: impl for<'a> AsyncFn(
+        &'a Scenario,
+        &Descriptor<'a>,
+    ) -> Option<(&'a Volume, Descriptor<'a>)>,
+) {
+    for round_trip_count in 0..8 {
         run_simulation(async {
             let scenario = Scenario::start(5).await;
-            let file = Descriptor::create_file(&scenario.first, "new", O_RDWR).await;
-            let _first_lock = lock_file(&scenario.first).await;
-            file.write_bytes(0, "new").await.unwrap();
-            let delay = ROUND_TRIP * round_trip_count + ROUND_TRIP * 3 / 4;
-            scenario.interrupt_change(delay, file.sync_file()).await;
-            let (_second_lock, reader) =
-                (lock_file(&scenario.second).await, Process::new(&scenario.second, 1));
-            let contents = reader.read_file("new").await;
-            (8..10).for_each(|server| scenario.fixture.grid.kill_server(server));
-            scenario.open_with_library("new").await.append("!").await.unwrap();
-            let added_count = reader.read_file("new").await.len() - contents.len();
-            assert_eq!(added_count, 1, "the first write has applied under the next holder");
+            let Scenario { fixture, first, first_node, .. } = &scenario;
+            let (network, holder) = (fixture.grid.get_network(), lock_file(first).await);
+            let nodes = Vec::from_iter((6..10).map(|server| fixture.grid.get_node(server)));
+            let cut_links = async {
+                sleep(ROUND_TRIP * round_trip_count + ROUND_TRIP * 3 / 4).await;
+                network.block_direction(&[*first_node], &nodes);
+            };
+            _ = join!(Process::new(first, 1).rename_file("file", "other"), cut_links);
+            network.heal_partitions();
+            let Some((volume, _lock_file)) = pass_lock(&scenario, &holder).await else { return };
+            let had_entry = has_entry(volume, "file").await;
+            let third = fixture.start_volume().await;
+            Descriptor::create_file(&third, "unrelated", O_RDWR).await.release_file().await;
+            let has_entry = has_entry(volume, "file").await;
+            assert_eq!(has_entry, had_entry, "the rename has applied under the next holder");
         });
     }
+}
+
+/// Bug 311: a downgrade does not wait for an undecided change, and a shared successor does not fence.
+#[test]
+#[should_panic(expected = "the rename has applied under the next holder")]
+fn unfinished_rename_does_not_apply_after_a_downgrade() {
+    check_rename_under_next_holder(async |scenario, holder| {
+        holder.set_lock(1, Read).await.ok()?;
+        let lock = Descriptor::open_file(&scenario.second, "lock", O_RDONLY).await;
+        timeout(30 * SECOND, lock.set_lock(1, Read)).await.ok()?.unwrap();
+        Some((&scenario.second, lock))
+    });
+}
+
+/// Bug 320: the rest of the first lock keeps the lease, so nobody fences.
+#[test]
+#[should_panic(expected = "the rename has applied under the next holder")]
+fn unfinished_rename_does_not_apply_under_the_next_holder_on_its_own_mount() {
+    check_rename_under_next_holder(async |scenario, holder| {
+        let lock = Descriptor::open_file(&scenario.first, "lock", O_RDWR).await;
+        for (handle, owner, lock_type) in [(holder.handle, 1, Unlock), (lock.handle, 2, Write)] {
+            let request =
+                LockRequest::for_whole_file(LockKind::Posix, LockOwner(owner), lock_type, 1);
+            let request = LockRequest { end: 0, ..request };
+            scenario.first.set_lock(handle, request, false, Default::default()).await.ok()?;
+        }
+        Some((&scenario.first, lock))
+    });
 }

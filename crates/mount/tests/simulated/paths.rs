@@ -140,8 +140,7 @@ fn open_small_read_and_close_take_twelve_requests() {
             sleep(IDLE_DURATION).await;
             // The directory needs a new lease.
             let counts = [count_requests(name).await, count_requests(name).await];
-            assert!(counts[0] <= 18 && counts[1] <= 12, "{name}: {counts:?}");
-            eprintln!("COUNTS {name} {counts:?}");
+            assert_eq!(counts, if name == "idle" { [12, 6] } else { [18, 12] }, "{name}");
         }
     });
 }

@@ -540,3 +540,26 @@ fn trims_under_a_retained_version_leave_the_reserve_for_removals() {
         file.delete_all_versions().await.unwrap();
     });
 }
+
+/// Bug 319: every write that shrinks a file may use the reserve, even if it retains its parent.
+#[test]
+#[should_panic(expected = "shrinking saves have used the reserve")]
+fn shrinking_saves_leave_the_reserve_for_removals() {
+    run_simulation(async {
+        let mut options = GridOptions { server: Default::default(), ..GridOptions::default() };
+        let capacity_bytes = options.server.store.log_bytes + 24 * MIB;
+        options.server.store.capacity_bytes = Some(capacity_bytes);
+        let grid = SimulatedGrid::start(options);
+        let (file, _) = create_filled_file(&grid, MIB).await;
+        for size in (MIB - 120..MIB).rev() {
+            let edit = Edit::new().set_size(0).write(0, vec![size as u8; size as usize]);
+            if file.commit(edit.retain_parent(truckee_client::Retention::Always)).await.is_err() {
+                break;
+            }
+        }
+        sleep(Duration::from_secs(120)).await;
+        let reserve_bytes = truckee_protocol::ServerStatus::compute_reserve(capacity_bytes);
+        let free_bytes = grid.get_store_usage(grid.list_holders(&file)[0]).free_bytes;
+        assert!(free_bytes >= reserve_bytes / 4, "shrinking saves have used the reserve");
+    });
+}
