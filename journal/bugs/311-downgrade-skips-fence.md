@@ -8,4 +8,4 @@
 
 **Next to try.** Keep the lease exclusive until those versions are decided.
 
-**Expected failure.** `unfinished_rename_does_not_apply_after_a_downgrade`.
+**Test.** None. In a simulated attempt the downgrade succeeded, but the other mount's shared lock was not granted within 30 s. That is unexplained, and may be a bug of its own.

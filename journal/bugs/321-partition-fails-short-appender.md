@@ -8,4 +8,4 @@
 
 **Next to try.** Let `is_leased_for_call` and `Attempt::is_conditional` cover such an append.
 
-**Expected failure.** `short_appends_continue_after_a_partition_during_their_wait`.
+**Test.** None. In a simulated attempt the descriptor did not fail, probably because no partition fell between the lease and the proposal.

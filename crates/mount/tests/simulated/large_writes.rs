@@ -558,31 +558,3 @@ fn synchronous_append_stays_buffered_if_an_outage_refuses_its_lease() {
         });
     }
 }
-
-/// Bug 321: a short append that has waited for the lease is committed with a condition.
-#[test]
-#[should_panic(expected = "the descriptor has failed for good")]
-fn short_appends_continue_after_a_partition_during_their_wait() {
-    for delay_index in 0..40 {
-        run_with_page_cache(async |mounts| {
-            mounts.create_file("log", "").await;
-            let (first, second) = (open_log(&mounts.local).await, open_log(&mounts.remote).await);
-            let network = mounts.fixture.grid.get_network();
-            let local_node = network.list_nodes().into_iter().nth_back(1).unwrap();
-            second.set_lock(1, fuser::LockType::Write).await.unwrap();
-            let append_in_partition = async {
-                sleep(2 * SECOND).await;
-                second.set_lock(1, fuser::LockType::Unlock).await.unwrap();
-                sleep(delay_index * SECOND / 1000).await;
-                network.isolate_nodes(&[local_node]);
-                sleep(20 * SECOND).await;
-                second.write_bytes(0, vec![2]).await.unwrap();
-                network.heal_partitions();
-                sleep(20 * SECOND).await;
-            };
-            _ = join!(first.write_bytes(0, vec![1]), append_in_partition);
-            let result = first.write_bytes(0, vec![3]).await;
-            assert_ne!(result, Err(Errno::ESTALE), "the descriptor has failed for good");
-        });
-    }
-}

@@ -417,17 +417,13 @@ fn library_appends_beside_a_mount_that_keeps_appending() {
     });
 }
 
-/// Interrupts a rename under a lock at each point. `pass_lock` returns the mount of the next holder.
-fn check_rename_under_next_holder(
-    pass_lock: impl for<'a> AsyncFn(
-        &'a Scenario,
-        &Descriptor<'a>,
-    ) -> Option<(&'a Volume, Descriptor<'a>)>,
-) {
+/// Bug 320: the rest of the first lock keeps the lease, so nobody fences.
+#[test]
+#[should_panic(expected = "the rename has applied under the next holder")]
+fn unfinished_rename_does_not_apply_under_the_next_holder_on_its_own_mount() {
     for round_trip_count in 0..8 {
         run_simulation(async {
-            let scenario = Scenario::start(5).await;
-            let Scenario { fixture, first, first_node, .. } = &scenario;
+            let Scenario { fixture, first, first_node, .. } = &Scenario::start(5).await;
             let (network, holder) = (fixture.grid.get_network(), lock_file(first).await);
             let nodes = Vec::from_iter((6..10).map(|server| fixture.grid.get_node(server)));
             let cut_links = async {
@@ -436,40 +432,19 @@ fn check_rename_under_next_holder(
             };
             _ = join!(Process::new(first, 1).rename_file("file", "other"), cut_links);
             network.heal_partitions();
-            let Some((volume, _lock_file)) = pass_lock(&scenario, &holder).await else { return };
-            let had_entry = has_entry(volume, "file").await;
+            let lock = Descriptor::open_file(first, "lock", O_RDWR).await;
+            for (handle, owner, lock_type) in [(holder.handle, 1, Unlock), (lock.handle, 2, Write)]
+            {
+                let request =
+                    LockRequest::for_whole_file(LockKind::Posix, LockOwner(owner), lock_type, 1);
+                let request = LockRequest { end: 0, ..request };
+                first.set_lock(handle, request, false, Default::default()).await.unwrap();
+            }
+            let had_entry = has_entry(first, "file").await;
             let third = fixture.start_volume().await;
             Descriptor::create_file(&third, "unrelated", O_RDWR).await.release_file().await;
-            let has_entry = has_entry(volume, "file").await;
+            let has_entry = has_entry(first, "file").await;
             assert_eq!(has_entry, had_entry, "the rename has applied under the next holder");
         });
     }
-}
-
-/// Bug 311: a downgrade does not wait for an undecided change, and a shared successor does not fence.
-#[test]
-#[should_panic(expected = "the rename has applied under the next holder")]
-fn unfinished_rename_does_not_apply_after_a_downgrade() {
-    check_rename_under_next_holder(async |scenario, holder| {
-        holder.set_lock(1, Read).await.ok()?;
-        let lock = Descriptor::open_file(&scenario.second, "lock", O_RDONLY).await;
-        timeout(30 * SECOND, lock.set_lock(1, Read)).await.ok()?.unwrap();
-        Some((&scenario.second, lock))
-    });
-}
-
-/// Bug 320: the rest of the first lock keeps the lease, so nobody fences.
-#[test]
-#[should_panic(expected = "the rename has applied under the next holder")]
-fn unfinished_rename_does_not_apply_under_the_next_holder_on_its_own_mount() {
-    check_rename_under_next_holder(async |scenario, holder| {
-        let lock = Descriptor::open_file(&scenario.first, "lock", O_RDWR).await;
-        for (handle, owner, lock_type) in [(holder.handle, 1, Unlock), (lock.handle, 2, Write)] {
-            let request =
-                LockRequest::for_whole_file(LockKind::Posix, LockOwner(owner), lock_type, 1);
-            let request = LockRequest { end: 0, ..request };
-            scenario.first.set_lock(handle, request, false, Default::default()).await.ok()?;
-        }
-        Some((&scenario.first, lock))
-    });
 }
