@@ -26,3 +26,6 @@ The new timing made a read of a directory with 100 writers lose its version twic
 
 **Tests.** `lock_is_not_granted_from_a_lease_that_a_stopped_clock_shows_as_valid`, `lease_that_another_client_has_held_during_a_stop_of_the_clock_is_lost`,
 `lookup_after_a_pause_of_the_clock_finds_a_new_name`, `write_after_a_pause_of_the_clock_does_not_enter_an_earlier_snapshot`, and the model's `renewal_after_a_stop_of_the_clock_finds_every_rival`.
+
+**A test's premise.** `resolve_decides_an_indeterminate_write` paused five of ten servers, and expected the write to apply. It had passed because those servers accepted the queued proposal when they resumed.
+They now refuse it as expired, and five denials prove that it was never acknowledged, so `resolve` rightly answers "not applied". The test now pauses four.

@@ -182,14 +182,14 @@ async fn start_indeterminate_write(grid: &Grid, capability: &str, servers: &[Ser
 fn resolve_decides_an_indeterminate_write() {
     let grid = Grid::start();
     let capability = &grid.put_data(&[]);
-    let paused = grid.list_share_servers(capability).split_off(5);
+    let paused = grid.list_share_servers(capability).split_off(6);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let pending = &runtime.block_on(start_indeterminate_write(&grid, capability, &paused));
     drop(runtime);
     grid.run_until(&["resolve", capability, pending, "--timeout", "1s"], 5, "")
         .expect_failure(5, &format!("truckee resolve TARGET {pending}"));
 
-    // Five holders are too many for a takeover to discard the proposal.
+    // The resumed servers refuse the expired proposal. Six holders are too many for a takeover to discard it.
     grid.signal_servers(&paused, Signal::CONT);
     assert_eq!(grid.run(&["resolve", capability, pending]).expect_text(), "3");
     grid.assert_contents(capability, &[2; 4096]);
