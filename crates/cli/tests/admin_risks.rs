@@ -53,8 +53,12 @@ fn deleted_file_in_a_snapshot_needs_its_servers_and_takes_a_tombstone() {
 
 #[test]
 fn loss_that_leaves_a_read_quorum_below_k_is_reported_as_unreadable() {
-    // The file is 9-of-15 with R = 5.
-    let (grid, names) = start_archive(15);
+    // The file is 9-of-15 with R = 5. It has no directory, whose random placement could need a recovery.
+    let grid = Grid::start_with_options(&["--servers", "15", "--racks", "15", "--no-manager"]);
+    let arguments = ["put", "-", "--profile", "archive"];
+    let capability = &grid.run_with_input(&arguments, &generate_data(2 << 20)).expect_text();
+    grid.wait_until_current(capability);
+    let names: Vec<_> = grid.list_share_servers(capability).into_iter().map(|it| it.id).collect();
     let command = format!("admin mark-lost {}", names[..7].join(" "));
     let message = run_line(&grid, &command).expect_failure(1, "could not be read at all");
     assert!(!message.contains("admin recover` has run"), "{message}");
