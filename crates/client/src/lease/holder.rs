@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use truckee_format::{Entropy, Version};
+use truckee_format::{Entropy, SignedRoot, Version};
 use truckee_protocol::{
     BootTime, ClientId, LEASE_LIFETIME, LeaseClaim, LeaseMode, LeaseRevision, LockedRanges,
     MAX_HOST_NAME_BYTES,
@@ -39,6 +39,17 @@ impl fmt::Display for LeaseHolder {
     }
 }
 
+/// What a renewal of a shared lease compares with the file's contents.
+#[derive(Default)]
+pub(super) struct LeasedContent {
+    /// The contents under a shared lease, until a ballot of this client has preempted all earlier ones.
+    pub(super) content_id: Option<ContentId>,
+    /// The version that this client is proposing under its own ballot, or 0.
+    proposed_version: Version,
+    /// The last version that such a proposal has won.
+    won_version: Version,
+}
+
 /// The names under which one client holds leases and signs ballots for one file.
 pub(crate) struct ClientIdentity {
     /// The identifier, and when it was generated or a server last heard of its lease.
@@ -47,8 +58,7 @@ pub(crate) struct ClientIdentity {
     entropy: Entropy,
     host_name: Arc<str>,
     next_generation: AtomicU64,
-    /// The contents under a shared lease, until a ballot of this client has preempted all earlier ones.
-    pub(super) leased_content: Mutex<Option<ContentId>>,
+    pub(super) leased_content: Mutex<LeasedContent>,
     /// The generation of the latest lease, and its fence version.
     fence: Mutex<(u64, Version)>,
     /// The last fenced version, if this identity only holds a version fence.
@@ -89,8 +99,28 @@ impl ClientIdentity {
     }
 
     /// Records that this client proposes a write on top of `parent` under its own ballot.
-    pub(crate) fn record_own_write(&self, parent: ContentId) {
-        self.leased_content.lock().take_if(|content_id| *content_id == parent);
+    pub(crate) fn record_own_write(&self, parent: &SignedRoot) {
+        let leased = &mut *self.leased_content.lock();
+        leased.content_id.take_if(|content_id| *content_id == ContentId::from_root(parent));
+        leased.proposed_version = parent.version.get_next();
+    }
+
+    /// Follows the decision or the failure of a proposal.
+    pub(crate) fn finish_own_write(&self, has_won: bool) {
+        let leased = &mut *self.leased_content.lock();
+        let version = std::mem::take(&mut leased.proposed_version);
+        if has_won {
+            leased.won_version = leased.won_version.max(version);
+        }
+    }
+
+    /// Records the acquisition of a lease in `mode` at `root`. An own write that follows `root` counts as one
+    /// under the lease, although it was proposed before this call.
+    pub(super) fn record_acquisition(&self, mode: LeaseMode, root: &SignedRoot) {
+        let leased = &mut *self.leased_content.lock();
+        let has_own_write = leased.proposed_version.max(leased.won_version) > root.version;
+        leased.content_id =
+            (mode == LeaseMode::Shared && !has_own_write).then(|| ContentId::from_root(root));
     }
 
     /// Returns the last version whose contents another client may change under this one's lease.

@@ -254,8 +254,7 @@ impl File {
                 // The shared lease may also have ended during its upgrade.
                 Ok(_) if !guard.driver.verify_continuity().await? => continue,
                 Ok(Acquisition { root, terms, rivals }) => {
-                    *self.shared.identity.leased_content.lock() =
-                        (mode == LeaseMode::Shared).then(|| crate::ContentId::from_root(&root));
+                    self.shared.identity.record_acquisition(mode, &root);
                     guard.driver.apply_event(LeaseEvent::Granted(terms, rivals));
                     // Nothing has renewed the grants of a slow acquisition.
                     if !guard.driver.verify_continuity().await? {

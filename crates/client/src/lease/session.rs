@@ -296,13 +296,13 @@ impl SessionDriver {
     /// despite `round`. A shared lease preempts no ballot, so an earlier writer may have needed no new one.
     async fn has_missed_write(&self, terms: &LeaseTerms, round: &LeaseRound) -> Result<bool> {
         let leased_content = &self.shared.identity.leased_content;
-        if terms.mode != LeaseMode::Shared || leased_content.lock().is_none() {
+        if terms.mode != LeaseMode::Shared || leased_content.lock().content_id.is_none() {
             return Ok(false);
         }
         let (remote, deadline) = (&self.shared.remote, Instant::now() + self.shared.timeout);
         let has_other_content = |root: Option<Arc<SignedRoot>>| {
             let content_id = root.map(|root| ContentId::from_root(&root));
-            leased_content.lock().is_some_and(|leased| Some(leased) != content_id)
+            leased_content.lock().content_id.is_some_and(|leased| Some(leased) != content_id)
         };
         if self.is_valid() {
             // The clock may have stopped. Other clients may write beside a version fence.

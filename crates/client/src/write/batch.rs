@@ -316,11 +316,13 @@ impl<'a> Batch<'a> {
         let pending = PendingWrite::new(body.file_id, body.version, body.write_id);
         let to_indeterminate = |cause| Error::Indeterminate { pending, cause };
         if let Some(head) = highest_root.filter(|_| !write.ignores_leases) {
-            self.context.identity.record_own_write(ContentId::from_root(&head));
+            self.context.identity.record_own_write(&head);
         }
         let (round_time, proposal_time) = (self.find_earlier_round(), Instant::now());
         self.driver.host.round_expiry.set_round_time(round_time);
         let decision = self.driver.decide_version(write.clone(), records, precondition).await;
+        let has_won = decision.as_ref().is_ok_and(|root| root.write_id == pending.write_id);
+        self.context.identity.finish_own_write(has_won);
         self.driver.host.round_expiry.finish_write(inline_bytes, proposal_time.elapsed());
         let (expiry, placement) = (&self.driver.host.expiry, self.context.remote.get_placement());
         let is_late = decision.as_ref().is_ok_and(|root| root.write_id != pending.write_id)

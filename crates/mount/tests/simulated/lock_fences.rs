@@ -365,9 +365,7 @@ fn unfinished_write_does_not_apply_under_the_holder_of_a_new_lock_file() {
     });
 }
 
-/// Bug 310: the renewal takes an append that overlaps the acquisition for another client's.
 #[test]
-#[should_panic(expected = "the mount's own append has ended its lock")]
 fn own_append_does_not_end_a_shared_lock() {
     for step_count in 0..48 {
         run_simulation(async {
