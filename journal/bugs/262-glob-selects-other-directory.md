@@ -6,8 +6,8 @@
 
 **Cause.** Only `expand_path` escaped the names that exist.
 
-**Fix.** `glob` does, and `expand_path` calls it.
+**Fix.** `glob` does, and `expand_path` calls it. After a wildcard, a name with brackets is literal if any match has it, since `*/take[1]` would otherwise remove `take1` too.
 
-**Cost.** One lookup for each leading name with a wildcard character.
+**Cost.** One lookup for each leading name with a wildcard character, and one search for each later name with brackets.
 
-**Test.** `test_existing_name_is_no_pattern`.
+**Tests.** `test_existing_name_is_no_pattern` and `test_existing_name_after_a_wildcard_is_no_pattern`.

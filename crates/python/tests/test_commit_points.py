@@ -3,15 +3,18 @@
 import contextlib
 import gc
 import gzip
+import io
 import logging
 import subprocess
 import sys
 import textwrap
 import zipfile
-from collections.abc import Generator
+from collections.abc import Callable, Generator
+from typing import Any
 
 import fsspec
 import h5py
+import numpy
 import pytest
 
 import truckee
@@ -247,8 +250,62 @@ def test_write_after_a_handled_exception_of_a_library_is_committed(path: truckee
     assert path.read_bytes().endswith(b"end")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec's wrapper hides the cause")
-@pytest.mark.parametrize("calls_tell", [False, True])
+@pytest.mark.parametrize("wrapper_type", [io.TextIOWrapper, io.BufferedWriter])
+def test_exception_discards_the_changes_of_an_io_wrapper(
+    path: truckee.Path, wrapper_type: Callable[[Any], Any]
+) -> None:
+    data = "half" if wrapper_type is io.TextIOWrapper else b"half"
+    with pytest.raises(KeyError), wrapper_type(path.open("wb")) as wrapper:
+        wrapper.write(data)
+        raise KeyError
+    assert path.read_bytes() == b"take one"
+    try:
+        raise KeyError
+    except KeyError:
+        with wrapper_type(path.open("wb")) as wrapper:
+            wrapper.write(data)
+    assert path.read_bytes() == b"half"
+
+
+@pytest.mark.parametrize(
+    "managers",
+    [
+        "io.TextIOWrapper(path.open('wb')) as stream",
+        "fsspec.open(f'truckee://{path}', 'w') as stream",
+        "fsspec.open(f'truckee://{path}', 'wb') as stream",
+        "fsspec.open(f'truckee://{path}', 'wt', compression='gzip') as stream",
+        "contextlib.closing(path.open('wb')) as stream, zipfile.ZipFile(stream, 'w')",
+    ],
+)
+def test_successful_exit_discards_the_changes_of_a_wrapper(
+    path: truckee.Path, managers: str
+) -> None:
+    program = f"""
+        import contextlib, fsspec, io, sys, zipfile
+        with {managers}:
+            stream.write("half" if isinstance(stream, io.TextIOBase) else b"half")
+            sys.exit(0)
+    """
+    result = run_program(path, program)
+    assert (result.returncode, path.read_bytes()) == (1, b"take one")
+    assert "has discarded the uncommitted changes" in result.stderr
+
+
+def test_failed_archive_of_numpy_is_discarded(path: truckee.Path) -> None:
+    with pytest.raises(ValueError, match="inhomogeneous"), path.open("wb") as stream:
+        numpy.savez(stream, points=[1], ragged=[[1], [2, 3]])
+    assert path.read_bytes() == b"take one"
+    with path.open("wb") as stream:
+        numpy.savez(stream, points=[1])
+    assert numpy.load(io.BytesIO(path.read_bytes()))["points"] == [1]
+
+
+FLUSHES_FIRST = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="fsspec's text wrapper flushes first"
+)
+
+
+@pytest.mark.parametrize("calls_tell", [False, pytest.param(True, marks=FLUSHES_FIRST)])
 def test_exception_discards_the_text_of_every_fsspec_url(
     path: truckee.Path, calls_tell: bool
 ) -> None:
@@ -259,7 +316,7 @@ def test_exception_discards_the_text_of_every_fsspec_url(
     assert path.read_bytes() == b"take one"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fsspec's text wrapper flushes first")
+@FLUSHES_FIRST
 def test_truncation_of_an_fsspec_url_commits_nothing(path: truckee.Path) -> None:
     with fsspec.open(f"truckee://{path}", "r+") as stream:
         stream.write("new")

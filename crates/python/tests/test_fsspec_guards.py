@@ -97,6 +97,19 @@ def test_existing_name_is_no_pattern(
     }
 
 
+def test_existing_name_after_a_wildcard_is_no_pattern(
+    filesystem: TruckeeFileSystem, directory: truckee.Path
+) -> None:
+    root = f"studio/{directory.name}"
+    paths = [f"{root}/{name}/frame" for name in ["a/take1", "a/take[1]", "b/take1"]]
+    filesystem.pipe(dict.fromkeys(paths, b"frame"))
+    assert filesystem.glob(f"{root}/*/take[1]/*") == [paths[1]]
+    assert filesystem.glob(f"{root}/**/take[1]/frame") == [paths[1]]
+    assert filesystem.glob(f"{root}/*/take[12]/*") == [paths[0], paths[2]]
+    filesystem.rm(f"{root}/*/take[1]", recursive=True)
+    assert filesystem.find(root) == [paths[0], paths[2]]
+
+
 @pytest.mark.parametrize("is_local", [False, True])
 @pytest.mark.parametrize(
     ("source", "destination", "expected"),

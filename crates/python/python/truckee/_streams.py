@@ -4,8 +4,10 @@ from __future__ import annotations
 
 import contextlib
 import copy
+import dis
 import errno
 import io
+import itertools
 import operator
 import os
 import sys
@@ -28,25 +30,42 @@ Source = TypeVar("Source", bound=_native.Reader | _native.Draft | _native.File)
 ReadableSource = TypeVar("ReadableSource", bound=_native.Reader | _native.Draft)
 
 # These modules flush their file before they write a trailer, without which its data is invalid.
+# `zipfile` flushes after its trailer, which `numpy.savez` also writes after an exception.
 COMPRESSING_MODULES = frozenset(
-    ["gzip", "lz4.frame", "compression.zstd._zstdfile", "backports.zstd._zstdfile", "fsspec.core"]
+    [
+        "gzip",
+        "lz4.frame",
+        "compression.zstd._zstdfile",
+        "backports.zstd._zstdfile",
+        "fsspec.core",
+        "zipfile",
+    ]
 )
 
 # The `__exit__` methods of these packages flush or close their file also after an exception.
 CLOSING_PACKAGES = frozenset(["fsspec", "h5py", "zipfile"])
 
 
+def is_or_caused(candidate: object, exception: BaseException) -> bool:
+    """`report_discarded_changes` raises a new exception from the one that it reports."""
+    return candidate is exception or (candidate is not None and candidate is exception.__cause__)
+
+
 def find_library_exception() -> BaseException | None:
-    """Returns the exception for which the `__exit__` of a closing package makes this call."""
+    """Returns the exception for which an `__exit__` of `io` or a closing package makes the call."""
     if (exception := sys.exc_info()[1]) is None:
         return None
-    for frame, _ in walk_stack(sys._getframe()):
+    stack = (frame for frame, _ in walk_stack(sys._getframe()))
+    callers = itertools.takewhile(lambda frame: frame.f_code.co_name != "__del__", stack)
+    frames = [frame for frame in callers if frame.f_globals is not globals()]
+    # An `__exit__` of `io` is written in C and has no frame, so the caller is the `with` statement.
+    if frames and dis.opname[frames[0].f_code.co_code[frames[0].f_lasti]] == "WITH_EXCEPT_START":
+        return exception
+    for frame in frames:
         name, module = frame.f_code.co_name, frame.f_globals.get("__name__", "")
-        if name == "__del__":
-            break
         if name == "__exit__" and module.partition(".")[0] in CLOSING_PACKAGES:
             arguments = [*frame.f_locals.values(), *frame.f_locals.get("args", ())]
-            if any(argument is exception for argument in arguments):
+            if any(is_or_caused(argument, exception) for argument in arguments):
                 return exception
     return None
 
@@ -145,17 +164,17 @@ class Stream(io.RawIOBase, Generic[Source]):
         is_compressor = caller and caller.f_globals.get("__name__") in COMPRESSING_MODULES
         with self._lock_stream():
             super().flush()
-            if not (self._defers_commits or is_compressor):
+            if not self._defers_commits:
                 self._library_exception = find_library_exception()
-                if self._library_exception is None:
-                    self._run_commit(is_final=False)
-                else:
+                if self._library_exception is not None:
                     report_discarded_changes(self._library_exception, self._path)
+                elif not is_compressor:
+                    self._run_commit(is_final=False)
 
     def close(self) -> None:
         exception = sys.exc_info()[1]
         if exception is not None and (
-            exception is self._library_exception or find_library_exception() is not None
+            is_or_caused(self._library_exception, exception) or find_library_exception() is not None
         ):
             self.__exit__(None, exception, None)
         else:

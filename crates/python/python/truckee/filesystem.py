@@ -134,18 +134,25 @@ class TruckeeFileSystem(AbstractFileSystem):  # type: ignore[misc]
         ]
 
     def _escape_existing_names(self, pattern: str) -> str:
-        """Makes the leading names that exist match only themselves, as `take[1]` would not."""
+        """Makes the names that exist match only themselves, as `take[1]` would not."""
         names = pattern.split("/")
-        escaped_names = names.copy()
+        escaped_names, follows_pattern = names.copy(), False
         for index, name in enumerate(names):
-            if has_magic(name):
-                if index == 0 or not self.exists("/".join(names[: index + 1])):
-                    break
+            if index == 0 or not has_magic(name):
+                continue
+            if follows_pattern:
+                # A name without brackets matches itself, and needs no search.
+                prefix = "/".join([*escaped_names[:index], glob.escape(name)])
+                is_literal = "[" in name and bool(super().glob(prefix))
+            else:
+                is_literal = self.exists("/".join(names[: index + 1]))
+            follows_pattern |= not is_literal
+            if is_literal:
                 escaped_names[index] = glob.escape(name)
         return "/".join(escaped_names)
 
     def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
-        """The leading names that exist are no patterns."""
+        """The names that exist are no patterns."""
         suffix = "/" if str(path).endswith("/") else ""
         pattern = self._escape_existing_names(self._strip_protocol(path))
         return super().glob(pattern + suffix, maxdepth, **options)
