@@ -15,7 +15,7 @@ use crate::availability::Expectation;
 use crate::grid::{SERVER_COUNT, get_client_node, get_server_name};
 use crate::proxy::Node;
 use crate::scenario::Scenario;
-use crate::workload::CLIENTS;
+use crate::workload::{CLIENTS, FILE_COUNT};
 
 /// The time in which a writer that has lost its write quorum sends its root or its retraction.
 const RETRACTION_DURATION: Duration = Duration::from_secs(3);
@@ -26,6 +26,8 @@ pub enum Fault {
     /// The manager must move all shares off the two servers.
     KilledServers,
     KilledRacks,
+    /// Below ten racks, reads may then wait for an unfinished takeover, and must succeed otherwise.
+    KilledRacksDuringCommits,
     PausedServers,
     IsolatedServers,
     /// One server can only send, and another can only receive.
@@ -127,6 +129,19 @@ impl Scenario {
         self.grid.start_stopped_servers();
     }
 
+    /// Cuts the clients off from `victims`, and waits until every file is read without them.
+    fn stop_commits(&mut self, victims: &[Node]) {
+        let clients = list_other_nodes(&Vec::from_iter(0..SERVER_COUNT));
+        self.grid.proxy.block_both_directions(victims, &clients);
+        sleep(RETRACTION_DURATION);
+        self.wait_for_operations("every file is read without a write quorum", |operations| {
+            (0..FILE_COUNT).all(|file_index| {
+                let mut reads = operations.iter().filter(|it| !it.is_write() && it.is_success());
+                reads.any(|read| read.file_index == file_index)
+            })
+        });
+    }
+
     /// Returns whether a server outside `victims` shows a state in which reads wait for a write quorum
     /// although the writers run: the confirmation of a takeover, or a certified root without evidence.
     fn has_unfinished_takeover(&self, victims: &[Node]) -> bool {
@@ -171,6 +186,19 @@ impl Scenario {
                 self.grid.kill_servers(&victims[..SERVER_COUNT - topology.share_count]);
             }
             Fault::KilledRacks => {
+                let victims = self.select_two_racks(servers);
+                if victims.len() > 2 {
+                    self.stop_commits(&victims);
+                }
+                self.grid.kill_servers(&victims);
+                if victims.len() > 2 {
+                    // The victims' delayed acceptances would start a new commit.
+                    self.grid.proxy.reset_connections_to(&victims);
+                    self.grid.proxy.unblock_all_directions();
+                    return Expectation::ReadsAvailable;
+                }
+            }
+            Fault::KilledRacksDuringCommits => {
                 let victims = self.select_two_racks(servers);
                 self.grid.kill_servers(&victims);
                 if victims.len() > 2 {

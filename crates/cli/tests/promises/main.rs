@@ -87,7 +87,8 @@ fn promises_hold_on_six_racks() {
     let topology = Topology { rack_count: 6, share_count: 11, write_quorum: 9, read_quorum: 5 };
     let faults = [
         KilledRacks,
-        KilledRacks,
+        KilledRacksDuringCommits,
+        KilledRacksDuringCommits,
         NoWriteQuorum,
         PausedServers,
         CorruptDisks,

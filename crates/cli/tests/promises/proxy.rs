@@ -18,8 +18,8 @@ type Direction = (Node, Node);
 #[derive(Clone)]
 struct Controls {
     blocked_directions: watch::Sender<BTreeSet<Direction>>,
-    /// Each notification closes the open connections.
-    reset_signal: watch::Sender<()>,
+    /// Each notification closes the open connections to its servers, or all for `None`.
+    reset_signal: watch::Sender<Option<Vec<Node>>>,
 }
 
 pub struct Proxy {
@@ -60,9 +60,15 @@ impl Controls {
             self.forward_bytes((caller, server), requests, request_sink),
             self.forward_bytes((server, caller), replies, reply_sink),
         );
+        let wait_for_reset = async {
+            while reset.changed().await.is_ok()
+                && reset.borrow().as_ref().is_some_and(|servers| !servers.contains(&server))
+            {
+            }
+        };
         tokio::select! {
             biased;
-            _ = reset.changed() => Ok(()),
+            () = wait_for_reset => Ok(()),
             result = forwarding => result.map(drop),
         }
     }
@@ -112,6 +118,11 @@ impl Proxy {
 
     /// Closes every connection and discards the bytes in flight.
     pub fn reset_connections(&self) {
-        self.controls.reset_signal.send_replace(());
+        self.controls.reset_signal.send_replace(None);
+    }
+
+    /// Like [`Self::reset_connections`], for the connections to `servers`.
+    pub fn reset_connections_to(&self, servers: &[Node]) {
+        self.controls.reset_signal.send_replace(Some(servers.to_vec()));
     }
 }
