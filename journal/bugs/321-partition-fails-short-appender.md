@@ -1,11 +1,13 @@
-# 321. A partition during a short append fails its descriptor for good (open)
+# 321. A partition during a short append failed its descriptor for good
 
-**Found by** a model tester of the mount's fixes, as a gap in the fix of bug 138. No fix has been tried yet.
+**Found by** a model tester of the mount's fixes, as a gap in the fix of bug 138.
 
-**Symptom.** The append gets `EIO`, and every later write through that descriptor `ESTALE`.
+**Symptom.** The append got `EIO`, and every later write through that descriptor `ESTALE`.
 
-**Cause.** An append under 256 bytes that has been refused for 1 s takes the lease, and is then committed with a condition, as a positional write is.
+**Cause.** An append under 256 bytes that has been refused for 1 s takes the lease, and was then committed with a condition, as a positional write is.
 
-**Next to try.** Let `is_leased_for_call` and `Attempt::is_conditional` cover such an append.
+**Fix.** The length no longer matters. An append has a condition only if a lock, a descriptor or a buffered change relies on the lease, or if its request is maximal.
 
-**Test.** None. In a simulated attempt the descriptor did not fail, probably because no partition fell between the lease and the proposal.
+**Cost.** None.
+
+**Test.** `appends_continue_after_a_partition_at_any_point_of_a_queued_one`. An earlier attempt had passed: the partition must fall within one round trip, and another client must append during it.

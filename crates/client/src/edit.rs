@@ -99,6 +99,7 @@ pub struct Edit {
     pub(crate) retries_conflicts: bool,
     pub(crate) deletes_file: bool,
     pub(crate) ignores_leases: bool,
+    pub(crate) skips_lease_queue: bool,
     pub(crate) uses_reserve: bool,
     pub(crate) retention: Option<Retention>,
     pub(crate) continues_save: bool,
@@ -215,6 +216,12 @@ impl Edit {
         self
     }
 
+    /// Makes an append fail with [`Error::Leased`] like any other edit, for a caller that waits for the lease itself.
+    pub fn skip_lease_queue(mut self) -> Self {
+        self.skips_lease_queue = true;
+        self
+    }
+
     /// Lets a small edit commit on servers that are full, from the space that they keep in reserve.
     /// It is meant for edits that lead to freeing space, such as the removal of a directory entry.
     pub fn use_reserve(mut self) -> Self {
@@ -291,6 +298,12 @@ impl Edit {
 
     pub(crate) fn is_lease_exempt(&self) -> bool {
         self.ignores_leases && self.steps.is_empty() && self.extended_attributes.is_none()
+    }
+
+    /// Returns whether it is an unconditional append, which can follow any version that a lease's holder commits.
+    pub(crate) fn may_wait_for_lease(&self) -> bool {
+        !(self.skips_lease_queue || self.base_version.is_some() || self.steps.is_empty())
+            && self.steps.iter().all(|step| matches!(step, Step::Append(_)))
     }
 
     pub(crate) fn ends_at_size_zero(&self) -> bool {

@@ -29,6 +29,13 @@ pub struct LeaseHolder {
     pub is_own: bool,
 }
 
+impl LeaseHolder {
+    /// Returns whether it has the exclusive lease and no locked range, as a mount does during an append.
+    pub fn is_unlocked_writer(&self) -> bool {
+        self.mode == LeaseMode::Exclusive && self.ranges.count_ranges() == 0
+    }
+}
+
 impl fmt::Display for LeaseHolder {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(

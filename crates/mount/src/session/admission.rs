@@ -94,13 +94,9 @@ impl Change {
 
     /// Returns how long it waits for the lease that has caused `error`. A holder without a lock may be a mount
     /// that has died in an append, so another append waits until such a lease has expired.
-    fn get_lease_timeout(&self, error: &Error, busy_timeout: Duration) -> Duration {
+    pub(super) fn get_lease_timeout(&self, error: &Error, busy_timeout: Duration) -> Duration {
         match error {
-            Error::Leased { holder }
-                if self.is_append()
-                    && holder.mode == LeaseMode::Exclusive
-                    && holder.ranges.count_ranges() == 0 =>
-            {
+            Error::Leased { holder } if self.is_append() && holder.is_unlocked_writer() => {
                 busy_timeout.max(MIN_APPEND_TIMEOUT)
             }
             _ => busy_timeout,

@@ -120,7 +120,7 @@ impl Attempt {
             start_time: Instant::now(),
             is_conditional: batch.kind != BatchKind::Attributes
                 && (state.queue.is_positional()
-                    || (state.exclusive_lease.is_some() && state.large_append.is_none())),
+                    || (state.exclusive_lease.is_some() && state.has_lease_holder())),
         }
     }
 
@@ -169,7 +169,8 @@ impl Attempt {
         if !self.is_conditional {
             let append_chunk =
                 |edit: Edit, (_, data): (u64, Bytes)| async { Ok(edit.append(data)) };
-            let edit = stream_data(changes).try_fold(edit.retry_on_conflict(), append_chunk);
+            let edit = edit.retry_on_conflict().skip_lease_queue();
+            let edit = stream_data(changes).try_fold(edit, append_chunk);
             return edit.await.map_err(to_source_error);
         }
         let is_large = changes.is_full() || changes.get_byte_count() >= MIN_STREAMED_BYTES;

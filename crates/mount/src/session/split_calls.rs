@@ -94,11 +94,15 @@ impl State {
             return false;
         };
         self.exclusive_lease.is_some()
-            && (request.is_partial_append() || self.large_append.is_some())
             && !is_maximal_request(request.data.len() as u64)
             && self.queue.is_empty()
-            && !self.locks.needs_lease(LeaseMode::Exclusive)
-            && !self.descriptors.values().any(|descriptor| descriptor.holds_lease)
+            && !self.has_lease_holder()
+    }
+
+    /// Returns whether a lock or a descriptor relies on the exclusive lease beyond one call.
+    pub(super) fn has_lease_holder(&self) -> bool {
+        self.locks.needs_lease(LeaseMode::Exclusive)
+            || self.descriptors.values().any(|descriptor| descriptor.holds_lease)
     }
 
     /// Precedes the buffering of `request` by `caller`, in a file of `size` bytes. Unless it continues the

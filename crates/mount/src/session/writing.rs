@@ -31,9 +31,9 @@ impl Session {
         self.write_back.directories.get_options().busy_timeout
     }
 
-    /// Paces an append that has met another client's lease. Returns `false` at once after the timeout.
-    async fn wait_for_retry(&self, start_time: Instant) -> bool {
-        let (now, deadline) = (Instant::now(), start_time + self.get_busy_timeout());
+    /// Paces an append that has met another client's lease. Returns `false` at once after `timeout`.
+    async fn wait_for_retry(start_time: Instant, timeout: Duration) -> bool {
+        let (now, deadline) = (Instant::now(), start_time + timeout);
         let interval = ((now - start_time) / 2).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
         sleep_until(deadline.min(now + interval)).await;
         now < deadline
@@ -182,6 +182,7 @@ impl Session {
         change: Change,
     ) -> Result<bool> {
         let arrival = Arrival::from_current_request();
+        let get_timeout = |error: &Error| change.get_lease_timeout(error, self.get_busy_timeout());
         let mut is_refused = false;
         loop {
             let is_starved = is_refused && arrival.time.elapsed() > MAX_APPEND_POLL_DURATION;
@@ -193,8 +194,8 @@ impl Session {
                 ChangeOutcome::Refused(Error::Leased { .. }) if arrival.is_interrupted() => {
                     return Err(Errno::EINTR.into());
                 }
-                ChangeOutcome::Refused(Error::Leased { .. })
-                    if self.wait_for_retry(arrival.time).await =>
+                ChangeOutcome::Refused(ref error @ Error::Leased { .. })
+                    if Self::wait_for_retry(arrival.time, get_timeout(error)).await =>
                 {
                     is_refused = true
                 }
@@ -327,7 +328,7 @@ impl Session {
         loop {
             let result = self.send_request(|reply| Event::Flush(scope, lock_holder, reply)).await;
             if !(result.is_err_and(|failure| failure.0 == Errno::EBUSY)
-                && self.wait_for_retry(start_time).await
+                && Self::wait_for_retry(start_time, self.get_busy_timeout()).await
                 && self.inspect_state(|state| state.queue.drop_count == drop_count))
             {
                 return result.inspect(|()| self.state.lock().finish_saves(scope));

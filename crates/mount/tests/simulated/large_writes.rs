@@ -4,16 +4,16 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use fuser::{Errno, INodeNo, OpenFlags, RenameFlags, WriteFlags};
+use fuser::{Errno, INodeNo, LockType, OpenFlags, RenameFlags, WriteFlags};
 use futures::future::join_all;
 use libc::{O_APPEND, O_RDONLY, O_SYNC, O_TRUNC, O_WRONLY};
 use tokio::join;
 use tokio::time::{Instant, sleep};
-use truckee_client::Edit;
+use truckee_client::{Edit, LeaseMode};
 use truckee_mount::{MAX_REQUEST_BYTES, MAX_WRITE_BYTES, ThreadId, Volume};
 
 use crate::page_cache::{PageCache, SECOND, TwoMounts, run_with_page_cache};
-use crate::support::Descriptor;
+use crate::support::{Descriptor, ROUND_TRIP};
 
 const MIB: u64 = MAX_REQUEST_BYTES as u64;
 
@@ -294,6 +294,58 @@ fn appends_continue_after_a_partition_at_any_point_of_one() {
             assert!(mounts.list_recovery_directories().is_empty(), "delay_index={delay_index}");
         });
     }
+}
+
+/// A short append takes the lease once other leases have refused it for 1 s.
+#[test]
+fn appends_continue_after_a_partition_at_any_point_of_a_queued_one() {
+    for delay_index in 0..12 {
+        run_with_page_cache(async |mounts| {
+            mounts.create_file("log", "").await;
+            let log = open_log(&mounts.local).await;
+            let file = mounts.open_with_library("log").await;
+            let network = mounts.fixture.grid.get_network();
+            let local_node = network.list_nodes().into_iter().nth_back(2).unwrap();
+            let lease = file.acquire_lease(LeaseMode::Exclusive).await.unwrap();
+            let append_in_partition = async {
+                sleep(3 * SECOND).await;
+                lease.release().await;
+                sleep(delay_index * ROUND_TRIP / 2).await;
+                network.isolate_nodes(&[local_node]);
+                sleep(20 * SECOND).await;
+                file.append(vec![2]).await.unwrap();
+                network.heal_partitions();
+                sleep(20 * SECOND).await;
+            };
+            _ = join!(log.write_bytes(0, vec![1]), append_in_partition);
+            assert_eq!(log.write_bytes(0, vec![3]).await, Ok(()), "delay_index={delay_index}");
+            let runs = list_runs(mounts, "log").await;
+            assert!(runs.ends_with(&[(3, 1)]) && runs.iter().all(|run| run.1 == 1), "{runs:?}");
+            assert!(mounts.list_recovery_directories().is_empty(), "delay_index={delay_index}");
+        });
+    }
+}
+
+#[test]
+fn append_without_a_busy_timeout_waits_for_a_holder_without_a_lock() {
+    run_with_page_cache(async |mounts| {
+        mounts.create_file("log", "").await;
+        let volume = mounts.fixture.start_volume_with_busy_timeout(Duration::ZERO).await;
+        let log = open_log(&volume).await;
+        let file = mounts.open_with_library("log").await;
+        let lease = file.acquire_lease(LeaseMode::Exclusive).await.unwrap();
+        let release_later = async {
+            sleep(3 * SECOND).await;
+            lease.release().await;
+        };
+        assert_eq!(join!(log.write_bytes(0, vec![1]), release_later).0, Ok(()));
+        let holder = open_log(&mounts.remote).await;
+        holder.set_lock(1, LockType::Write).await.unwrap();
+        sleep(5 * SECOND).await;
+        let start_time = Instant::now();
+        assert_eq!(log.write_bytes(0, vec![2]).await, Err(Errno::EBUSY));
+        assert!(start_time.elapsed() < SECOND, "the append has waited for a lock");
+    });
 }
 
 #[test]

@@ -389,9 +389,8 @@ fn own_append_does_not_end_a_shared_lock() {
     }
 }
 
-/// Bug 313: the library polls for a gap between the leases of a mount's appends.
+/// The leases of a mount's appends leave no gap that a poll would find.
 #[test]
-#[should_panic(expected = "a mount's appends have refused another client's")]
 fn library_appends_beside_a_mount_that_keeps_appending() {
     run_simulation(async {
         let scenario = Scenario::start(10).await;

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use tempfile::TempDir;
 use truckee_client::Capability;
-use truckee_directory::{Attributes, Directories, FileKind};
+use truckee_directory::{Attributes, Directories, DirectoryOptions, FileKind};
 use truckee_mount::{
     Creation, Kernel, LockKind, LockRequest, MountOptions, ProcessId, ThreadId, Volume,
 };
@@ -88,6 +88,12 @@ impl Fixture {
         configure: impl FnOnce(&mut MountOptions),
     ) -> Volume {
         self.start_volume_on_client(connect_client(&self.grid), kernel, configure).await
+    }
+
+    pub async fn start_volume_with_busy_timeout(&self, busy_timeout: Duration) -> Volume {
+        let options = DirectoryOptions { busy_timeout, ..Default::default() };
+        let directories = Directories::new((*self.grid.create_client()).clone(), options);
+        self.start_volume_on_client(directories, Arc::new(EmptyKernel), |_| {}).await
     }
 
     /// Also returns the volume's client.
