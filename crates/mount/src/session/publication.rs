@@ -146,6 +146,10 @@ impl Session {
             }
         }
         let commits = protected.iter().map(|other| other.flush_for_unlock(&holder_pids));
-        join_all(Vec::from_iter(commits)).await.into_iter().collect()
+        let results = join_all(Vec::from_iter(commits)).await;
+        for other in sessions.iter().filter(|other| !Arc::ptr_eq(other, self)) {
+            other.finish_protected_saves(|pid| ancestor_pids.contains(&pid) || is_descendant(pid));
+        }
+        results.into_iter().collect()
     }
 }

@@ -97,6 +97,22 @@ impl State {
 }
 
 impl Session {
+    /// Follows an unlock of another file. Ends the saves through the descriptors that have a user whose
+    /// PID satisfies `is_protected`, even if a background commit has left nothing to flush.
+    pub(super) fn finish_protected_saves(&self, is_protected: impl Fn(u32) -> bool) {
+        let savers = self.inspect_state(|state| {
+            let savers = state.descriptors.iter().filter(|(_, it)| it.retention.is_saving());
+            Vec::from_iter(
+                savers.map(|(handle, it)| (*handle, Vec::from_iter(it.list_user_pids()))),
+            )
+        });
+        for (handle, pids) in savers {
+            if pids.into_iter().any(&is_protected) {
+                self.state.lock().finish_saves(FlushScope::Descriptor { handle, pid: None });
+            }
+        }
+    }
+
     /// Records in the file that a process was killed whose save through `handle` has `receipt`.
     pub(super) async fn record_failed_save(
         self: &Arc<Self>,

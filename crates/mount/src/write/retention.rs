@@ -53,6 +53,11 @@ impl RetentionTracker {
         }
     }
 
+    /// Returns whether an overwrite through the descriptor awaits its acknowledgement.
+    pub(crate) fn is_saving(&self) -> bool {
+        self.current_save.is_some()
+    }
+
     /// Follows a call that has acknowledged the descriptor's changes. Its next overwrite begins a save.
     pub(crate) fn finish_save(&mut self) {
         if let Some(has_retained) = self.current_save.take() {

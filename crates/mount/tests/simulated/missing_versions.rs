@@ -82,22 +82,35 @@ fn steady_overwrites_stop_retaining_until_a_pause() {
     });
 }
 
-/// Bug 306: the unlock of another file does not end a save.
-#[test]
-#[should_panic(expected = "the second save has retained nothing")]
-fn second_save_under_a_lock_file_retains_the_first() {
+/// Overwrites `file` twice, each time under a lock of process `locker_pid` on another file that lasts
+/// for `lock_duration`, and asserts that `expected` is retained.
+fn assert_versions_under_a_lock_file(locker_pid: u32, lock_duration: Duration, expected: &[&str]) {
     run_with_page_cache(async |mounts| {
-        let saver = Process::new(&mounts.local, 1);
-        let lock = saver.create_file("lock", O_RDWR).await.unwrap();
-        let file = saver.open_file("file", O_RDWR).await.unwrap();
+        let locker = Process::new(&mounts.local, locker_pid);
+        let lock = locker.create_file("lock", O_RDWR).await.unwrap();
+        let file = Process::new(&mounts.local, 1).open_file("file", O_RDWR).await.unwrap();
         for contents in ["one", "two"] {
             lock.lock_file().await;
             file.write_bytes(0, contents).await.unwrap();
+            sleep(lock_duration).await;
             lock.unlock_file().await;
             sleep(3 * SECOND).await;
         }
-        let versions = read_versions(mounts, "file").await;
-        assert_ne!(versions, ["old"], "the second save has retained nothing");
-        assert_eq!(versions, ["one", "old"]);
+        assert_eq!(read_versions(mounts, "file").await, expected);
     });
+}
+
+#[test]
+fn second_save_under_a_lock_file_retains_the_first() {
+    assert_versions_under_a_lock_file(1, Duration::ZERO, &["one", "old"]);
+}
+
+#[test]
+fn unlock_of_a_lock_file_ends_a_save_that_is_already_committed() {
+    assert_versions_under_a_lock_file(1, 3 * SECOND, &["one", "old"]);
+}
+
+#[test]
+fn unlock_by_an_unrelated_process_ends_no_save() {
+    assert_versions_under_a_lock_file(2, Duration::ZERO, &["old"]);
 }
