@@ -1,11 +1,15 @@
-# 319. Shrinking saves use up the reserve for removals (open)
+# 319. Shrinking saves used up the reserve for removals
 
-**Found by** a model tester of the fixes of retention and Python, as a variant of bug 103 that the fix of bug 154 has exposed. No fix has been tried yet.
+**Found by** a model tester of the fixes of retention and Python, as a variant of bug 103 that the fix of bug 154 had exposed.
 
-**Symptom.** On a full grid a file is rewritten 67 times, each time 10 bytes shorter. `rm` then fails with "no space" in 3 of 5 runs.
+**Symptom.** On a full grid a file was rewritten 67 times, each time 10 bytes shorter. `rm` then failed with "no space" in 3 of 5 runs.
 
-**Cause.** Every write that shrinks a file may use the reserve, even one that has records and retains its parent. One file now keeps 128 such copies in place of 4.
+**Cause.** The writer marked every write that shrinks a file for the reserve, even one that has records and retains its parent. One file keeps 128 such copies in place of 4.
 
-**Next to try.** Admit a shrink to the reserve only if it retains nothing, or has only the records of a truncation.
+**Fix.** A shrinking write is not marked if it both writes data and retains its parent. It is refused or withdrawn like any other save. A truncation stays marked, with the one segment that it cuts.
 
-**Expected failure.** `shrinking_saves_leave_the_reserve_for_removals`.
+**Options.** The body alone cannot tell a truncation's record from a rewrite of a file of one segment, so the writer's plan decides.
+
+**Cost.** On full servers a shorter save fails with "no space", and the file keeps its contents. It never freed space there, since the old version stayed. No format changes.
+
+**Test.** `shrinking_saves_leave_the_reserve_for_removals`.

@@ -556,7 +556,9 @@ impl<'a> Batch<'a> {
             (records.needs_space() && !self.driver.host.uses_reserve, first.is_lease_exempt());
         let is_trim = records.is_empty()
             && !(body.changes.is_empty() || body.deleted || self.driver.host.uses_reserve);
-        let write = Arc::new(Write { body, needs_space, is_trim, ignores_leases });
+        let is_retaining_overwrite = body.retains_parent() && plan.writes_data();
+        let write =
+            Arc::new(Write { body, needs_space, is_trim, is_retaining_overwrite, ignores_leases });
         Ok(Some(Candidate { write, records, sizes }))
     }
 }

@@ -94,6 +94,11 @@ impl Plan {
         self.is_truncation
     }
 
+    /// Returns whether the new contents have bytes of an inline write.
+    pub(super) fn writes_data(&self) -> bool {
+        self.list_overlaps(0..self.size).any(|(_, source)| source.is_some())
+    }
+
     /// Returns whether the edits change existing extended attributes of a file that is not empty.
     pub(super) fn replaces_extended_attributes(&self) -> bool {
         self.replaces_extended_attributes

@@ -168,10 +168,11 @@ fn truncation_by_path_empties_a_file_on_full_servers() {
 
 #[test]
 fn repeated_save_retains_the_remote_version_after_a_failure() {
-    // A save that shrinks the file may use the reserve, so it is sent, and stays buffered.
+    // Only a truncation may use the reserve, so it is sent, and stays buffered.
     for (contents, errno, expected) in [
-        ("longer save", Errno::ENOSPC, &["remote", "old"][..]),
-        ("stale", Errno::EIO, &["stale", "remote", "old"]),
+        (Some("longer save"), Errno::ENOSPC, &["remote", "old"][..]),
+        (Some("stale"), Errno::ENOSPC, &["remote", "old"]),
+        (None, Errno::EIO, &["rem", "remote", "old"]),
     ] {
         run_with_page_cache(async |mounts| {
             let (editor, grid) = (Process::new(&mounts.local, 1), &mounts.fixture.grid);
@@ -179,7 +180,14 @@ fn repeated_save_retains_the_remote_version_after_a_failure() {
             mounts.write_remotely("file", 0, "remote").await;
             editor.read_file("file").await;
             fill_disks(mounts);
-            assert_eq!(editor.write_file("file", contents).await, Err(errno));
+            let result = match contents {
+                Some(contents) => editor.write_file("file", contents).await,
+                None => {
+                    let file = editor.open_file("file", O_WRONLY).await.unwrap();
+                    file.set_size(3).await.and(file.close_file().await)
+                }
+            };
+            assert_eq!(result, Err(errno));
             grid.list_servers()
                 .into_iter()
                 .for_each(|server| grid.get_disk(server).set_capacity(1 << 40));

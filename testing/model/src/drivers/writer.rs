@@ -164,7 +164,13 @@ impl WriterDriver {
         self.write_id = Some(body.write_id);
         context.outputs.push(Output::BeginWrite(body.write_id));
         let needs_space = context.model.scenario.withdraws_writes && !body.discards_contents();
-        let write = Write { body, needs_space, is_trim: false, ignores_leases: false };
+        let write = Write {
+            body,
+            needs_space,
+            is_trim: false,
+            is_retaining_overwrite: false,
+            ignores_leases: false,
+        };
         let retains_parent = context.model.scenario.retains_versions
             && self.client.id != DELETER_ID
             && self.client.remaining_write_count != 2;

@@ -541,9 +541,7 @@ fn trims_under_a_retained_version_leave_the_reserve_for_removals() {
     });
 }
 
-/// Bug 319: every write that shrinks a file may use the reserve, even if it retains its parent.
 #[test]
-#[should_panic(expected = "shrinking saves have used the reserve")]
 fn shrinking_saves_leave_the_reserve_for_removals() {
     run_simulation(async {
         let mut options = GridOptions { server: Default::default(), ..GridOptions::default() };
@@ -561,5 +559,8 @@ fn shrinking_saves_leave_the_reserve_for_removals() {
         let reserve_bytes = truckee_protocol::ServerStatus::compute_reserve(capacity_bytes);
         let free_bytes = grid.get_store_usage(grid.list_holders(&file)[0]).free_bytes;
         assert!(free_bytes >= reserve_bytes / 4, "shrinking saves have used the reserve");
+        let truncation = Edit::new().set_size(1000);
+        file.commit(truncation.retain_parent(truckee_client::Retention::Always)).await.unwrap();
+        file.delete_all_versions().await.unwrap();
     });
 }

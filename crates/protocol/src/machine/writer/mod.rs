@@ -263,7 +263,13 @@ impl<H: WriterHost> Transition<'_, H> {
         // Otherwise a dead writer's proposal could commit under the new holder of the lease.
         if self.machine.operation.needs_fence && session.head.is_some() && !session.is_deleted() {
             let body = self.host.generate_empty_body(session.head.as_ref(), None);
-            let fence = Write { body, needs_space: false, is_trim: false, ignores_leases: true };
+            let fence = Write {
+                body,
+                needs_space: false,
+                is_trim: false,
+                is_retaining_overwrite: false,
+                ignores_leases: true,
+            };
             return self.start_write(session, Arc::new(fence));
         }
         let Some(write) = self.machine.operation.write.clone() else {

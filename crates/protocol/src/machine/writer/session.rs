@@ -16,6 +16,8 @@ pub struct Write {
     /// Whether it only adds holes. That takes space where a retained version shares their groups, which
     /// only the servers know.
     pub is_trim: bool,
+    /// Whether it writes data and retains its parent, so that a smaller size frees nothing.
+    pub is_retaining_overwrite: bool,
     /// Whether it may commit while another client holds a lease.
     pub ignores_leases: bool,
 }
@@ -23,7 +25,8 @@ pub struct Write {
 impl Write {
     /// Returns whether full disks may take the write after `head` from their reserve, as they do a truncation.
     pub(super) fn uses_reserve(&self, head: Option<&Arc<SignedRoot>>) -> bool {
-        !(self.needs_space || self.is_trim) || head.is_some_and(|head| self.body.size < head.size)
+        let is_shrink = head.is_some_and(|head| self.body.size < head.size);
+        !(self.needs_space || self.is_trim) || (is_shrink && !self.is_retaining_overwrite)
     }
 }
 
