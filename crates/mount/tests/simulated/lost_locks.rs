@@ -10,6 +10,7 @@ use tokio::time::sleep;
 use truckee_client::File;
 use truckee_testkit::Node;
 
+use self::DelayedRequest::{Proposal, ProposalAfterFetch, RenewalAfterFetch};
 use crate::page_cache::{SECOND, TwoMounts, run_with_page_cache};
 use crate::process::Process;
 use crate::support::{Descriptor, ROUND_TRIP};
@@ -174,11 +175,21 @@ fn append_that_a_suspend_interrupts_is_not_repeated_under_the_next_holder() {
     });
 }
 
-/// Returns whether a commit that the network delays by `delay` arrives after the next holder's read.
-/// The delayed request is the fetch of its partial segment if `needs_fetch`, and otherwise its proposal.
+/// The request of a commit that the network delays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum DelayedRequest {
+    /// The renewal of the lock, after the fetch of a partial segment.
+    RenewalAfterFetch,
+    /// The proposal that follows that renewal.
+    ProposalAfterFetch,
+    /// The proposal of a commit that needs no fetch.
+    Proposal,
+}
+
+/// Returns whether a commit whose `request` the network delays by `delay` arrives after the next holder's read.
 /// Without `has_fence`, a client that holds no lock makes that read.
 fn has_late_commit(
-    (delay, needs_fetch): (Duration, bool),
+    (delay, request): (Duration, DelayedRequest),
     (has_waiter, is_paused): (bool, bool),
     has_fence: bool,
     break_lock: impl AsyncFn(&File) -> truckee_client::Result<()>,
@@ -194,15 +205,16 @@ fn has_late_commit(
         let library_file = mounts.open_with_library("file").await;
         let commit_write = async {
             sleep(SECOND).await;
-            if needs_fetch {
+            if request != Proposal {
                 // The write that acquires the lease would fetch its partial segment meanwhile.
                 file.write_bytes(4096, vec![1; 4096]).await.unwrap();
             }
             file.write_bytes(1, "X").await.unwrap();
             let has_synced = std::cell::Cell::new(false);
             let delay_commit = async {
-                // The servers have renewed the lease of `lock`, so the local mount sends the commit.
-                sleep(ROUND_TRIP * 3 / 4).await;
+                // The servers have answered the previous request, so the local mount sends `request`.
+                let round_trip_count = u32::from(request == ProposalAfterFetch);
+                sleep(ROUND_TRIP * round_trip_count + ROUND_TRIP * 3 / 4).await;
                 network.block_direction(&mount_nodes[..1], server_nodes);
                 sleep(SECOND / 10).await;
                 assert!(!has_synced.get(), "no commit is in flight");
@@ -236,29 +248,19 @@ fn has_late_commit(
     is_late
 }
 
-fn check_commit_in_flight(needs_fetch: bool, delays_seconds: &[u64]) {
+fn check_commit_in_flight(request: DelayedRequest, delays_seconds: &[u64]) {
     for (has_waiter, is_paused) in [(false, false), (true, false), (true, true)] {
         let conditions = (has_waiter, is_paused);
-        // After a delayed fetch, the holder may learn of the break before it proposes.
-        assert!(
-            needs_fetch
-                || has_late_commit(
-                    (2 * SECOND, needs_fetch),
-                    conditions,
-                    false,
-                    File::break_leases
-                ),
-            "no commit is in flight"
+        // A delayed renewal finds any break. A delayed proposal passes one that does not wait.
+        assert_eq!(
+            has_late_commit((2 * SECOND, request), conditions, false, File::break_leases),
+            request != RenewalAfterFetch,
+            "{request:?} is not the request in flight"
         );
         for delay in delays_seconds.iter().copied().map(Duration::from_secs) {
             for has_fence in [false, true] {
                 assert!(
-                    !has_late_commit(
-                        (delay, needs_fetch),
-                        conditions,
-                        has_fence,
-                        File::break_locks
-                    ),
+                    !has_late_commit((delay, request), conditions, has_fence, File::break_locks),
                     "the commit is late: {delay:?}, {conditions:?}, has_fence = {has_fence}"
                 );
             }
@@ -268,24 +270,25 @@ fn check_commit_in_flight(needs_fetch: bool, delays_seconds: &[u64]) {
 
 #[test]
 fn commit_in_flight_does_not_arrive_after_a_lock_break() {
-    check_commit_in_flight(true, &[2, 5, 10, 14, 40]);
+    check_commit_in_flight(RenewalAfterFetch, &[2, 5, 10, 14, 40]);
+    check_commit_in_flight(ProposalAfterFetch, &[2, 5, 10, 14, 40]);
 }
 
 #[test]
 fn fence_stops_a_proposal_that_arrives_before_its_expiry() {
     for conditions in [(false, false), (true, false), (true, true)] {
-        assert!(!has_late_commit((2 * SECOND, false), conditions, true, File::break_leases));
+        assert!(!has_late_commit((2 * SECOND, Proposal), conditions, true, File::break_leases));
     }
 }
 
 #[test]
 fn proposal_in_flight_arrives_before_a_lock_break_ends() {
-    check_commit_in_flight(false, &[2, 5, 10]);
+    check_commit_in_flight(Proposal, &[2, 5, 10]);
 }
 
 #[test]
 fn proposal_delayed_by_14_seconds_does_not_arrive_after_a_lock_break() {
-    check_commit_in_flight(false, &[14, 20, 40]);
+    check_commit_in_flight(Proposal, &[14, 20, 40]);
 }
 
 #[test]
