@@ -28,6 +28,8 @@ pub(super) struct Protection {
     path: String,
     file_id: FileId,
     retained_files: Vec<Arc<LockedFile>>,
+    /// Whether the file is new, so that a lock without a valid lease refuses no change.
+    is_new_file: bool,
 }
 
 impl Protection {
@@ -40,8 +42,16 @@ impl Protection {
         [self.inspect_table(LockedFiles::select_files), self.retained_files.clone()].concat()
     }
 
+    /// Returns the files whose locks a proposal requires.
+    fn list_required_files(&self) -> Vec<Arc<LockedFile>> {
+        let mut files = self.list_files();
+        files.retain(|file| !self.is_new_file || file.has_valid_lease());
+        files
+    }
+
     pub(super) async fn verify_locks(&self, renewal: Renewal) -> Result<(), LockError> {
-        verify_locks(self.list_files(), renewal).await
+        let result = verify_locks(self.list_files(), renewal).await;
+        if self.is_new_file { Ok(()) } else { result }
     }
 
     /// Makes the client check the locks each time that it builds a proposal from `edit`. That can be
@@ -49,12 +59,16 @@ impl Protection {
     /// that arrives after the locks may have ended.
     pub(super) fn require_valid_locks(&self, edit: Edit) -> Edit {
         let protection = self.clone();
-        edit.clone().set_expiry(build_expiry(&self.list_files())).update_metadata(move |metadata| {
-            match protection.list_files().iter().all(|file| file.has_valid_lease()) {
+        edit.clone().set_expiry(build_expiry(&self.list_required_files())).update_metadata(
+            move |metadata| match protection
+                .list_required_files()
+                .iter()
+                .all(|file| file.has_valid_lease())
+            {
                 true => edit.compute_metadata(metadata),
                 false => Err(Error::Rejected { reason: INVALID_LOCK_REASON }),
-            }
-        })
+            },
+        )
     }
 }
 
@@ -100,10 +114,11 @@ impl State {
             path: self.path.clone(),
             file_id: self.get_file_id(),
             retained_files: retained.map(|(file, _)| file.clone()).collect(),
+            is_new_file: self.is_exempt_from_locks(),
         }
     }
 
-    /// Returns whether no lock can protect the file, because it is new.
+    /// Returns whether no lost lock forbids a change to the file, because it is new.
     pub(crate) fn is_exempt_from_locks(&self) -> bool {
         // A change without the lease would not notice that the next holder has used the file.
         self.is_new_file() && (self.exclusive_lease.is_some() || self.is_created_after_loss)
@@ -111,12 +126,14 @@ impl State {
 
     /// Returns the protection of a change by the processes `pids`, unless it needs none.
     pub(super) fn find_protection(&self, pids: &BTreeSet<u32>) -> Option<Protection> {
-        (!self.is_exempt_from_locks()).then(|| self.build_protection(pids.clone()))
+        Some(self.build_protection(pids.clone()))
+            .filter(|protection| !protection.is_new_file || !protection.list_files().is_empty())
     }
 
-    /// Like [`Self::find_protection`], for a change through `handle`.
+    /// Returns the protection that may refuse a change through `handle`.
     pub(super) fn find_writer_protection(&self, handle: FileHandle) -> Option<Protection> {
         self.find_protection(&[self.descriptors.get(&handle)?.process.pid].into())
+            .filter(|protection| !protection.is_new_file)
     }
 
     /// Describes a lost lock that forbids a change through `handle`.
