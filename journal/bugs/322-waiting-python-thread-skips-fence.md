@@ -1,11 +1,11 @@
-# 322. A waiting Python thread gets no fence (open)
+# 322. A waiting Python thread got no fence
 
-**Found by** a model tester of the fixes of snapshots and locks, as a variant of bug 263. No fix has been tried yet.
+**Found by** a model tester of the fixes of snapshots and locks, as a variant of bug 263.
 
-**Symptom.** One thread's write under a lock file is indeterminate, and it releases the lock. The write then applies under another thread of the same client that was waiting, in 4 of 18 rounds.
+**Symptom.** One thread's write under a lock file was indeterminate, and it released the lock. The write then applied under another thread of the same client that was waiting, in 4 of 18 rounds.
 
-**Cause.** As in [bug 320](320-local-range-holder-skips-fence.md), the lock passes within one client, and only the end of a lease is counted.
+**Cause.** The waiting thread joined the lease before the first had left it, and only the end of a lease is counted.
 
-**Next to try.** The fix of that bug.
+**Fix and cost.** Those of [bug 320](320-local-range-holder-skips-fence.md), which is in the client that both use.
 
-**Test.** None of its own.
+**Test.** `failed_change_does_not_apply_under_the_next_claim_on_its_lease` makes the calls of those threads in the simulation.

@@ -2,7 +2,8 @@
 //!
 //! A holder proposes version v + 1 of a protected file only after a renewal that began once it knew v. So an
 //! empty version that a later holder commits is at least v + 1, and decides that proposal. The later holder
-//! needs this *fence* only if the lock file's shares count a protecting lease that was never released.
+//! needs this *fence* only if the lock file's shares count a protecting lease that was never released, or
+//! if the earlier holder has used the same lease.
 //! If it cannot commit, it takes a version fence instead.
 
 use std::collections::BTreeMap;
@@ -44,8 +45,15 @@ pub(super) struct HeldLock {
 #[derive(Default)]
 pub(crate) struct LockRegistry {
     locks: Mutex<Vec<Weak<HeldLock>>>,
-    /// Rises each time that a lock may follow an unreleased lease which the client has not seen before.
+    /// Rises each time that a lock may follow an unreleased lease which the client has not seen before, or
+    /// follows the client's own failed write.
     generation: AtomicU64,
+}
+
+impl LockRegistry {
+    fn allocate_generation(&self) -> u64 {
+        self.generation.fetch_add(1, Ordering::SeqCst) + 1
+    }
 }
 
 /// What a lock file's shares last reported.
@@ -171,19 +179,26 @@ impl HeldLock {
         }
     }
 
-    async fn fetch_required_generation(&self) -> u64 {
+    /// Returns the generation for which `file` needs a fence because of a failed write under this lease, or 0.
+    fn get_failure_generation(&self, file: &File) -> u64 {
+        let file_id = file.shared.remote.get_file_id();
+        self.driver.access_protected_versions(|it| it.get_required_generation(file_id))
+    }
+
+    async fn fetch_required_generation(&self, file: &File) -> u64 {
         let fetch_generation = || async {
             let state = &self.driver.get_shared_file().lock_fence;
             let mut unreleased = state.unreleased.lock().await;
             // A cancelled call must not keep new counts without a new generation.
             let mut counts = unreleased.counts.clone();
             if !self.confirm_counts(&mut counts).await {
-                let generation = state.registry.generation.fetch_add(1, Ordering::SeqCst) + 1;
+                let generation = state.registry.allocate_generation();
                 *unreleased = UnreleasedCounts { counts, generation };
             }
             unreleased.generation
         };
-        *self.required_generation.get_or_init(fetch_generation).await
+        let generation = *self.required_generation.get_or_init(fetch_generation).await;
+        generation.max(self.get_failure_generation(file))
     }
 }
 
@@ -194,6 +209,8 @@ impl Lease {
     /// That takes one round trip beside the first such read. If an earlier holder has changed another file
     /// and has not released its lease, each file also gets an empty version, once. Without its write capability
     /// or a write quorum, the client instead holds a lease on it that excludes no other client.
+    ///
+    /// Call it for each new holder of the lock, which also fences the client's own failed writes under the lease.
     pub fn protect_reads(&self) {
         self.register_lock(true)
     }
@@ -206,6 +223,10 @@ impl Lease {
     fn register_lock(&self, allows_commits: bool) {
         let driver = &self.guard.driver;
         if supports_lock_fences(driver.get_shared_file()) {
+            let registry = &driver.get_shared_file().lock_fence.registry;
+            driver.access_protected_versions(|it| {
+                it.require_fences(|| registry.allocate_generation())
+            });
             self.held_lock.get_or_init(|| {
                 let (mode, required_generation) = (self.get_mode(), OnceCell::new());
                 let lock = Arc::new(HeldLock {
@@ -214,7 +235,7 @@ impl Lease {
                     allows_commits,
                     required_generation,
                 });
-                let mut locks = driver.get_shared_file().lock_fence.registry.locks.lock();
+                let mut locks = registry.locks.lock();
                 locks.retain(|other| other.strong_count() > 0);
                 locks.push(Arc::downgrade(&lock));
                 lock
@@ -227,7 +248,8 @@ impl File {
     /// Returns the locks on other files for which this one may need a fence after `fenced_generation`.
     fn list_unfenced_locks(&self, fenced_generation: u64) -> Vec<Arc<HeldLock>> {
         let is_unfenced = |lock: &Arc<HeldLock>| {
-            lock.required_generation.get().is_none_or(|it| *it > fenced_generation)
+            (lock.required_generation.get().is_none_or(|it| *it > fenced_generation)
+                || lock.get_failure_generation(self) > fenced_generation)
                 && !std::ptr::eq(lock.driver.get_shared_file(), &*self.shared)
                 && !lock.driver.is_lost()
                 && self.shared.snapshot.is_none()
@@ -252,7 +274,7 @@ impl File {
             return Ok(read().await?);
         }
         let generations =
-            join_all(locks.iter().map(|lock| Box::pin(lock.fetch_required_generation())));
+            join_all(locks.iter().map(|lock| Box::pin(lock.fetch_required_generation(self))));
         let (latest, generations) = futures::future::join(Box::pin(read()), generations).await;
         let (latest, generation) = (latest?, generations.into_iter().max().unwrap_or(0));
         // A fence must not become the first version of a file, and no version follows a deletion.

@@ -3,13 +3,14 @@
 //! `holder` names the clients that servers report, `session` renews and releases one client's lease,
 //! `waiting` queues for one, and `requests` runs the rounds. An exclusive lease is acquired by the
 //! writer's promise round, and `fence` acquires a shared one. `cached` is
-//! the interface to cache leases, and `protecting`, `lock_fence` and `version_fence` order the changes and the
-//! reads of other files under a lock.
+//! the interface to cache leases, and `protecting`, `protected_versions`, `lock_fence` and `version_fence`
+//! order the changes and the reads of other files under a lock.
 
 mod cached;
 mod fence;
 mod holder;
 mod lock_fence;
+mod protected_versions;
 mod protecting;
 mod requests;
 mod session;

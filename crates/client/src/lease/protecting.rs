@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use truckee_format::Version;
+use truckee_format::{FileId, Version};
 use truckee_protocol::BootTime;
 use truckee_protocol::machine::lease::LeaseEvent;
 use truckee_quorum::RemoteFile;
@@ -10,6 +10,7 @@ use truckee_quorum::RemoteFile;
 use super::lock_fence::supports_lock_fences;
 use super::session::SessionDriver;
 use crate::Lease;
+use crate::write::Writer;
 
 /// A reference to a lease that does not keep it past its unlock.
 #[derive(Clone)]
@@ -39,8 +40,18 @@ impl ProtectingLease {
         self.driver.share_renewal().await.is_ok() && !self.driver.is_lost()
     }
 
-    /// Delays the lease's release until `version` of the file `remote` is decided.
-    pub(crate) fn record_proposal(&self, remote: &RemoteFile, version: Version) {
-        self.driver.record_protected_version(remote, version);
+    /// Delays the lease's release and downgrade until `version` of the file `remote` is decided.
+    pub(crate) fn record_proposal(
+        &self,
+        remote: &RemoteFile,
+        writer: &Arc<Writer>,
+        version: Version,
+    ) {
+        self.driver.access_protected_versions(|it| it.record_proposal(remote, writer, version));
+    }
+
+    /// Records that the last proposal for `file_id` has ended as indeterminate.
+    pub(crate) fn record_failure(&self, file_id: FileId) {
+        self.driver.access_protected_versions(|it| it.record_failure(file_id));
     }
 }

@@ -1,6 +1,5 @@
 //! Drives a file's [`LeaseSession`]: runs its renewals and sends its releases.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -9,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::task::{AbortHandle, JoinHandle};
 use tokio::time::{Instant, sleep, timeout};
-use truckee_format::{FileId, SignedRoot, SigningKey, Version};
+use truckee_format::{SignedRoot, SigningKey};
 use truckee_protocol::machine::lease::{
     LeaseAction, LeaseEvent, LeaseRound, LeaseSession, LeaseTerms, RenewalVerdict,
 };
@@ -17,9 +16,9 @@ use truckee_protocol::{
     BootTime, LEASE_LIFETIME, LeaseClaim, LeaseMode, LeaseRequest, LeaseRevision, LockedRanges,
     get_root_version,
 };
-use truckee_quorum::RemoteFile;
 
 use super::fence::build_fence_error;
+use super::protected_versions::ProtectedVersions;
 use super::requests::{run_judged_round, run_round, send_once};
 use crate::client::SharedFile;
 use crate::{ContentId, File, Result};
@@ -28,22 +27,8 @@ use crate::{ContentId, File, Result};
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a delayed release checks whether the protected versions are decided.
 const DECISION_POLL_INTERVAL: Duration = Duration::from_millis(2);
-
-/// For each file, the highest version that the client has proposed under a lease.
-#[derive(Default)]
-struct ProtectedVersions(BTreeMap<FileId, (RemoteFile, Version)>);
-
-impl ProtectedVersions {
-    /// Forgets the versions that every later read finds, and returns whether any other remains. A root that
-    /// this client has only signed or seen is not enough.
-    fn retain_undecided(&mut self) -> bool {
-        self.0.retain(|_, (remote, version)| {
-            remote.get_highest_version() <= *version
-                && get_root_version(remote.get_readable_root().as_ref()) < *version
-        });
-        !self.0.is_empty()
-    }
-}
+/// The pause before each attempt of a delayed downgrade to decide them, and its longest polling interval.
+const DECISION_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Holds a file's current session.
 #[derive(Default)]
@@ -93,6 +78,16 @@ struct State {
     /// The calls of [`SessionDriver::share_renewal`] so far.
     verification_count: u64,
     protected_versions: ProtectedVersions,
+    /// Those of `protected_versions` that precede the end of the last exclusive claim.
+    exclusive_versions: ProtectedVersions,
+    /// Whether a task counts as an exclusive user until `exclusive_versions` are decided.
+    is_downgrade_delayed: bool,
+}
+
+impl State {
+    fn must_delay_downgrade(&mut self) -> bool {
+        self.exclusive_versions.retain_undecided() && self.machine.may_downgrade()
+    }
 }
 
 impl SessionDriver {
@@ -104,10 +99,11 @@ impl SessionDriver {
         &self.shared
     }
 
-    pub(super) fn record_protected_version(&self, remote: &RemoteFile, version: Version) {
-        let versions = &mut self.state.lock().protected_versions;
-        versions.retain_undecided();
-        versions.0.insert(remote.get_file_id(), (remote.clone(), version));
+    pub(super) fn access_protected_versions<T>(
+        &self,
+        access: impl FnOnce(&mut ProtectedVersions) -> T,
+    ) -> T {
+        access(&mut self.state.lock().protected_versions)
     }
 
     pub(super) fn get_key(&self) -> Option<Arc<SigningKey>> {
@@ -160,7 +156,15 @@ impl SessionDriver {
 
     /// Applies `event`, and returns the task that delivers any release or downgrade that it causes.
     pub(super) fn apply_event(self: &Arc<Self>, event: LeaseEvent) -> Option<JoinHandle<()>> {
-        let (state, mut actions) = (&mut *self.state.lock(), Vec::new());
+        self.apply_event_to_state(&mut self.state.lock(), event)
+    }
+
+    fn apply_event_to_state(
+        self: &Arc<Self>,
+        state: &mut State,
+        event: LeaseEvent,
+    ) -> Option<JoinHandle<()>> {
+        let mut actions = Vec::new();
         state.machine.handle_event(event, &mut actions);
         self.shared.identity.set_fence_version(self.generation, state.machine.get_fence_version());
         let mut request = None;
@@ -193,6 +197,50 @@ impl SessionDriver {
             return Some(self.shared.remote.get_pool().spawn_task(release));
         }
         Some(self.deliver_request(request, key))
+    }
+
+    /// Removes a user in `mode`, and returns the task that delivers any release or downgrade.
+    fn remove_user(self: &Arc<Self>, mode: LeaseMode) -> Option<JoinHandle<()>> {
+        let state = &mut *self.state.lock();
+        if mode == LeaseMode::Exclusive {
+            state.exclusive_versions = state.protected_versions.select_fenceable();
+            if state.must_delay_downgrade() && !state.is_downgrade_delayed {
+                state.is_downgrade_delayed = true;
+                let downgrade = self.clone().downgrade_after_decisions();
+                return Some(self.shared.remote.get_pool().spawn_task(downgrade));
+            }
+        }
+        self.apply_event_to_state(state, LeaseEvent::Left(mode))
+    }
+
+    /// Keeps the lease exclusive until `exclusive_versions` are decided, or it has no shared user. Shares count
+    /// no downgrade, so another client's shared lock would not fence them.
+    async fn downgrade_after_decisions(self: Arc<Self>) {
+        let decide_versions = async {
+            loop {
+                sleep(DECISION_RETRY_DELAY).await;
+                let versions = self.state.lock().exclusive_versions.clone();
+                versions.decide_versions().await;
+            }
+        };
+        let remove_user = async {
+            let mut poll_interval = DECISION_POLL_INTERVAL;
+            loop {
+                sleep(poll_interval).await;
+                poll_interval = DECISION_RETRY_DELAY.min(poll_interval + DECISION_POLL_INTERVAL);
+                let state = &mut *self.state.lock();
+                if !state.must_delay_downgrade() {
+                    state.is_downgrade_delayed = false;
+                    return self
+                        .apply_event_to_state(state, LeaseEvent::Left(LeaseMode::Exclusive));
+                }
+            }
+        };
+        let delivery =
+            tokio::select! { biased; task = remove_user => task, task = decide_versions => task };
+        if let Some(task) = delivery {
+            _ = task.await;
+        }
     }
 
     /// Sends the release `request` once `versions` are decided. Otherwise the lease expires, so that later
@@ -381,7 +429,7 @@ impl SessionGuard {
 
     pub(super) async fn release(mut self) {
         self.has_left = true;
-        if let Some(task) = self.driver.apply_event(LeaseEvent::Left(self.mode)) {
+        if let Some(task) = self.driver.remove_user(self.mode) {
             _ = timeout(RELEASE_TIMEOUT, task).await;
         }
     }
@@ -391,7 +439,7 @@ impl Drop for SessionGuard {
     fn drop(&mut self) {
         // Sending needs a runtime. Without one the process is exiting, and the lease expires.
         if !self.has_left && tokio::runtime::Handle::try_current().is_ok() {
-            self.driver.apply_event(LeaseEvent::Left(self.mode));
+            self.driver.remove_user(self.mode);
         }
     }
 }

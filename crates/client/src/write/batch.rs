@@ -19,7 +19,7 @@ use super::extended_attributes::{check_attribute_overlap, plan_extended_attribut
 use super::host::WriteContext;
 use super::plan::Plan;
 use super::upload::Records;
-use super::{VersionPrecondition, find_root};
+use super::{VersionPrecondition, Writer, find_root};
 use crate::edit::Step;
 use crate::lease::ProtectingLease;
 use crate::{ContentId, Edit, Error, Expiry, PendingWrite, Result, Retention, WriteReceipt};
@@ -43,6 +43,8 @@ pub(super) struct DecidedBatch {
     pub(super) root: Arc<SignedRoot>,
     retained_version: Option<Version>,
     has_full_servers: bool,
+    /// The leases that protect the edits.
+    leases: Vec<ProtectingLease>,
     /// Each edit's caller, and the file's size after that edit.
     callers: Vec<(oneshot::Sender<Result<WriteReceipt>>, u64)>,
 }
@@ -52,6 +54,9 @@ impl DecidedBatch {
     pub(super) fn send_outcomes(self, result: Result<(), &Unavailable>) {
         let (version, content_id) = (self.root.version, ContentId::from_root(&self.root));
         let pending = PendingWrite::new(self.root.file_id, version, self.root.write_id);
+        if result.is_err() {
+            self.leases.iter().for_each(|lease| lease.record_failure(self.root.file_id));
+        }
         for (sender, size) in self.callers {
             let _ = sender.send(match result {
                 Ok(()) => Ok(WriteReceipt {
@@ -95,6 +100,7 @@ struct Candidate {
 }
 
 pub(super) struct Batch<'a> {
+    writer: &'a Arc<Writer>,
     driver: &'a mut Driver,
     context: Arc<WriteContext>,
     edits: Vec<QueuedEdit>,
@@ -104,7 +110,11 @@ pub(super) struct Batch<'a> {
 }
 
 impl<'a> Batch<'a> {
-    pub(super) fn new(driver: &'a mut Driver, edits: Vec<QueuedEdit>) -> Self {
+    pub(super) fn new(
+        writer: &'a Arc<Writer>,
+        driver: &'a mut Driver,
+        edits: Vec<QueuedEdit>,
+    ) -> Self {
         let priority = edits.iter().map(|queued| queued.edit.priority).max();
         driver.host.contention = Contention::from_priority(priority.unwrap_or_default());
         driver.host.uses_reserve = edits.iter().all(|queued| queued.edit.uses_reserve);
@@ -112,7 +122,7 @@ impl<'a> Batch<'a> {
         driver.host.is_lease_exempt = edits.iter().all(|queued| queued.edit.is_lease_exempt())
             && !context.lease_slot.has_session();
         let start_time = context.get_boot_time();
-        Self { driver, context, edits, result, head_state: HeadState::Assumed, start_time }
+        Self { writer, driver, context, edits, result, head_state: HeadState::Assumed, start_time }
     }
 
     pub(super) async fn run(mut self) -> BatchResult {
@@ -311,10 +321,15 @@ impl<'a> Batch<'a> {
             self.reject_expiring_edits();
             return Ok(());
         }
-        leases.iter().for_each(|lease| lease.record_proposal(&self.context.remote, body.version));
+        leases.iter().for_each(|lease| {
+            lease.record_proposal(&self.context.remote, self.writer, body.version)
+        });
         self.driver.host.expiry.start_write(expiry_time, body.retains_parent());
         let pending = PendingWrite::new(body.file_id, body.version, body.write_id);
-        let to_indeterminate = |cause| Error::Indeterminate { pending, cause };
+        let to_indeterminate = |cause| {
+            leases.iter().for_each(|lease| lease.record_failure(body.file_id));
+            Error::Indeterminate { pending, cause }
+        };
         if let Some(head) = highest_root.filter(|_| !write.ignores_leases) {
             self.context.identity.record_own_write(&head);
         }
@@ -365,6 +380,7 @@ impl<'a> Batch<'a> {
             root,
             retained_version,
             has_full_servers,
+            leases,
             callers,
         });
         Ok(())

@@ -256,7 +256,7 @@ impl Writer {
                 let _ = sender.send((result, driver.machine.get_lease_refusals().clone()));
             }
             let (edit_count, start_time) = (edits.len(), Instant::now());
-            let result = Batch::new(&mut driver, edits).run().await;
+            let result = Batch::new(&self, &mut driver, edits).run().await;
             max_count =
                 if result.oversized_edits.is_empty() { MAX_BATCH_EDITS } else { edit_count / 2 };
             self.finish_batch(result);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::LockType::{Read, Unlock, Write};
-use fuser::{Errno, INodeNo, LockOwner};
+use fuser::{Errno, INodeNo, LockOwner, LockType};
 use libc::{O_APPEND, O_RDONLY, O_RDWR};
 use tokio::join;
 use tokio::time::{sleep, timeout};
@@ -414,9 +414,8 @@ fn library_appends_beside_a_mount_that_keeps_appending() {
     });
 }
 
-/// Bug 320: the rest of the first lock keeps the lease, so nobody fences.
+/// The rest of the first lock keeps the lease, so no share counts its end.
 #[test]
-#[should_panic(expected = "the rename has applied under the next holder")]
 fn unfinished_rename_does_not_apply_under_the_next_holder_on_its_own_mount() {
     for round_trip_count in 0..8 {
         run_simulation(async {
@@ -444,4 +443,87 @@ fn unfinished_rename_does_not_apply_under_the_next_holder_on_its_own_mount() {
             assert_eq!(has_entry, had_entry, "the rename has applied under the next holder");
         });
     }
+}
+
+async fn set_flock(descriptor: &Descriptor<'_>, lock_type: LockType) {
+    let request = LockRequest::for_whole_file(LockKind::Flock, LockOwner(1), lock_type, 1);
+    descriptor.volume.set_lock(descriptor.handle, request, true, Default::default()).await.unwrap();
+}
+
+#[test]
+fn unfinished_rename_does_not_apply_under_a_shared_lock_after_a_downgrade() {
+    let mut failure_count = 0;
+    for round_trip_count in 0..8 {
+        run_simulation(async {
+            let Scenario { fixture, first, first_node, second } = &Scenario::start(5).await;
+            let network = fixture.grid.get_network();
+            let holder = Descriptor::open_file(first, "lock", O_RDWR).await;
+            let reader = Descriptor::open_file(second, "lock", O_RDONLY).await;
+            set_flock(&holder, Write).await;
+            let nodes = Vec::from_iter((6..10).map(|server| fixture.grid.get_node(server)));
+            let cut_links = async {
+                sleep(ROUND_TRIP * round_trip_count + ROUND_TRIP * 3 / 4).await;
+                network.block_direction(&[*first_node], &nodes);
+            };
+            let (result, ()) =
+                join!(Process::new(first, 1).rename_file("file", "other"), cut_links);
+            failure_count += usize::from(result.is_err());
+            network.heal_partitions();
+            let look_up_under_lock = async {
+                let lock = set_flock(&reader, Read);
+                timeout(5 * SECOND, lock).await.expect("the downgrade admits no shared lock");
+                has_entry(second, "file").await
+            };
+            let downgrade_lock = set_flock(&holder, Read);
+            let had_entry = join!(Box::pin(downgrade_lock), Box::pin(look_up_under_lock)).1;
+            let third = fixture.start_volume().await;
+            Descriptor::create_file(&third, "unrelated", O_RDWR).await.release_file().await;
+            let has_entry = has_entry(second, "file").await;
+            assert_eq!(has_entry, had_entry, "the rename has applied under the shared lock");
+        });
+    }
+    assert!(failure_count > 0, "no rename has failed");
+}
+
+/// Its holder may have initialized shared memory, as SQLite's WAL mode does.
+#[test]
+fn downgraded_record_lock_excludes_other_mounts_until_its_unlock() {
+    run_simulation(async {
+        let Scenario { first, second, .. } = &Scenario::start(5).await;
+        let (holder, reader) =
+            (lock_file(first).await, Descriptor::open_file(second, "lock", O_RDONLY).await);
+        holder.set_lock(1, Read).await.unwrap();
+        let mut lock = Box::pin(reader.set_lock(2, Read));
+        assert!(timeout(30 * SECOND, &mut lock).await.is_err());
+        holder.set_lock(1, Unlock).await.unwrap();
+        assert_eq!(timeout(SECOND, lock).await, Ok(Ok(())));
+    });
+}
+
+#[test]
+fn unfinished_first_write_does_not_apply_under_the_next_holder() {
+    let mut late_counts = [0; 2];
+    for (round_trip_count, has_lock) in (0..6).flat_map(|it| [(it, false), (it, true)]) {
+        run_simulation(async {
+            let scenario = Scenario::start(5).await;
+            let Scenario { fixture, first, second, .. } = &scenario;
+            let file = Descriptor::create_file(first, "new", O_RDWR).await;
+            let _lock_file = lock_file(first).await;
+            file.write_bytes(0, "new").await.unwrap();
+            let delay = (ROUND_TRIP * round_trip_count).saturating_sub(ROUND_TRIP / 4);
+            scenario.interrupt_change(delay, file.sync_file()).await;
+            let lock = Descriptor::open_file(second, "lock", O_RDWR).await;
+            if has_lock {
+                lock.set_lock(1, Write).await.unwrap();
+            }
+            let first_contents = Process::new(second, 1).read_file("new").await;
+            (8..10).for_each(|server| fixture.grid.kill_server(server));
+            scenario.open_with_library("new").await.append("!").await.unwrap();
+            let contents = Process::new(second, 1).read_file("new").await;
+            let is_late = contents.len() != first_contents.len() + 1;
+            late_counts[usize::from(has_lock)] += usize::from(is_late);
+        });
+    }
+    assert!(late_counts[0] > 0, "no first write is unfinished");
+    assert_eq!(late_counts[1], 0, "a first write has applied under the next holder");
 }

@@ -31,6 +31,10 @@ pub enum FenceMutation {
     RenewalMarksNothing,
     /// A holder releases its lease while its change is undecided.
     ReleaseBeforeDecision,
+    /// A holder downgrades its lease while its change is undecided.
+    DowngradeBeforeDecision,
+    /// The next holder on the same client does not fence that client's undecided change.
+    LocalHolderSkipsFence,
     /// R - 1 unchanged counts spare a holder its fence.
     SmallerCountQuorum,
     /// A restarted share forgets its count.
@@ -51,6 +55,8 @@ enum Step {
     Deliver,
     Publish,
     Release,
+    Downgrade,
+    PassLock,
     Disconnect,
     Restart,
     ChangeAttributes,
@@ -77,6 +83,8 @@ impl Share {
 struct Client {
     /// Its lease of the lock file.
     claim: Option<Arc<LeaseClaim>>,
+    /// The process or thread that has the lock.
+    holder_id: u64,
     /// Whether it has renewed a lease that it has lost since.
     is_disconnected: bool,
     /// The highest version that it has proposed under the lease.
@@ -89,8 +97,7 @@ struct Client {
 
 #[derive(Clone, Copy)]
 struct Change {
-    /// The generation of its holder's lease.
-    generation: u64,
+    holder_id: u64,
     version: Version,
 }
 
@@ -156,20 +163,25 @@ impl Run {
         self.decided_version = self.decided_version.get_next();
     }
 
-    fn count_foreign_changes(&self, generation: u64) -> usize {
+    fn count_foreign_changes(&self, client: usize) -> usize {
+        let holder_id = self.clients[client].holder_id;
         let is_counted =
-            |it: &&Change| it.generation != generation && it.version <= self.visible_version;
+            |it: &&Change| it.holder_id != holder_id && it.version <= self.visible_version;
         self.decided_changes.iter().filter(is_counted).count()
     }
 
     fn acquire_lock(&mut self, client: usize) {
-        if self.clients.iter().any(|it| it.claim.is_some() && !it.is_disconnected) {
-            return;
-        }
         let (mode, needed_count) = match client == CLIENT_COUNT - 1 {
             true => (LeaseMode::Shared, self.quorums.read),
             false => (LeaseMode::Exclusive, self.quorums.write),
         };
+        let is_conflict = |(index, other): (usize, &Client)| {
+            let claim = other.claim.as_ref().filter(|_| !other.is_disconnected);
+            claim.is_some_and(|it| index == client || it.mode.max(mode) == LeaseMode::Exclusive)
+        };
+        if self.clients.iter().enumerate().any(is_conflict) {
+            return;
+        }
         self.last_generation += 1;
         let (claim, now) =
             (build_claim(client as u64 + 1, self.last_generation, mode, 0), self.now);
@@ -179,7 +191,8 @@ impl Run {
             result.is_ok()
         });
         let state = &mut self.clients[client];
-        (state.claim, state.is_disconnected) = (Some(claim), false);
+        (state.holder_id, state.claim, state.is_disconnected) =
+            (claim.generation, Some(claim), false);
         (state.proposed_version, state.read_change_count) = (Version(0), None);
         if !is_granted {
             self.release_lock(client);
@@ -194,6 +207,38 @@ impl Run {
             share.log_leases(Some((*client_id, *generation)), now);
             true
         });
+    }
+
+    fn downgrade_lock(&mut self, client: usize) {
+        let Client { claim: Some(claim), is_disconnected: false, proposed_version, .. } =
+            &self.clients[client]
+        else {
+            return;
+        };
+        if *proposed_version > self.visible_version
+            && !self.has_mutation(FenceMutation::DowngradeBeforeDecision)
+        {
+            return;
+        }
+        let range_serial = if proposed_version.0 > 0 { LeaseRevision::PROTECTION_BIT } else { 0 };
+        let revision = LeaseRevision { mode_serial: 2, range_serial };
+        let claim = Arc::new(LeaseClaim { mode: LeaseMode::Shared, revision, ..(**claim).clone() });
+        let now = self.now;
+        self.run_round(self.quorums.write, |_, share| {
+            let result = share.lock_table.renew_lease(FILE_ID, CALLER, (&claim, Version(0)), now);
+            share.log_leases(None, now);
+            result.is_ok()
+        });
+        self.clients[client].claim = Some(claim);
+    }
+
+    /// Gives the lock to another process of the client, under the same lease.
+    fn pass_lock(&mut self, client: usize) {
+        let skips_fence = self.has_mutation(FenceMutation::LocalHolderSkipsFence);
+        self.last_generation += 1;
+        let state = &mut self.clients[client];
+        (state.holder_id, state.read_change_count) = (self.last_generation, None);
+        state.needs_fence |= state.proposed_version > self.visible_version && !skips_fence;
     }
 
     /// The holder learns the head, renews its lease, and proposes the next version.
@@ -220,7 +265,8 @@ impl Run {
         };
         if skips_renewal || self.run_round(self.quorums.write, renew_lease) {
             self.clients[client].proposed_version = version;
-            self.proposed_changes.push(Change { generation, version });
+            let holder_id = self.clients[client].holder_id;
+            self.proposed_changes.push(Change { holder_id, version });
         }
     }
 
@@ -305,7 +351,7 @@ impl Run {
                 return false;
             }
         }
-        self.clients[client].read_change_count = Some(self.count_foreign_changes(claim.generation));
+        self.clients[client].read_change_count = Some(self.count_foreign_changes(client));
         true
     }
 
@@ -348,6 +394,8 @@ pub fn check_lock_fences(seed: u64, mutation: Option<FenceMutation>) -> LeaseRun
         (Deliver, 3),
         (Publish, 2),
         (Release, 4),
+        (Downgrade, 1),
+        (PassLock, 1),
         (Disconnect, 1),
         (Restart, 1),
         (ChangeAttributes, 1),
@@ -386,13 +434,16 @@ pub fn check_lock_fences(seed: u64, mutation: Option<FenceMutation>) -> LeaseRun
                 run.release_lock(client)
             }
             Release => {}
+            Downgrade => run.downgrade_lock(client),
+            PassLock => run.pass_lock(client),
             Disconnect => run.expire_leases(),
             Restart => run.restart_share(),
             ChangeAttributes => run.decide_version(),
         }
-        for client in run.clients.iter().filter(|client| !client.is_disconnected) {
-            if let Some((claim, count)) = client.claim.as_ref().zip(client.read_change_count)
-                && run.count_foreign_changes(claim.generation) != count
+        for (index, client) in run.clients.iter().enumerate() {
+            if client.claim.is_some()
+                && !client.is_disconnected
+                && client.read_change_count.is_some_and(|it| it != run.count_foreign_changes(index))
             {
                 return Err("an earlier holder's change has applied after a read under the lock");
             }

@@ -109,6 +109,12 @@ impl LeaseSession {
         self.grant.as_ref().map(|grant| grant.mode)
     }
 
+    /// Returns whether the lease becomes a shared one when its last exclusive user leaves.
+    pub fn may_downgrade(&self) -> bool {
+        self.get_granted_mode() == Some(LeaseMode::Exclusive)
+            && self.user_counts[LeaseMode::Shared as usize] > 0
+    }
+
     /// Returns the last version whose contents another client may change.
     pub fn get_fence_version(&self) -> Version {
         self.grant.as_ref().map_or(LeaseClaim::NO_FENCE, |grant| grant.fence_version)

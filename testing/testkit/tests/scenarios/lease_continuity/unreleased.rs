@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tokio::time::sleep;
-use truckee_client::LeaseMode::Exclusive;
+use truckee_client::LeaseMode::{Exclusive, Shared};
 use truckee_client::{Edit, Error, Expiry, File, Lease, Result, WriteReceipt};
 use truckee_protocol::FileRequest;
 use truckee_testkit::run_simulation;
@@ -105,7 +105,7 @@ fn lease_that_another_client_has_held_during_a_stop_of_the_clock_is_lost() {
 fn shared_lease_is_lost_after_a_write_under_an_earlier_ballot_during_a_stop_of_the_clock() {
     run_simulation(async {
         let fixture = Fixture::start(3).await;
-        let lease = fixture.holder.acquire_lease(truckee_client::LeaseMode::Shared).await.unwrap();
+        let lease = fixture.holder.acquire_lease(Shared).await.unwrap();
         let (network, node) = (fixture.grid.get_network(), fixture.client.process.get_node());
         fixture.set_holder_paused(true);
         let start_time = fixture.client.get_pool().get_boot_time();
@@ -140,4 +140,70 @@ fn lease_with_an_uncommitted_root_is_not_released() {
         // The fence finishes the write, and then commits its own version.
         assert_eq!(fixture.count_fences(&file).await, 2);
     });
+}
+
+/// The threads of a Python client pass a lock in this way.
+#[test]
+fn failed_change_does_not_apply_under_the_next_claim_on_its_lease() {
+    for has_lock in [false, true] {
+        run_simulation(async {
+            let fixture = Fixture::start_with_racks(5, 2).await;
+            let (lease, file) = fixture.lock_for_other_file().await;
+            let servers = fixture.grid.list_holders(&file);
+            let is_proposal = |request: &_| matches!(request, &FileRequest::Propose { .. });
+            drop_requests(&fixture.grid, &servers[6..], is_proposal);
+            let result = commit_under_lease(&file, &lease).await;
+            assert!(matches!(result, Err(Error::Indeterminate { .. })), "{result:?}");
+            drop_requests(&fixture.grid, &servers[6..], |_| false);
+            let next_lease = fixture.holder.acquire_lease(Exclusive).await.unwrap();
+            Arc::into_inner(lease).unwrap().release().await;
+            if has_lock {
+                next_lease.protect_reads();
+            }
+            let size = file.get_status().await.unwrap().size;
+            // The reports of all ten servers would exclude the unfinished write.
+            drop_requests(&fixture.grid, &servers[8..], |_| true);
+            let is_late = file.append("!").await.unwrap().size != size + 1;
+            assert_eq!(is_late, !has_lock, "has_lock = {has_lock}");
+        });
+    }
+}
+
+#[test]
+fn downgrade_waits_until_a_failed_change_is_decided() {
+    for next_step in ["heal", "unlock", "upgrade"] {
+        run_simulation(async {
+            let fixture = Fixture::start_with_racks(5, 2).await;
+            let (lease, file) = fixture.lock_for_other_file().await;
+            let servers = &fixture.grid.list_holders(&file)[6..];
+            drop_requests(&fixture.grid, servers, |it| matches!(it, FileRequest::Propose { .. }));
+            let version = file.get_status().await.unwrap().version;
+            let result = commit_under_lease(&file, &lease).await;
+            assert!(matches!(result, Err(Error::Indeterminate { .. })), "{result:?}");
+            let shared_lease = fixture.holder.acquire_lease(Shared).await.unwrap();
+            Arc::into_inner(lease).unwrap().release().await;
+            sleep(30 * SECOND).await;
+            let result = fixture.rival.acquire_lease(Shared).await.map(drop);
+            assert!(matches!(result, Err(Error::Leased { .. })), "{result:?}");
+            if next_step == "unlock" {
+                shared_lease.release().await;
+                sleep(15 * SECOND).await;
+                assert_eq!(fixture.rival.list_leases().await.unwrap(), []);
+                return;
+            }
+            let exclusive_lease = match next_step {
+                "upgrade" => Some(fixture.holder.acquire_lease(Exclusive).await.unwrap()),
+                _ => None,
+            };
+            drop_requests(&fixture.grid, servers, |_| false);
+            sleep(30 * SECOND).await;
+            let is_granted = fixture.rival.acquire_lease(Shared).await.is_ok();
+            assert_eq!(is_granted, exclusive_lease.is_none());
+            drop(exclusive_lease);
+            sleep(SECOND).await;
+            fixture.rival.acquire_lease(Shared).await.unwrap();
+            assert_eq!(file.get_status().await.unwrap().version, version.get_next());
+            assert!(shared_lease.verify_with_renewal().await.unwrap());
+        });
+    }
 }
