@@ -6,7 +6,7 @@ Found by a model tester (backup).
 
 **Cause.** A tree's restore takes every entry that was removed just before its directory.
 
-**Fix.** A removal of `X-journal` records whether its client holds the exclusive lease of `X`. A tree's restore skips such a name.
+**Fix.** A removal of `X-journal` records whether its client holds the exclusive lease of `X`. A tree's restore skips such a name. [Bug 294](294-restore-omits-live-write-ahead-log.md) has replaced the lease with the locks of the removing process.
 
 | Option | Why not |
 |---|---|

@@ -8,8 +8,12 @@
 
 **Fix.** Only `-journal` files are skipped. SQLite removes a write-ahead log after a full checkpoint, so restoring it repeats pages that the database has.
 
-**What remains.** A database that leaves WAL mode, is changed and is then removed within 60 s gets its old log back. A rollback journal that another process of the mount removes in mid-transaction is still skipped. Both need the remover's process, which the directory layer does not know.
+**Second fix.** That put back the old log of a database that had left WAL mode. And a rollback journal that another process of the mount had removed in mid-transaction was still skipped.
+The mount now passes the write-locked files on which the removing process holds a lock. Only their `-journal` and `-wal` files are skipped.
 
-**Cost.** None.
+**What remains.** A program that removes its database's directory while it holds a write lock on that database sends the same requests as a commit, so its journal is skipped. So is one that is removed
+from outside the mount's PID namespace, or through one NFS server, where all programs are one process. The journal stays in the trash.
 
-**Test.** `restored_tree_has_a_journal_only_if_its_database_has_not_removed_it`.
+**Cost.** None. It saves the round trip of [260](260-trash-restore-rolls-back-database.md).
+
+**Tests.** `restored_tree_has_a_journal_only_if_its_database_has_not_removed_it`, `journal_is_restorable_unless_the_lock_holder_has_removed_it`. Expected failure: `journal_is_restorable_if_the_lock_holder_removes_its_database_too`.

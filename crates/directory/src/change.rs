@@ -1,5 +1,7 @@
 //! Inserts and removes entries.
 
+use truckee_client::FileId;
+
 use crate::backoff::Backoff;
 use crate::displacement::{Displacement, Purpose};
 use crate::page::DirectoryState;
@@ -75,6 +77,20 @@ impl Directory {
         precondition: Precondition,
     ) -> Result<Option<Entry>> {
         self.remove_entry(Displacement::new(self, name, precondition, Purpose::RemoveFile)?).await
+    }
+
+    /// Like [`Self::remove_file`], for a process that holds write locks on the files `locked_ids`. If `name` is
+    /// the journal of one, [`Self::restore_tree`] will skip it.
+    pub async fn remove_file_under_locks(
+        &self,
+        name: &[u8],
+        precondition: Precondition,
+        locked_ids: &[FileId],
+    ) -> Result<Option<Entry>> {
+        let mut displacement = Displacement::new(self, name, precondition, Purpose::RemoveFile)?;
+        displacement.is_finished_journal =
+            Box::pin(self.is_journal_of_own_lock(name, locked_ids)).await?;
+        self.remove_entry(displacement).await
     }
 
     /// Removes an empty subdirectory, or a link to any directory. Returns the entry if it was the

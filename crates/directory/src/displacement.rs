@@ -128,7 +128,7 @@ pub(crate) struct Displacement {
     precondition: Precondition,
     pub(crate) purpose: Purpose,
     pub(crate) descendants: Option<Arc<TreePreconditions>>,
-    is_finished_journal: bool,
+    pub(crate) is_finished_journal: bool,
     removal_time_ms: u64,
     trash_id: TrashId,
     /// The entry whose file the transaction has checked or has a step for.
@@ -218,9 +218,6 @@ impl Displacement {
         transaction.uses_reserve = !matches!(self.purpose, Purpose::Replace(_));
         (self.removal_time_ms, self.trash_id) = self.directory.stamp_removal().await?;
         self.participant = None;
-        // A main file that cannot be read has no program at work, and must not prevent the removal.
-        self.is_finished_journal = self.purpose == Purpose::RemoveFile
-            && Box::pin(self.directory.is_journal_of_own_lock(&self.name)).await.unwrap_or(false);
         if let Some(target) = &target {
             self.check_entry(Some(&target.stored))?;
             if self.needs_participant(&target.stored) {

@@ -326,8 +326,11 @@ fn restored_tree_has_a_journal_only_if_its_database_has_not_removed_it() {
             let (database, journal_name) =
                 (create_file(&tree, name).await, format!("{name}-journal"));
             let lease = database.acquire_lease(truckee_client::LeaseMode::Exclusive).await.unwrap();
-            create_file(&tree, &journal_name).await;
-            tree.remove_file(journal_name.as_bytes(), Any).await.unwrap();
+            for name in [&journal_name, &format!("{name}-wal")] {
+                create_file(&tree, name).await;
+                let locked_ids = [get_file_id(&database)];
+                tree.remove_file_under_locks(name.as_bytes(), Any, &locked_ids).await.unwrap();
+            }
             if name == "crashed" {
                 create_file(&tree, "crashed-wal").await;
                 tree.remove_file(b"crashed-wal", Any).await.unwrap();

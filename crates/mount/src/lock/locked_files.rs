@@ -138,6 +138,13 @@ impl LockedFiles {
         self.0.lock().values().filter(|file| file.may_protect(scope)).cloned().collect()
     }
 
+    /// Returns the files that have a write lock, and on which the process `pid` holds a lock.
+    pub(crate) fn list_write_locked_ids(&self, pid: u32) -> Vec<FileId> {
+        let files = self.0.lock();
+        let locked_files = files.values().filter(|it| it.has_write_lock && it.pids.contains(&pid));
+        locked_files.map(|file| file.file_id).collect()
+    }
+
     /// Describes a lock that may protect `scope` and is known to be lost. It asks no server.
     pub(crate) fn find_loss(&self, scope: ChangeScope) -> Option<String> {
         let is_lost = |file: &LockedFile| file.lease.as_ref().is_none_or(|lease| lease.is_lost());

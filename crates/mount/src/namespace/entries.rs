@@ -144,9 +144,11 @@ impl Volume {
         let precondition = Box::pin(self.check_unlink(&parent, name, caller)).await?;
         let _change =
             self.write_back.entry_changes.begin_change((parent.get_file_id(), name.to_vec()));
+        let locked_ids = self.write_back.locked_files.list_write_locked_ids(process.pid);
         let owner = match is_directory {
             true => directory.remove_directory(name).await?,
-            false => match directory.remove_file(name, precondition).await {
+            false => match directory.remove_file_under_locks(name, precondition, &locked_ids).await
+            {
                 Err(Error::IsDirectory(_)) => {
                     let is_shown_as_link = |entry: &Entry| {
                         let deleted_key = parent.build_child_key(entry).to_deleted();

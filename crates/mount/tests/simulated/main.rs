@@ -4,6 +4,7 @@ mod acknowledgement;
 mod barriers;
 mod buffered_state;
 mod closed_mappings;
+mod database_journals;
 mod deadlines;
 mod drops;
 mod first_locks;
