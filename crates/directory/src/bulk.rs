@@ -6,13 +6,16 @@
 
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use truckee_client::{Edit, Error as ClientError, File, FileStatus, Retention, WriteReceipt};
 
 use crate::file_intent::FileState;
 use crate::file_leases::LeaseWait;
+use crate::purge::MAX_CONCURRENT_FILES;
 use crate::tree::Tree;
 use crate::tree_purge::{Pass, TreeWalk};
-use crate::{Directories, Directory, Entry, Error, FileKind, Result, TrashId};
+use crate::tree_removal::ignore_unwritable_file;
+use crate::{Directories, Directory, Entry, FileKind, Result, TrashId};
 
 /// The bytes after which a name can extend that of its main file, as `db-wal` extends `db`.
 const SUFFIX_SEPARATORS: &[u8] = b"-.";
@@ -106,7 +109,7 @@ impl Directories {
 
 impl Directory {
     /// Fails with [`ClientError::Leased`] if another client holds any lease on the file of `entry`,
-    /// on one that it owns, or on a main file of its name, for [`crate::DirectoryOptions::busy_timeout`].
+    /// on one that it owns or has a link to, or on a main file of its name, for [`crate::DirectoryOptions::busy_timeout`].
     pub async fn check_unused(&self, entry: &Entry) -> Result<()> {
         self.wait_until_unused(&entry.name, Some(entry)).await
     }
@@ -133,27 +136,36 @@ impl Directory {
         let main_files = self.list_main_files(name).await?;
         let entry = entry.filter(|entry| !entry.is_link() || entry.kind == FileKind::File);
         for entry in main_files.iter().chain(entry) {
-            match self.check_owned_files(entry).await {
-                Err(error) if error.is_deleted() => {}
-                // A forked file can be moved aside.
-                Err(Error::Client(ClientError::Forked { .. })) => {}
-                result => result?,
-            }
+            ignore_unwritable_file(self.check_owned_files(entry).await)?;
         }
         Ok(())
+    }
+
+    /// Fails if another client holds a lease on a regular file to which this directory has a link.
+    pub(crate) async fn check_linked_files(&self) -> Result<()> {
+        let check_link = |entry: Entry| async move {
+            if entry.is_link() && entry.kind == FileKind::File {
+                ignore_unwritable_file(self.check_file_leases(&entry).await)?;
+            }
+            Ok(())
+        };
+        self.stream_entries().try_for_each_concurrent(MAX_CONCURRENT_FILES, check_link).await
+    }
+
+    async fn check_file_leases(&self, entry: &Entry) -> Result<()> {
+        let holders = self.open_file(entry).await?.list_leases().await?;
+        let holder = holders.into_iter().find(|holder| !holder.is_own);
+        holder.map_or(Ok(()), |holder| Err(ClientError::Leased { holder }.into()))
     }
 
     async fn check_owned_files(&self, entry: &Entry) -> Result<()> {
         match entry.kind {
             FileKind::Directory => {
-                let walk = TreeWalk::new(self, TrashId::default(), Pass::CheckAll, Duration::ZERO);
+                let walk =
+                    TreeWalk::new(self, TrashId::default(), Pass::CheckWithLinks, Duration::ZERO);
                 Box::pin(walk.visit_tree(entry)).await
             }
-            FileKind::File => {
-                let holders = self.open_file(entry).await?.list_leases().await?;
-                let holder = holders.into_iter().find(|holder| !holder.is_own);
-                holder.map_or(Ok(()), |holder| Err(ClientError::Leased { holder }.into()))
-            }
+            FileKind::File => self.check_file_leases(entry).await,
             FileKind::Symlink => Ok(()),
         }
     }

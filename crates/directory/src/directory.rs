@@ -119,7 +119,8 @@ impl Directory {
         Self { required_path: Some(names.into()), ..self.clone() }
     }
 
-    pub(crate) async fn check_required_path(&self) -> Result<()> {
+    /// Fails if the handle is from [`Self::to_path_bound`], and the directory has left that path.
+    pub async fn check_required_path(&self) -> Result<()> {
         match self.required_path.as_ref().filter(|names| !names.is_empty()) {
             Some(names) => Box::pin(self.check_path(names)).await,
             None => Ok(()),

@@ -144,6 +144,12 @@ impl FileState {
         Self { was_replaced: is_replaced, is_replaced, ..self }
     }
 
+    /// Returns `next`, unless the file stays replaced. Its mark then keeps the ID of the transaction that has
+    /// displaced it, which a restore and the refusals of a bulk command depend on.
+    fn advance_state(self, next: Self) -> Self {
+        if self.is_replaced && next.is_replaced { self } else { next }
+    }
+
     /// Returns the final state, unless it depends on an outcome that is not in `outcomes`.
     fn resolve_state(self, outcomes: &Outcomes) -> Option<Self> {
         if self.was_replaced == self.is_replaced {
@@ -164,11 +170,22 @@ pub(crate) async fn apply_file_intent(
     id: TransactionId,
     outcome: Outcome,
 ) -> Result<WriteReceipt> {
+    update_mark(file, id, move |state| state.apply_outcome(outcome)).await
+}
+
+/// Makes `file` live. It fails unless the file has the mark of the transaction `id`, pending or final.
+pub(crate) async fn remove_mark(file: &File, id: TransactionId) -> Result<WriteReceipt> {
+    update_mark(file, id, |_| FileState::default()).await
+}
+
+async fn update_mark(
+    file: &File,
+    id: TransactionId,
+    update_state: impl Fn(FileState) -> FileState + Send + Sync + 'static,
+) -> Result<WriteReceipt> {
     let edit =
         Edit::new().update_metadata(move |metadata| match FileState::split_metadata(metadata) {
-            (body, state) if state.id == id => {
-                Ok(state.apply_outcome(outcome).append_to(body.to_vec()))
-            }
+            (body, state) if state.id == id => Ok(update_state(state).append_to(body.to_vec())),
             _ => Err(Error::Rejected { reason: "the intent is already applied" }),
         });
     file.commit(edit.retry_on_conflict().ignore_leases()).await
@@ -303,7 +320,8 @@ impl Directories {
                     let (body, state) = FileState::split_metadata(metadata);
                     let final_state = state.resolve_state(&outcomes);
                     *undecided_state.lock() = final_state.is_none().then_some(state);
-                    let state = final_state.and_then(&update_state).ok_or(Error::Replaced)?;
+                    let state = final_state.ok_or(Error::Replaced)?;
+                    let state = state.advance_state(update_state(state).ok_or(Error::Replaced)?);
                     // The caller may pass on metadata that it has read, suffix included.
                     let metadata = raise_change_time(edit.compute_metadata(body)?, correct_clock());
                     Ok(state.append_to(FileState::split_metadata(&metadata).0.to_vec()))

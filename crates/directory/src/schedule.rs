@@ -12,6 +12,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::stream::{self, StreamExt};
 use tokio::time::timeout;
+use truckee_client::Capability;
 use truckee_format::encode_to_vec;
 
 use crate::creation::CREATION_LIFETIME_MS;
@@ -56,6 +57,26 @@ impl Directory {
             Box::pin(self.visit_due_directories(&schedule, now_ms, report)).await
         };
         visit_schedule.await.or_else(|error| if error.is_deleted() { Ok(()) } else { Err(error) })
+    }
+
+    /// Returns the directories in this root's schedule. With the root, they have all the trash that was
+    /// removed through it.
+    pub async fn list_scheduled_directories(&self) -> Result<Vec<Capability>> {
+        let (sealer, mut capabilities) = (self.get_sealer()?, BTreeMap::new());
+        for schedule in Box::pin(self.find_schedule_file()).await?.iter().chain([self]) {
+            let mut after = KeySpace::PurgeSchedule.build_key(&[]);
+            loop {
+                let scan = |tree: &Tree| tree.scan_values(&after, SCHEDULE_PAGE_RECORD_COUNT);
+                let records = schedule.read_tree(scan).await?;
+                let Some(last) = records.last() else { break };
+                after = last.key.to_vec();
+                for record in records {
+                    let capability = sealer.unseal_capability(&record.value)?;
+                    capabilities.insert(capability.get_file_id(), capability);
+                }
+            }
+        }
+        Ok(capabilities.into_values().collect())
     }
 
     /// `schedule` is this root or its schedule file.

@@ -37,6 +37,8 @@ pub(crate) enum Pass {
     /// Fails at a file that is leased or held. It also settles the markers of format 1, which a
     /// frozen directory cannot.
     CheckAll,
+    /// The same for a bulk command, which also fails at a link to a leased file.
+    CheckWithLinks,
     /// The same for an expired entry. It skips the files that an earlier walk found unused, which
     /// the deletion checks again. Once a lease has stopped it, it checks all files again.
     CheckRemaining,
@@ -135,7 +137,9 @@ impl<'a> TreeWalk<'a> {
     pub(crate) async fn visit_tree(mut self, entry: &Entry) -> Result<()> {
         match self.pass {
             Pass::CheckRemaining => ignore_deletion(self.check_in_generations(entry).await),
-            Pass::CheckAll | Pass::Delete => self.visit_remaining(entry).await,
+            Pass::CheckAll | Pass::CheckWithLinks | Pass::Delete => {
+                self.visit_remaining(entry).await
+            }
         }
     }
 
@@ -206,7 +210,7 @@ impl<'a> TreeWalk<'a> {
     }
 
     fn build_position_key(&self) -> Option<Vec<u8>> {
-        (self.pass != Pass::CheckAll)
+        matches!(self.pass, Pass::CheckRemaining | Pass::Delete)
             .then(|| self.id.to_progress_key(u8::from(self.pass == Pass::Delete)))
     }
 
@@ -217,6 +221,9 @@ impl<'a> TreeWalk<'a> {
             let directory = directories.open_below_root(&file.capability, Some(root)).await?;
             if self.pass == Pass::Delete {
                 directory.apply_change(|tree| tree.set_state(DirectoryState::Purging)).await?;
+            }
+            if self.pass == Pass::CheckWithLinks {
+                Box::pin(directory.check_linked_files()).await?;
             }
             let key = self.build_position_key();
             let read_start = |tree: &Tree| {

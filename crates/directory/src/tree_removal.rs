@@ -1,7 +1,7 @@
 //! A bulk command's removal of a tree: one transaction closes every directory and marks every file.
 //!
 //! A lock, a save or a new entry therefore precedes the removal and fails it, or follows it and is refused.
-//! The marks stay intents, so a restore clears each by applying it as aborted.
+//! The marks keep the transaction's ID, by which a restore finds them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -11,9 +11,9 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use truckee_client::{Capability, Error as ClientError, FileId};
 use truckee_format::encode_to_vec;
 
-use crate::decision::{Decision, Outcome, TransactionId};
+use crate::decision::{Decision, TransactionId};
 use crate::entry::{KeySpace, decode_value};
-use crate::file_intent::apply_file_intent;
+use crate::file_intent::remove_mark;
 use crate::page::DirectoryState;
 use crate::purge::MAX_CONCURRENT_FILES;
 use crate::transaction::{FileStep, Intents};
@@ -49,7 +49,7 @@ impl Tree<'_> {
 }
 
 /// Gives `None` for a deleted or forked file, which accepts no write anyway.
-fn ignore_unwritable_file<T>(result: Result<T>) -> Result<Option<T>> {
+pub(crate) fn ignore_unwritable_file<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(error) if error.is_deleted() => Ok(None),
         Err(Error::Client(ClientError::Forked { .. })) => Ok(None),
@@ -142,7 +142,7 @@ impl Directories {
     /// Makes the file of `capability` live, if it has the mark of the transaction `id`.
     async fn clear_mark(&self, capability: &Capability, id: TransactionId) -> Result<()> {
         let file = self.get_client().open_file(capability).await?;
-        match apply_file_intent(&file, id, Outcome::Aborted).await {
+        match remove_mark(&file, id).await {
             Ok(_) | Err(ClientError::Rejected { .. }) => Ok(()),
             Err(error) => Err(Error::from(error).into_definite()),
         }
@@ -167,10 +167,11 @@ impl Directory {
             let Some(id) = top.read_tree(|tree| tree.get_removal_id()).await? else {
                 return Ok(());
             };
-            // A closed directory still lets its entries be removed.
+            // A closed directory still lets its entries be removed. A file's own restore clears its mark.
             let list_entries = |directory: Directory| async move {
                 let mut entries = directory.list_settled_entries(None).await?;
-                entries.extend(directory.list_trash().await?.into_iter().map(|it| it.entry));
+                let trash = directory.list_trash().await?.into_iter().map(|it| it.entry);
+                entries.extend(trash.filter(|entry| entry.kind == FileKind::Directory));
                 Ok(entries)
             };
             let clear_mark = |_, entry: Entry| async move {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use truckee_client::{Capability, Edit, Error as ClientError, File, LeaseMode};
 use truckee_directory::Precondition::{Absent, Any};
 use truckee_directory::{
@@ -243,6 +243,57 @@ fn tree_removal_or_restore_that_crashes_at_any_point_leaves_every_visible_file_w
     }
 }
 
+/// The first change is not polled from `delay_ms` until the tree removal has ended.
+#[test]
+fn restored_file_is_writable_after_a_paused_change_has_overlapped_the_tree_removal() {
+    for change in ["tree_removal", "file_removal", "replacement", "conditional_rename"] {
+        run_simulation(async {
+            let fixture = Fixture::start(0).await;
+            let (_first_client, plain_root) = fixture.connect_client(LONG_RETENTION).await;
+            let (_second_client, second_root) = fixture.connect_client(LONG_RETENTION).await;
+            let first_root = open_bulk_root(&plain_root, BulkOperation::Mirror).await;
+            let second_root = open_bulk_root(&second_root, BulkOperation::Mirror).await;
+            for delay_ms in 0.. {
+                let (root, name) = (&fixture.root, format!("shot{delay_ms}"));
+                let directory = create_directory(root, &name).await;
+                let file = create_file(&directory, "scene").await;
+                create_file(&directory, "saved").await;
+                let contents = (get_file_id(&file), file.get_status().await.unwrap().content_id);
+                let bulk_parent = open_path(&first_root, &name).await;
+                let (parent, name) = (open_path(&plain_root, &name).await, name.as_bytes());
+                let mut first_change = Box::pin(async {
+                    match change {
+                        "tree_removal" => first_root.remove_tree(name, Any).await,
+                        "file_removal" => bulk_parent.remove_file(b"scene", Any).await.map(drop),
+                        "replacement" => {
+                            parent.rename_entry(b"saved", &parent, b"scene", Any).await
+                        }
+                        _ => {
+                            let source = (&b"scene"[..], Some(contents));
+                            parent.rename_entry_if(source, &parent, b"backup", Absent).await
+                        }
+                    }
+                });
+                if timeout(Duration::from_millis(delay_ms), &mut first_change).await.is_ok() {
+                    break;
+                }
+                let is_removed = second_root.remove_tree(name, Any).await.is_ok();
+                let is_changed = first_change.await.is_ok();
+                let context = format!("change={change}, delay_ms={delay_ms}");
+                assert_eq!(is_removed, !(change == "tree_removal" && is_changed), "{context}");
+
+                restore_name(root, name).await;
+                for entry in directory.list_entries(b"", 9).await.unwrap() {
+                    let file = directory.open_file(&entry).await.unwrap();
+                    let edit = Edit::new().write(0, "saved").retry_on_conflict();
+                    let result = root.get_directories().commit_edit(&file, edit).await;
+                    assert!(result.is_ok(), "{context}: {result:?}");
+                }
+            }
+        });
+    }
+}
+
 #[test]
 fn reader_of_a_marked_file_cannot_commit_the_removal() {
     run_simulation(async {
@@ -359,7 +410,8 @@ async fn replace_file_and_write(metadata: Vec<u8>, uses_directories: bool) {
         true => root.get_directories().commit_edit(&file, edit).await,
         false => file.commit(edit).await,
     };
-    assert!(matches!(result, Err(ClientError::Replaced)), "the write went to the trash");
+    assert!(result.is_err(), "the write went to the trash");
+    assert_error!(result, ClientError::Replaced);
 }
 
 #[test]

@@ -9,7 +9,6 @@ mod entries;
 mod faults;
 mod format_1;
 mod full_grid;
-mod open_bugs;
 mod outcomes;
 mod renames;
 mod round_trips;
