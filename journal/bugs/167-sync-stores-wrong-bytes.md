@@ -8,7 +8,7 @@ Found by a model tester (field reports and backup).
 
 **Fix.** `sync_file_range` write-protects the pages before each read. Names share a file only if their sizes and times are equal too. Every link whose name does not share the file in the source is detached before the update. The shortcut has the check.
 
-**Options.** `fdatasync` would flush the disk for each file, and could make a mount commit an unfinished save. overlayfs forwards only that call, so it gets it. On tmpfs even a new mapping can store without a fault, so a check for open writers would not do, and the record of such a file includes a digest of its contents.
+**Options.** `fdatasync` would flush the disk for each file, and could make a mount commit an unfinished save. On tmpfs even a new mapping can store without a fault, so a check for open writers would not do, and the record of such a file includes a digest of its contents. So does that of a file on an overlay, since [314](314-three-variants-in-sync-and-restore.md).
 
 **Cost.** A new source file is written to its disk before it is copied. Every run reads all files on tmpfs. The first update lists the destination for links, now also with `--delete`, and a link that is then deleted is copied first.
 

@@ -15,6 +15,10 @@ Found by a model tester (backup).
 | `--snapshot` in the manual | The backup machine would need a manager's credential or a schedule, and a local source has none |
 
 **Cost.** About 16 bytes for each source entry. One more listing of the source if an entry has disappeared during the walk, and one more walk if it has moved.
-An entry can still be missed if it moves during both the walk and one of the two scans, or if a missed file is also replaced before the second scan. No sequence of listings excludes that; `--snapshot` does.
 
-**Tests.** `entries_that_move_during_a_backup_are_copied_to_their_new_paths`, `local_directory_that_moves_during_an_upload_is_copied_to_its_new_path`. `new_and_removed_entries_of_a_busy_source_neither_fail_nor_repeat_the_walk` checks that other changes fail nothing. Expected failure: `file_that_moves_and_is_replaced_during_an_upload_keeps_a_copy`.
+**Second fix.** The scan does not find an entry that moves again, or that is replaced after its move. To any listing that equals a removal and a new entry. So `--delete` keeps the copy of every entry that the
+first scan has seen and no walk has listed. That costs 16 more bytes for each entry, and an entry that is removed during a run keeps its copy until the next one.
+
+**Remains.** An entry that moves during the first scan and again during the walk is in no listing before the removal. No sequence of listings excludes that; `--snapshot` does.
+
+**Tests.** `entries_that_move_during_a_backup_are_copied_to_their_new_paths`, `local_directory_that_moves_during_an_upload_is_copied_to_its_new_path`. `new_and_removed_entries_of_a_busy_source_neither_fail_nor_repeat_the_walk` checks that other changes fail nothing. `file_that_moves_and_is_replaced_during_an_upload_keeps_a_copy` checks the second fix.

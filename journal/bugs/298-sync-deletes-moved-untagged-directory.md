@@ -1,6 +1,6 @@
 # `sync --delete` trashed a moved directory that had no tag
 
-Found by a model tester (review of fixes). A variant of 250. Partly fixed.
+Found by a model tester (review of fixes). A variant of 250.
 
 **Symptom.** A colleague filled a directory with a sync of one file, or with a sync that was killed, and moved it into another sync's destination. `--delete` trashed it without `--force`.
 
@@ -10,6 +10,9 @@ Found by a model tester (review of fixes). A variant of 250. Partly fixed.
 
 **Cost.** One more commit for each directory in its first sync.
 
-**Open.** The ancestors of a destination get no tag, so a move of one into another destination is not noticed. Tagging them would write to directories outside the destination. A directory with the tag of release 0.3.0 keeps it until it is finished, because [301](301-backup-refuses-its-own-directory.md) depends on it.
+**Second fix.** The ancestors of a destination had no tag, so a move of one was not noticed. A sync now gives one to each ancestor below its capability that has none. That changes no attribute, and costs a read
+for each ancestor in every run, and one commit in the first. Treating an untagged directory as moved would instead need `--force` when a backup's root is widened to its parent.
 
-**Tests.** `moved_destination_of_a_single_file_sync_is_not_deleted`. Expected failure: `moved_parent_of_a_destination_is_not_deleted`.
+A move before the first sync of this release is not noticed. A directory with the tag of release 0.3.0 keeps it until it is finished, because [301](301-backup-refuses-its-own-directory.md) depends on it.
+
+**Tests.** `moved_destination_of_a_single_file_sync_is_not_deleted`, `moved_parent_of_a_destination_is_not_deleted`, `parent_of_a_destination_can_be_synced_later_unless_it_has_moved`.

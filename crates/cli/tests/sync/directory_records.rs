@@ -31,11 +31,22 @@ fn moved_directory_that_was_synced_through_a_link_is_not_deleted() {
     assert_moved_directory_is_kept("sync laptop main:link");
 }
 
-/// A known bug: the ancestors of a destination have no record.
 #[test]
-#[should_panic(expected = "the moved directory is deleted")]
 fn moved_parent_of_a_destination_is_not_deleted() {
     assert_moved_directory_is_kept("sync laptop main:inbox/monday");
+}
+
+#[test]
+fn parent_of_a_destination_can_be_synced_later_unless_it_has_moved() {
+    let grid = start_grid();
+    write_file(&grid, "laptop/inbox/monday/plate", "first");
+    run_lines(&grid, &["sync laptop/inbox/monday main:laptop/inbox/monday"]);
+    run_lines(&grid, &["sync laptop/inbox/monday main:inbox/monday"]);
+    write_file(&grid, "laptop/inbox/monday/plate", "second");
+    run_lines(&grid, &["sync laptop main:laptop", "mkdir main:show", "mv main:inbox main:show"]);
+    grid.assert_contents("main:laptop/inbox/monday/plate", b"second");
+    run_line(&grid, "sync laptop main:show").expect_failure(3, "conflict");
+    grid.assert_contents("main:show/inbox/monday/plate", b"first");
 }
 
 #[test]

@@ -164,3 +164,13 @@ fn later_store_to_a_mapped_page_of_an_overlay_is_synced() {
     let Some(disk) = Disk::mount(&grid, script) else { return };
     assert_mapped_stores_are_synced(&grid, &disk.0);
 }
+
+#[test]
+fn later_store_to_a_mapped_page_of_an_overlay_on_tmpfs_is_synced() {
+    let grid = start_grid();
+    let script = "mkdir layers; mount -t tmpfs tmpfs layers; mkdir layers/lower layers/upper layers/work
+        mount -t overlay overlay -o lowerdir=layers/lower,upperdir=layers/upper,workdir=layers/work disk";
+    let _layers = Disk(grid.get_path("layers"));
+    let Some(disk) = Disk::mount(&grid, script) else { return };
+    assert_mapped_stores_are_synced(&grid, &disk.0);
+}

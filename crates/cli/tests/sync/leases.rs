@@ -117,3 +117,26 @@ fn sync_neither_replaces_a_locked_link_nor_deletes_beside_it() {
     grid.assert_contents("main:links/b", b"first");
     lock.release();
 }
+
+#[test]
+fn sync_deletes_no_directory_above_a_locked_link() {
+    let grid = start_grid();
+    write_file(&grid, "tree/library/db", "db");
+    std::fs::create_dir(grid.get_path("tree/old")).unwrap();
+    run_lines(&grid, &["sync tree main:"]);
+    std::fs::hard_link(grid.get_path("tree/library/db"), grid.get_path("tree/old/db")).unwrap();
+    run_lines(&grid, &["sync tree main:"]);
+    assert!(run_line(&grid, "ls -l main:old").expect_text().contains(" link "));
+    std::fs::remove_dir_all(grid.get_path("tree/old")).unwrap();
+    let lock = SharedLock::acquire(&grid, "main:old/db");
+    let outcome = run_line(&grid, "sync --delete tree main:");
+    lock.release();
+    assert_eq!(
+        list_names(&grid, "main:"),
+        "library old",
+        "the directory above the locked link is removed"
+    );
+    assert_ne!(outcome.exit_code, Some(0));
+    run_lines(&grid, &["sync --delete tree main:"]);
+    assert_eq!(list_names(&grid, "main:"), "library");
+}

@@ -79,3 +79,14 @@ fn dry_run_lists_the_file_that_a_directory_replaces() {
     let plan = run_line(&grid, "sync --force --dry-run main: output").expect_text();
     assert!(plan.contains("delete notes\n"), "{plan}");
 }
+
+/// No output marks the time at which the probe file exists, so `create` leaves it instead of a kill.
+#[test]
+fn sync_removes_the_probe_file_of_a_killed_run() {
+    let grid = start_grid();
+    write_file(&grid, "tree/scene", "scene");
+    run_lines(&grid, &["create main:.truckee-partial-1f", "sync --delete tree main:"]);
+    assert_eq!(list_names(&grid, "main:"), "scene");
+    run_lines(&grid, &["put - main:.truckee-partial-2f"]);
+    run_line(&grid, "sync --delete tree main:").expect_failure(3, "conflict");
+}

@@ -345,3 +345,71 @@ fn backup_keeps_a_directory_that_is_moved_during_the_sync() {
     };
     assert!(has_copy(&path) || has_copy("final"), "the backup lacks the moved directory");
 }
+
+/// The copy of `scene` descends from both files of the snapshot.
+#[test]
+fn original_and_its_successor_both_keep_their_recoded_copies() {
+    let grid = start_grid();
+    run_lines(&grid, &["create main:scene --size 1MiB", "recode main:scene --profile archive"]);
+    run_lines(&grid, &["trash restore main:scene --as draft", "snapshot create first"]);
+    run_lines(&grid, &["recode main:scene --profile default", "recode -r main: --profile archive"]);
+    let get_file_id = |name| get_status(&grid, &format!("main:{name}"))["file_id"].clone();
+    let expected_ids = ["draft", "scene"].map(|name| (name, get_file_id(name)));
+    run_lines(&grid, &["snapshot restore first main:"]);
+    for (name, expected_id) in expected_ids {
+        let file_id = get_file_id(name);
+        assert_eq!(file_id, expected_id, "the restore has replaced the recoded copy of '{name}'");
+    }
+}
+
+/// The restore pauses in its pass over directories, which follows the scan and precedes all files.
+#[test]
+fn restore_takes_no_file_from_a_directory_that_has_left_the_target() {
+    let grid = start_grid();
+    run_lines(
+        &grid,
+        &["mkdir -p main:show/empty", "put - main:show/scene", "snapshot create first"],
+    );
+    run_lines(&grid, &["mkdir main:show/work", "mv main:show/scene main:show/work"]);
+    run_lines(&grid, &["rm -r main:show/empty"]);
+    let has_changed = || list_names(&grid, "main:show").contains("empty");
+    let _ = run_with_pause(&grid, "snapshot restore first main:show", has_changed, || {
+        run_lines(&grid, &["mv main:show/work main:moved"]);
+        grid.assert_contents("main:moved/scene", b"input");
+    });
+    let names = list_names(&grid, "main:moved");
+    assert_eq!(names, "scene", "the restore has taken a file from outside its target");
+}
+
+#[test]
+fn restore_takes_no_trash_entry_of_a_directory_that_has_left_the_target() {
+    let grid = start_grid();
+    run_lines(
+        &grid,
+        &["mkdir -p main:show/empty", "put - main:show/scene", "snapshot create first"],
+    );
+    run_lines(&grid, &["mkdir -p main:show/work/inner", "mv main:show/scene main:show/work/inner"]);
+    run_lines(&grid, &["rm main:show/work/inner/scene", "rm -r main:show/empty"]);
+    let has_changed = || list_names(&grid, "main:show").contains("empty");
+    let line = "snapshot restore first main:show";
+    let outcome = run_with_pause(&grid, line, has_changed, || {
+        run_lines(&grid, &["mv main:show/work main:moved"]);
+    });
+    outcome.expect_failure(1, "run it again");
+    run_lines(&grid, &[line, "trash restore main:moved/inner/scene"]);
+    assert_eq!(list_names(&grid, "main:moved/inner"), "scene");
+    grid.assert_contents("main:show/scene", b"input");
+}
+
+#[test]
+fn restore_by_the_alias_of_a_removed_file_fails_until_it_has_left_the_trash() {
+    let grid = start_grid();
+    run_lines(&grid, &["mkdir -p main:images/old", "put - main:images/old/disk"]);
+    run_lines(&grid, &["alias add disk main:images/old/disk", "snapshot create first"]);
+    let line = "snapshot restore first disk:";
+    for path in ["main:images/old/disk", "main:images/old", "main:images"] {
+        run_lines(&grid, &[&format!("rm -r {path}")]);
+        run_line(&grid, line).expect_failure(1, "in the trash");
+        run_lines(&grid, &[&format!("trash restore {path}"), line]);
+    }
+}

@@ -62,13 +62,15 @@ fn new_and_removed_entries_of_a_busy_source_neither_fail_nor_repeat_the_walk() {
     });
     let errors = outcome.expect_failure(0, "changes");
     assert!(!errors.contains("walked again"), "{errors}");
-    assert_eq!(list_names(&grid, &format!("main:show/{deep_path}")), "");
     grid.assert_contents("main:show/slot/child", b"child");
+    // The source had the file when the first run began.
+    assert_eq!(list_names(&grid, &format!("main:show/{deep_path}")), "removed");
+    run_lines(&grid, &["sync --delete tree main:show"]);
+    assert_eq!(list_names(&grid, &format!("main:show/{deep_path}")), "");
 }
 
-/// A known bug: the replacement has another identity, so the scan takes it for a new file.
+/// The replacement has another identity, so the scan takes it for a new file.
 #[test]
-#[should_panic(expected = "the file has no copy")]
 fn file_that_moves_and_is_replaced_during_an_upload_keeps_a_copy() {
     let (grid, deep_path) = (start_grid(), build_deep_path());
     write_file(&grid, &format!("tree/{deep_path}/notes"), "notes");

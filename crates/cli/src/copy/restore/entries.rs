@@ -75,7 +75,7 @@ impl Restorer {
         if self.may_be_needed(entry).await? {
             let mut location = self.locations.lock_or_record_location(pair.parent, entry).await;
             if location.is_at(pair.parent, &entry.name) {
-                location.displace_entry().await?;
+                location.displace_entry(&self.locations).await?;
             }
         } else if pair.source.kind == FileKind::Directory {
             self.remove_entry(&pair.path, pair.parent, entry).await?;

@@ -16,10 +16,10 @@ use crate::exit::ignore_deleted;
 use crate::output::escape_path;
 
 impl Restorer {
-    /// Records that the snapshot's `link` leads to its file, or to the copy of that by `recode`.
+    /// Records that the snapshot's `link` leads to its file, or to a copy of that by `recode`.
     pub(super) fn record_linked_file(&self, link: &Entry) {
-        let successor_id = self.successors.find_entry(link).map(|entry| entry.file_id);
-        self.linked_ids.lock().extend(successor_id.into_iter().chain([link.file_id]));
+        let copy_ids = self.successors.list_copies(link).into_iter().map(|(_, copy)| copy.file_id);
+        self.linked_ids.lock().extend(copy_ids.chain([link.file_id]));
     }
 
     /// Returns the path of a file that `entry`, whose path is `path`, owns and a link of the snapshot leads to.

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Result, ensure};
-use tokio::sync::{Mutex, OwnedMutexGuard};
+use futures::future::try_join_all;
+use tokio::sync::{Mutex, OwnedMutexGuard, RwLock};
 use truckee_client::{Error, FileId};
 use truckee_directory::{Directory, Entry, Error as DirectoryError, Precondition, TrashId};
 
@@ -32,6 +33,10 @@ pub(super) struct Location {
 #[derive(Default)]
 pub(super) struct Locations {
     files: parking_lot::Mutex<HashMap<FileId, Arc<Mutex<Location>>>>,
+    /// The parent and the name of each scanned directory, as the scan or the restore's own move has left them.
+    directory_entries: parking_lot::Mutex<HashMap<FileId, (Directory, Vec<u8>)>>,
+    /// Each move shares it until it has updated `directory_entries`.
+    move_lock: RwLock<()>,
     has_scan_failure: AtomicBool,
 }
 
@@ -77,29 +82,71 @@ impl Location {
     /// A trash entry can only move to a free name within its directory.
     async fn move_entry(
         &mut self,
+        locations: &Locations,
         (parent, name): (&Directory, &[u8]),
         precondition: Precondition,
     ) -> Result<()> {
+        if self.is_at(parent, name) {
+            return Ok(());
+        }
+        Box::pin(locations.check_in_target(&self.parent)).await?;
+        let _guard = locations.move_lock.read().await;
         match self.trash_id {
             Some(trash_id) => _ = Box::pin(self.parent.restore_entry(trash_id, name)).await?,
-            None if self.is_at(parent, name) => {}
             None => {
                 Box::pin(self.parent.rename_listed_entry(&self.entry, parent, name, precondition))
                     .await?
             }
         }
         (self.parent, self.entry.name, self.trash_id) = (parent.clone(), name.into(), None);
+        locations.record_directory_entry(parent, &self.entry);
         Ok(())
     }
 
     /// Gives the file a temporary name in its directory.
-    pub(super) async fn displace_entry(&mut self) -> Result<()> {
+    pub(super) async fn displace_entry(&mut self, locations: &Locations) -> Result<()> {
         let name = build_displaced_name(&self.entry.name, self.entry.file_id);
-        self.move_entry((&self.parent.clone(), &name), Precondition::Absent).await
+        self.move_entry(locations, (&self.parent.clone(), &name), Precondition::Absent).await
     }
 }
 
 impl Locations {
+    fn record_directory_entry(&self, parent: &Directory, entry: &Entry) {
+        if is_owned_directory(entry) {
+            let slot = (parent.clone(), entry.name.clone());
+            self.directory_entries.lock().insert(entry.file_id, slot);
+        }
+    }
+
+    /// Fails if another client has moved `directory` or one above it since the scan.
+    async fn check_in_target(&self, directory: &Directory) -> Result<()> {
+        match self.check_directory_entries(directory).await {
+            // One of the restore's own moves may have committed, and not be recorded yet.
+            Err(DirectoryError::EntryChanged(_)) => {
+                let _guard = self.move_lock.write().await;
+                Ok(self.check_directory_entries(directory).await?)
+            }
+            result => Ok(result?),
+        }
+    }
+
+    async fn check_directory_entries(&self, directory: &Directory) -> Result<(), DirectoryError> {
+        let (mut top, mut slots) = (directory.clone(), HashMap::new());
+        // A scan beside other clients' moves can record a cycle.
+        while let Some(slot) = self.directory_entries.lock().get(&top.get_file_id())
+            && slots.insert(top.get_file_id(), slot.clone()).is_none()
+        {
+            top = slot.0.clone();
+        }
+        let check_slot = async |(file_id, (parent, name)): (FileId, (Directory, Vec<u8>))| {
+            let is_current =
+                parent.find_entry(&name).await?.is_some_and(|it| it.file_id == file_id);
+            is_current.then_some(()).ok_or(DirectoryError::EntryChanged(name))
+        };
+        let check_slots = try_join_all(slots.into_iter().map(check_slot));
+        tokio::try_join!(check_slots, top.check_required_path()).map(drop)
+    }
+
     fn record_entry(
         &self,
         (parent, entry): (&Directory, &Entry),
@@ -147,9 +194,9 @@ impl Locations {
         let is_direct = location.parent.get_file_id() == slot.0.get_file_id()
             && precondition == Precondition::Absent;
         if location.trash_id.is_some() && !is_direct {
-            location.displace_entry().await?;
+            location.displace_entry(self).await?;
         }
-        location.move_entry(slot, precondition).await
+        location.move_entry(self, slot, precondition).await
     }
 
     /// Returns whether the scan has read all directories and all new files.
@@ -170,18 +217,18 @@ impl Restorer {
     pub(super) async fn make_movable(&self, file_id: FileId) -> Result<bool> {
         let lock_location = async |file_id| self.locations.lock_location(file_id).await;
         let ancestor_ids = match lock_location(file_id).await {
-            Some(location) if location.is_movable().await? => return Ok(true),
             Some(location) => location.ancestor_ids.clone(),
             None => return Ok(false),
         };
         for ancestor_id in ancestor_ids.iter() {
             if let Some(mut ancestor) = lock_location(*ancestor_id).await
                 && ancestor.trash_id.is_some()
-                && ancestor.is_movable().await?
-                && self.is_in_snapshot(&ancestor.entry).await?
             {
+                if !ancestor.is_movable().await? || !self.is_in_snapshot(&ancestor.entry).await? {
+                    return Ok(false);
+                }
                 self.steps.record_step();
-                ancestor.displace_entry().await?;
+                ancestor.displace_entry(&self.locations).await?;
             }
         }
         lock_location(file_id).await.expect("no location is removed").is_movable().await
@@ -227,6 +274,7 @@ impl Restorer {
         ancestors: &Ancestors,
     ) -> Result<()> {
         entries.retain(is_owned_directory);
+        entries.iter().for_each(|entry| self.locations.record_directory_entry(parent, entry));
         let scan_child = async |entry: Entry| {
             let path = path.join(OsStr::from_bytes(&entry.name));
             let scan = async {

@@ -30,6 +30,7 @@ use truckee_directory::{
 pub(super) use self::contents::trash_dropped_attributes;
 use self::locations::{Locations, build_displaced_name, build_displaced_prefix};
 use self::successors::Successors;
+use self::trashed_files::check_alias_trash;
 use super::directory::restrict_grid_directory;
 use super::leased_files::find_leased_file;
 use super::node::Description;
@@ -155,6 +156,7 @@ impl Restorer {
             }
             let file = live.get_client().open_file(origin).await?;
             live.check_writable(&file, &file.get_status().await?).await?;
+            Box::pin(check_alias_trash(live, origin.get_file_id())).await?;
             return self
                 .revert_file(path, &node.fetch_description().await?, (live, file), None)
                 .await;
@@ -299,6 +301,10 @@ impl Restorer {
             let result = match (pass, pair.source.is_link()) {
                 (Pass::Directories, true) => {
                     self.record_linked_file(&pair.source);
+                    Ok(())
+                }
+                (Pass::Directories, false) => {
+                    self.successors.record_original(&pair.source);
                     Ok(())
                 }
                 (Pass::Files, false) => Box::pin(self.restore_file(&pair)).await,

@@ -1,6 +1,7 @@
 //! Restores a file that `recode` has replaced since the snapshot. Its copy stays, because links outside
 //! the target now lead to that.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::time::SystemTime;
 
@@ -24,8 +25,8 @@ type IndexKey = [u8; 8];
 pub(super) struct Successors {
     files: Mutex<HashMap<FileId, (Entry, Predecessors)>>,
     index: Mutex<HashMap<IndexKey, Vec<FileId>>>,
-    /// The file of the snapshot whose path each copy takes.
-    originals: Mutex<HashMap<FileId, FileId>>,
+    /// Each copy's nearest predecessor in the snapshot, whose path it takes, after the number of conversions.
+    originals: Mutex<HashMap<FileId, (usize, FileId)>>,
 }
 
 impl Successors {
@@ -50,24 +51,30 @@ impl Successors {
         Ok(())
     }
 
-    /// Returns the last copy of the file of `original`.
-    pub(super) fn find_entry(&self, original: &Entry) -> Option<Entry> {
+    /// Returns the copies of the file of `original`, each after its number of conversions, the highest first.
+    pub(super) fn list_copies(&self, original: &Entry) -> Vec<(usize, Entry)> {
         let (index, files) = (self.index.lock(), self.files.lock());
         if files.is_empty() {
-            return None;
+            return Vec::new();
         }
         let family_id = find_lineage(original).map(|lineage| lineage.family_id);
         let keys = family_id.into_iter().chain([get_id_prefix(original.file_id)]);
         let candidates =
             keys.filter_map(|key| index.get(&key)).flatten().map(|file_id| &files[file_id]);
-        let copies = candidates
-            .filter_map(|(entry, it)| Some((it.count_conversions_since(original)?, entry)));
-        copies.max_by_key(|(count, _)| *count).map(|(_, entry)| entry.clone())
+        let mut copies = Vec::from_iter(candidates.filter_map(|(entry, it)| {
+            Some((it.count_conversions_since(original)?, entry.clone()))
+        }));
+        copies.sort_by_key(|(count, _)| Reverse(*count));
+        copies
     }
 
-    /// Returns whether `copy` takes the path of `original`. Several files of a snapshot can precede one copy.
-    fn claim_copy(&self, copy: &Entry, original: &Entry) -> bool {
-        *self.originals.lock().entry(copy.file_id).or_insert(original.file_id) == original.file_id
+    /// Records that the snapshot has `original`. Several of its files can precede one copy.
+    pub(super) fn record_original(&self, original: &Entry) {
+        for (count, copy) in self.list_copies(original) {
+            let (mut originals, claim) = (self.originals.lock(), (count, original.file_id));
+            let nearest = originals.entry(copy.file_id).or_insert(claim);
+            *nearest = claim.min(*nearest);
+        }
     }
 
     pub(super) fn has_copy(&self, file_id: FileId) -> bool {
@@ -78,10 +85,15 @@ impl Successors {
 impl Restorer {
     /// Returns the copy that takes the place of `original`. One that the snapshot has keeps its own path.
     pub(super) async fn choose_successor(&self, original: &Entry) -> Result<Option<Entry>> {
-        let Some(copy) = self.successors.find_entry(original) else { return Ok(None) };
-        let is_free =
-            !self.is_in_snapshot(&copy).await? && self.successors.claim_copy(&copy, original);
-        Ok(is_free.then_some(copy))
+        // A target that is one file has no pass over directories.
+        self.successors.record_original(original);
+        for (count, copy) in self.successors.list_copies(original) {
+            let nearest = self.successors.originals.lock()[&copy.file_id];
+            if nearest == (count, original.file_id) && !self.is_in_snapshot(&copy).await? {
+                return Ok(Some(copy));
+            }
+        }
+        Ok(None)
     }
 
     /// Writes the ranges in which the file of `entry` differs from the source of `pair`.

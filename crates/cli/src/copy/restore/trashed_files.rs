@@ -5,11 +5,14 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 
+use anyhow::bail;
 use futures::{StreamExt, stream};
 use truckee_client::FileId;
-use truckee_directory::{Directory, Entry};
+use truckee_directory::{Directories, Directory, Entry};
 
 use super::{is_owned_directory, list_entries};
+use crate::aliases::AliasStore;
+use crate::output::escape_path;
 
 const MAX_CONCURRENT_DIRECTORIES: usize = 32;
 
@@ -39,8 +42,42 @@ async fn list_items(
 
 /// Returns the path of the trash entry that has each such file. It skips the directories that it cannot read.
 pub(super) async fn find_trashed_files(root: Directory) -> HashMap<FileId, PathBuf> {
-    let (mut paths, mut visited) = (HashMap::new(), HashSet::from([root.get_file_id()]));
-    let mut items = list_items(root, PathBuf::new(), None).await.unwrap_or_default();
+    scan_items(list_items(root, PathBuf::new(), None).await.unwrap_or_default()).await
+}
+
+/// Fails if the file `file_id` is in a trash that the schedule of one of the user's aliases lists. No file
+/// records its directory, and a removal does not mark it. It skips the directories that it cannot read.
+pub(super) async fn check_alias_trash(live: &Directories, file_id: FileId) -> anyhow::Result<()> {
+    let aliases = AliasStore::open(live.get_client())?;
+    for name in aliases.list_aliases()? {
+        let root = aliases.load_alias(&name)?;
+        let list_directories =
+            async { live.open_root(&root).await?.list_scheduled_directories().await };
+        let Ok(capabilities) = Box::pin(list_directories).await else { continue };
+        let list_trash = async |capability| -> anyhow::Result<Vec<Item>> {
+            let parent = live.open_root(&capability).await?;
+            let build_item = |entry: Entry| {
+                let path = PathBuf::from(OsStr::from_bytes(&entry.name));
+                Item { parent: parent.clone(), entry, removed_path: Some(path.clone()), path }
+            };
+            let entries = parent.list_trash().await?.into_iter().map(|trashed| trashed.entry);
+            Ok(entries.filter(|entry| !entry.is_link()).map(build_item).collect())
+        };
+        let listings = stream::iter(capabilities.into_iter().chain([root])).map(list_trash);
+        let items = listings.buffered(MAX_CONCURRENT_DIRECTORIES).map(Result::unwrap_or_default);
+        if let Some(path) = scan_items(items.concat().await).await.get(&file_id) {
+            bail!(
+                "the file is in the trash below '{name}:', with the entry '{}'; restore it by its path",
+                escape_path(path)
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Returns the `removed_path` of each file among and below `items` that has one.
+async fn scan_items(mut items: Vec<Item>) -> HashMap<FileId, PathBuf> {
+    let (mut paths, mut visited) = (HashMap::new(), HashSet::new());
     while !items.is_empty() {
         paths.extend(
             items.iter().filter_map(|it| Some((it.entry.file_id, it.removed_path.clone()?))),

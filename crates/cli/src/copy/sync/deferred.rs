@@ -73,11 +73,11 @@ impl Synchronizer {
         paths
     }
 
-    /// Limits `--delete` to `paths`.
-    pub(super) fn retain_extra_children(&self, paths: &BTreeSet<PathBuf>) {
+    /// Limits `--delete` to the paths that satisfy `is_removable`.
+    pub(super) fn retain_extra_children(&self, is_removable: impl Fn(&Path) -> bool) {
         for DeferredDirectory { directory, entries, .. } in &*self.deferred_directories.lock() {
             let children = &mut entries.lock().extra_children;
-            children.retain(|name, _| paths.contains(&directory.path.join(name)));
+            children.retain(|name, _| is_removable(&directory.path.join(name)));
         }
     }
 

@@ -16,8 +16,8 @@ use truckee_directory::{Directories, Directory, Error, SourceFingerprint};
 
 use super::content_digest::{ContentDigest, compute_content_digest};
 use super::directory_records::{
-    build_initial_record, compute_unknown_entry_digest, find_grid_record, has_legacy_tag,
-    write_grid_record,
+    build_initial_record, compute_unknown_entry_digest, ensure_grid_record, find_grid_record,
+    has_legacy_tag, write_grid_record,
 };
 use super::file::compute_local_fingerprint;
 use super::grid_records::{compute_entry_digest, fetch_grid_history};
@@ -212,7 +212,9 @@ impl DestinationDirectory {
         }
         let mut directory = target.open_names(directories, &[]).await?;
         root.names = target.list_names()?;
+        let mut ancestors = Vec::new();
         for name in root.names.clone() {
+            ancestors.push((directory.clone(), root.entry_digest));
             root.entry_digest = compute_entry_digest(Some(&directory), &name);
             directory = match directory.find_entry(&name).await? {
                 Some(entry) => {
@@ -232,6 +234,10 @@ impl DestinationDirectory {
         check_live_directory(&directory).await?;
         let denial = truckee_client::Error::PermissionDenied { required: "write" };
         ensure!(directory.is_writable() || is_dry_run, Error::Client(denial));
+        // Otherwise a move of one into another destination would leave the tags below it valid.
+        for (ancestor, entry_digest) in ancestors.iter().filter(|_| !is_dry_run) {
+            Box::pin(ensure_grid_record(ancestor, *entry_digest)).await?;
+        }
         // The user has named this directory, wherever it has been.
         Ok(Self { salt: 0, ..root.open_grid(directory, source_mode).await? })
     }
@@ -428,7 +434,12 @@ impl DestinationDirectory {
             }
             (NodeVersion::Local(_), _) => return Ok(History::Unrecorded),
         };
-        fetch_grid_history(file, status, self.compute_entry_digest(name)).await
+        // A killed sync may leave the empty file of its export probe, which has no tag.
+        let is_probe = status.size == 0 && name.as_bytes().starts_with(TEMPORARY_PREFIX.as_bytes());
+        Ok(match fetch_grid_history(file, status, self.compute_entry_digest(name)).await? {
+            History::Unrecorded if is_probe => History::Unmodified(SourceFingerprint::default()),
+            history => history,
+        })
     }
 
     /// Makes the entries of a local directory durable, and the entry of the root.

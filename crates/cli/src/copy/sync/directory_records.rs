@@ -112,8 +112,25 @@ pub fn build_initial_record(
 
 /// Replaces the tag of `directory` with `record`, and keeps its attributes.
 pub async fn write_grid_record(directory: &Directory, record: GridRecord) -> Result<()> {
+    update_tag(directory, move |_| record.to_tag()).await
+}
+
+/// Records that a sync has passed `directory` through the entry `entry_digest`, unless it has a tag.
+pub async fn ensure_grid_record(directory: &Directory, entry_digest: u32) -> Result<()> {
+    if SyncTag::from_metadata(&directory.get_file().get_status().await?.metadata).is_some() {
+        return Ok(());
+    }
+    let record = GridRecord { entry_digest, properties: None };
+    update_tag(directory, move |tag| tag.unwrap_or(record.to_tag())).await
+}
+
+async fn update_tag(
+    directory: &Directory,
+    compute_tag: impl Fn(Option<SyncTag>) -> SyncTag + Send + Sync + 'static,
+) -> Result<()> {
     let edit = Edit::new().update_metadata(move |metadata| {
-        Ok(record.to_tag().replace_in_metadata(Attributes::from_metadata(metadata), metadata))
+        let tag = compute_tag(SyncTag::from_metadata(metadata));
+        Ok(tag.replace_in_metadata(Attributes::from_metadata(metadata), metadata))
     });
     #[expect(
         clippy::disallowed_methods,

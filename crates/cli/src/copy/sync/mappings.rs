@@ -6,18 +6,21 @@ use std::os::unix::fs::OpenOptionsExt;
 
 use anyhow::Result;
 use nix::libc;
-use nix::sys::statfs::{OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC, fstatfs, statfs};
+use nix::sys::statfs::{OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC, statfs};
 use tokio::task::spawn_blocking;
 
 use super::content_digest::{ContentDigest, compute_content_digest};
 use crate::copy::Node;
 
-/// Returns the digest of the contents of a regular file on tmpfs, where a store need never set the times.
+/// Returns the digest of the contents of a regular file on tmpfs, where a store need never set the times,
+/// or on an overlay, which does not show whether its upper directory is on tmpfs.
 pub async fn compute_tmpfs_digest(node: &Node) -> Result<Option<ContentDigest>> {
     match node {
         Node::Local(path, metadata)
             if metadata.is_file()
-                && statfs(&**path).is_ok_and(|it| it.filesystem_type() == TMPFS_MAGIC) =>
+                && statfs(&**path).is_ok_and(|it| {
+                    [TMPFS_MAGIC, OVERLAYFS_SUPER_MAGIC].contains(&it.filesystem_type())
+                }) =>
         {
             Ok(Some(compute_content_digest(&node.open_file(metadata.len()).await?).await?))
         }
@@ -39,10 +42,6 @@ pub async fn write_protect_mappings(node: &Node) -> Result<()> {
     // The read that follows reports a file that cannot be opened, and needs no successful writeback.
     let write_pages = move || {
         if let Ok(file) = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path) {
-            // Only a flush reaches the pages of an overlay's upper file.
-            if fstatfs(&file).is_ok_and(|it| it.filesystem_type() == OVERLAYFS_SUPER_MAGIC) {
-                let _ = file.sync_data();
-            }
             #[expect(unsafe_code, reason = "neither rustix nor nix wraps `sync_file_range`")]
             // SAFETY: the call takes no pointer, and `file` keeps the descriptor open.
             unsafe {

@@ -2,9 +2,10 @@
 //! one that it listed earlier. `--delete` would remove their only copies.
 //!
 //! The overlap search has seen such an entry before the walk, and a scan after the walk sees it again.
-//! That distinguishes it from a new entry and from a removed one, which need no action.
+//! That distinguishes it from a new entry. An entry that the scan does not find keeps its copy for this run,
+//! because it may have moved again, or have been replaced after its move.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -22,9 +23,16 @@ use crate::exit::ignore_deleted;
 /// How often the source is walked before a missed entry fails.
 const MAX_WALK_COUNT: usize = 3;
 
-/// The hashes of the entries that the source had before the first walk, and that no walk has listed.
+/// The hashes of the entries that the source had before the first walk, and that no walk has listed, each with
+/// the hash of its path then.
 #[derive(Default)]
-pub struct UnlistedEntries(Mutex<HashSet<u64>>);
+pub struct UnlistedEntries(Mutex<HashMap<u64, u64>>);
+
+fn compute_hash(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
 
 /// Returns a value that a rename of `node` does not change.
 fn compute_entry_hash(node: &Node) -> u64 {
@@ -33,14 +41,12 @@ fn compute_entry_hash(node: &Node) -> u64 {
         Node::Local(_, metadata) => metadata.created().ok(),
         Node::Grid(..) => None,
     };
-    let mut hasher = DefaultHasher::new();
-    (get_identity(node), node.is_link(), birth_time).hash(&mut hasher);
-    hasher.finish()
+    compute_hash((get_identity(node), node.is_link(), birth_time))
 }
 
 impl UnlistedEntries {
-    pub fn insert_entry(&self, node: &Node) {
-        self.0.lock().insert(compute_entry_hash(node));
+    pub fn insert_entry(&self, path: &Path, node: &Node) {
+        self.0.lock().insert(compute_entry_hash(node), compute_hash(path));
     }
 
     pub fn remove_entry(&self, node: &Node) {
@@ -48,7 +54,7 @@ impl UnlistedEntries {
     }
 
     fn contains_entry(&self, node: &Node) -> bool {
-        self.0.lock().contains(&compute_entry_hash(node))
+        self.0.lock().contains_key(&compute_entry_hash(node))
     }
 
     fn is_empty(&self) -> bool {
@@ -93,12 +99,14 @@ impl Synchronizer {
         let ancestors = Ancestors { copy: root.to_node()?, ..Ancestors::default() };
         let ancestors = ancestors.enter_directory(source)?;
         self.record_source_omissions(&root.path, source)?;
-        let mut removable_paths = None;
+        let mut removable_paths: Option<BTreeSet<PathBuf>> = None;
         for walk_count in 1..=MAX_WALK_COUNT {
             let listing = source.fetch_listing().await?;
             self.sync_directory(root.clone(), (source, description), listing, &ancestors).await?;
             // This walk may have missed an entry that an earlier one has copied.
-            removable_paths.iter().for_each(|paths| self.retain_extra_children(paths));
+            if let Some(paths) = &removable_paths {
+                self.retain_extra_children(|path| paths.contains(path));
+            }
             let missed_paths = Box::pin(self.find_missed_paths()).await?;
             let Some(first_path) = missed_paths.first() else { break };
             if walk_count == MAX_WALK_COUNT {
@@ -113,6 +121,9 @@ impl Synchronizer {
             root.reopen_directory().await?;
             description = source.fetch_description().await?;
         }
+        let unlisted_entries = &self.source_nodes.unlisted_entries;
+        let path_hashes: HashSet<u64> = unlisted_entries.0.lock().values().copied().collect();
+        self.retain_extra_children(|path| !path_hashes.contains(&compute_hash(path)));
         self.sync_deferred_entries().await
     }
 }

@@ -123,7 +123,7 @@ async fn search_source(
             escape_path(path)
         );
         nodes.lock().record_node(node);
-        nodes.lock().unlisted_entries.insert_entry(node);
+        nodes.lock().unlisted_entries.insert_entry(path, node);
         listings.record_entry(path, node, true);
         if !node.is_directory() {
             return Ok(false);
