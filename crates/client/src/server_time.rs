@@ -14,7 +14,9 @@ use truckee_protocol::{
 use truckee_quorum::{Event, Failure, RemoteFile, Round};
 use truckee_transport::{Lane, Pool};
 
-use crate::versions::convert_to_ms;
+use crate::client::SharedFile;
+use crate::versions::{HistoryCache, convert_to_ms};
+use crate::write::ServerOffsets;
 use crate::{File, Result};
 
 /// The age up to which a reading of the servers' clocks is extrapolated.
@@ -125,27 +127,9 @@ impl GridClock {
     }
 
     /// Returns whether the client's reads have shown a stop of its clocks since the last reading.
-    pub(crate) fn has_stopped_since_reading(&self) -> bool {
+    fn has_stopped_since_reading(&self) -> bool {
         let pause_time = self.pool.get_server_clocks().lock().get_last_pause_time();
         self.reading.lock().is_some_and(|(reading, _)| Some(reading.start_time) < pause_time)
-    }
-
-    /// Returns the bounds of the milliseconds by which the client's wall clock is behind the servers'.
-    pub(crate) fn estimate_lag(&self) -> Option<RangeInclusive<u64>> {
-        let GridTime { servers, client_ms } = self.estimate_time()?;
-        Some(
-            servers.earliest_ms.saturating_sub(client_ms)
-                ..=servers.latest_ms.saturating_sub(client_ms),
-        )
-    }
-
-    /// Returns whether the client has fallen behind since it has estimated `lag_ms`, so that the times which it
-    /// took then are too early.
-    pub(crate) fn has_fallen_behind(&self, lag_ms: Option<&RangeInclusive<u64>>) -> bool {
-        let lags_ms = lag_ms.zip(self.estimate_lag());
-        lags_ms.is_some_and(|(old, new)| {
-            new.start().saturating_sub(*old.end()) > 2 * CLOCK_TOLERANCE_MS
-        })
     }
 
     /// Both clocks must show that the reading is recent, because a hypervisor can stop the boot clock.
@@ -182,6 +166,56 @@ impl GridClock {
     /// Returns the reading, if its round began at `instant` or later.
     pub(crate) fn find_reading_since(&self, instant: Instant) -> Option<ClockReading> {
         self.find_recent_reading().filter(|it| it.start_instant >= instant)
+    }
+}
+
+/// How far the client's wall clock is behind those of a file's servers. The file's creator has no reading of its
+/// own, and uses the client's offsets instead.
+#[derive(Clone)]
+pub(crate) struct ClockLag {
+    remote: RemoteFile,
+    history: Arc<HistoryCache>,
+    offsets: Arc<ServerOffsets>,
+}
+
+impl ClockLag {
+    pub(crate) fn new(shared: &SharedFile) -> Self {
+        let (remote, history) = (shared.remote.clone(), shared.history.clone());
+        Self { remote, history, offsets: shared.server_offsets.clone() }
+    }
+
+    fn estimate_server_time(&self) -> Option<TimeBounds> {
+        (self.history.clock.estimate_time().map(|time| time.servers)).or_else(|| {
+            self.offsets.estimate_time(self.remote.get_pool(), &self.remote.get_placement())
+        })
+    }
+
+    /// Returns whether the client's reads have shown a stop of its clocks since the servers' were read.
+    pub(crate) fn has_stopped_since_reading(&self) -> bool {
+        let pause_time = self.remote.get_pool().get_server_clocks().lock().get_last_pause_time();
+        pause_time.is_some()
+            && (self.history.clock.has_stopped_since_reading()
+                || self.estimate_server_time().is_none())
+    }
+
+    /// Returns the bounds of the lag in milliseconds. After a stop that has ended all offsets, no time is
+    /// corrected, as with a lag of 0.
+    pub(crate) fn estimate_lag(&self) -> Option<RangeInclusive<u64>> {
+        let Some(servers) = self.estimate_server_time() else {
+            return self.has_stopped_since_reading().then_some(0..=0);
+        };
+        let client_ms = read_client_ms(self.remote.get_pool());
+        Some(
+            servers.earliest_ms.saturating_sub(client_ms)
+                ..=servers.latest_ms.saturating_sub(client_ms),
+        )
+    }
+
+    /// Returns whether the client has fallen behind since it has estimated `lag_ms`, so that the times which it
+    /// took then are too early.
+    pub(crate) fn has_fallen_behind(&self, lag_ms: &RangeInclusive<u64>) -> bool {
+        self.estimate_lag()
+            .is_some_and(|new| new.start().saturating_sub(*lag_ms.end()) > 2 * CLOCK_TOLERANCE_MS)
     }
 }
 
@@ -239,15 +273,10 @@ impl File {
     pub fn build_clock_correction(
         &self,
     ) -> impl Fn() -> Option<SystemTime> + Clone + Send + Sync + use<> {
-        let (history, offsets) = (self.shared.history.clone(), self.shared.server_offsets.clone());
-        let remote = self.shared.remote.clone();
+        let lag = ClockLag::new(&self.shared);
         move || {
-            let servers =
-                (history.clock.estimate_time().map(|time| time.servers)).or_else(|| {
-                    offsets
-                        .estimate_time(&remote.get_placement(), remote.get_pool().get_boot_time())
-                })?;
-            let client_ms = read_client_ms(remote.get_pool());
+            let servers = lag.estimate_server_time()?;
+            let client_ms = read_client_ms(lag.remote.get_pool());
             (servers.latest_ms.saturating_sub(client_ms) > 2 * CLOCK_TOLERANCE_MS)
                 .then(|| SystemTime::UNIX_EPOCH + Duration::from_millis(servers.latest_ms))
         }

@@ -303,8 +303,8 @@ impl<'a> Batch<'a> {
             let round = Box::pin(self.context.remote.refresh_highest_root(deadline));
             self.driver.run_alongside(round).await?;
         }
-        let history = &self.context.history;
-        if self.driver.host.clock_lag_ms.is_some() && history.clock.has_stopped_since_reading() {
+        let WriteContext { history, clock_lag, .. } = &*self.context;
+        if self.driver.host.clock_lag_ms.is_some() && clock_lag.has_stopped_since_reading() {
             Box::pin(self.driver.run_alongside(history.fetch_time())).await?;
         }
         if self.driver.host.has_old_metadata() {
@@ -499,10 +499,10 @@ impl<'a> Batch<'a> {
         &mut self,
         head: Option<&Arc<SignedRoot>>,
     ) -> Result<Option<Candidate>> {
-        let clock_lag_ms = self.context.history.clock.estimate_lag();
+        let clock_lag_ms = self.context.clock_lag.estimate_lag();
         let Some((mut plan, sizes, metadata)) = self.plan_edits(head) else { return Ok(None) };
         self.driver.host.clock_lag_ms =
-            clock_lag_ms.filter(|_| metadata.is_some() && self.has_steps());
+            clock_lag_ms.filter(|_| head.is_some() && metadata.is_some() && self.has_steps());
         let Some(first) = self.edits.first() else { return Ok(None) };
         let planning = plan_extended_attributes(&self.context, head, &first.edit, &mut plan);
         let new_attribute_bytes = match planning.await {

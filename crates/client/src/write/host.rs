@@ -24,6 +24,7 @@ use super::round_expiry::{RoundExpiry, ServerOffsets};
 use crate::cache::ReadCache;
 use crate::client::SharedFile;
 use crate::lease::{ClientIdentity, LeaseSlot};
+use crate::server_time::ClockLag;
 use crate::versions::{HistoryCache, VersionSettings};
 
 /// A published root is accompanied by its changes' siblings below this tree level.
@@ -41,6 +42,7 @@ pub(super) struct WriteContext {
     pub(super) identity: Arc<ClientIdentity>,
     pub(super) cache: Arc<ReadCache>,
     pub(super) history: Arc<HistoryCache>,
+    pub(super) clock_lag: ClockLag,
     pub(super) settings: Arc<VersionSettings>,
     /// It is sealed once, so that consecutive proposals need not repeat it on the wire.
     pub(super) writer_name: SealedName,
@@ -65,6 +67,7 @@ impl WriteContext {
             identity,
             cache,
             history,
+            clock_lag: ClockLag::new(shared),
             settings,
             writer_name,
             forces_classic_proposals,
@@ -180,7 +183,9 @@ impl Host {
 
     /// Returns whether the metadata of the running write has a time from before a stop of the client's clocks.
     pub(super) fn has_old_metadata(&self) -> bool {
-        self.context.history.clock.has_fallen_behind(self.clock_lag_ms.as_ref())
+        self.clock_lag_ms
+            .as_ref()
+            .is_some_and(|lag_ms| self.context.clock_lag.has_fallen_behind(lag_ms))
     }
 
     /// Records a `proposal` that is about to leave with `records`.

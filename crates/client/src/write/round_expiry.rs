@@ -54,10 +54,13 @@ impl ServerOffsets {
 
     /// Reads the clocks of the members without a recent reading, in the background.
     pub(super) fn request_readings(self: &Arc<Self>, pool: &Pool, placement: &Placement) {
+        let pause_time = pool.get_server_clocks().lock().get_last_pause_time();
         let (servers, now) = (&mut *self.0.lock(), pool.get_boot_time());
         for server in placement.members.iter().map(|member| member.server) {
             let update_time = &mut servers.entry(server).or_default().update_time;
-            if update_time.is_some_and(|time| now < time + READING_INTERVAL) {
+            if update_time
+                .is_some_and(|time| now < time + READING_INTERVAL && Some(time) >= pause_time)
+            {
                 continue;
             }
             *update_time = Some(now);
@@ -72,10 +75,15 @@ impl ServerOffsets {
         }
     }
 
-    /// Returns the bounds of the members' time at `now`, if a read quorum has readings.
-    pub(crate) fn estimate_time(&self, placement: &Placement, now: BootTime) -> Option<TimeBounds> {
-        let offsets_ms = self.list_offsets(placement, now).into_iter().flatten();
-        let times_ms = Vec::from_iter(offsets_ms.map(|it| clamp_time(convert_to_ms(now) + it)));
+    /// Returns the bounds of the members' time, if a read quorum has readings since the last stop of the
+    /// client's clocks.
+    pub(crate) fn estimate_time(&self, pool: &Pool, placement: &Placement) -> Option<TimeBounds> {
+        let pause_time = pool.get_server_clocks().lock().get_last_pause_time();
+        let (servers, now) = (self.0.lock(), pool.get_boot_time());
+        let times_ms = Vec::from_iter(placement.members.iter().filter_map(|member| {
+            let (arrival, offset_ms) = servers.get(&member.server)?.offsets_ms[0]?;
+            (Some(arrival) > pause_time).then(|| clamp_time(convert_to_ms(now) + offset_ms))
+        }));
         let has_quorum = times_ms.len() >= placement.quorums.read.into();
         TimeBounds::from_clocks(
             times_ms,

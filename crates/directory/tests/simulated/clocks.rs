@@ -331,26 +331,35 @@ fn slow_clock_of_a_removed_files_creator_shortens_no_retention() {
     });
 }
 
-/// Bug 316: a file's creator has no reading of the clocks with which to notice the stop.
+/// A file's creator has no reading of its servers' clocks.
 #[test]
-#[should_panic(expected = "the write has got no retention period")]
 fn write_by_a_removed_files_creator_after_a_stop_of_the_clocks_gets_a_whole_period() {
-    run_simulation(async {
-        let fixture = Fixture::start(0).await;
-        let (writer, writer_root) = fixture.connect_client(LONG_RETENTION).await;
-        let file = create_file(&writer_root, "scene").await;
-        let append_bytes = async || {
-            let write_time = writer.get_pool().get_wall_time();
-            let edit = Edit::new().append("saved").retain_parent(truckee_client::Retention::Never);
-            let edit = Attributes::update_in_edit(edit, move |it| it.change_time = write_time);
-            writer_root.get_directories().commit_edit(&file, edit).await.unwrap();
-        };
-        append_bytes().await;
-        let (_remover, root) = fixture.connect_client(LONG_RETENTION).await;
-        root.remove_file(b"scene", Any).await.unwrap();
-        stop_clocks(&fixture, &writer, LONG_RETENTION * 2);
-        append_bytes().await;
-        let (_collector, root) = fixture.connect_client(LONG_RETENTION).await;
-        assert_eq!(purge_trash(&root).await, 0, "the write has got no retention period");
-    });
+    // After the longer idle time the write has a round of its own.
+    let idle_durations = [Duration::ZERO, Duration::from_secs(5)];
+    for (idle_duration, has_read) in
+        idle_durations.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        run_simulation(async {
+            let fixture = Fixture::start(0).await;
+            let (writer, writer_root) = fixture.connect_client(LONG_RETENTION).await;
+            let file = create_file(&writer_root, "scene").await;
+            let append_bytes = async || {
+                let write_time = writer.get_pool().get_wall_time();
+                let edit =
+                    Edit::new().append("saved").retain_parent(truckee_client::Retention::Never);
+                let edit = Attributes::update_in_edit(edit, move |it| it.change_time = write_time);
+                writer_root.get_directories().commit_edit(&file, edit).await.unwrap();
+            };
+            append_bytes().await;
+            let (_remover, root) = fixture.connect_client(LONG_RETENTION).await;
+            root.remove_file(b"scene", Any).await.unwrap();
+            tokio::time::sleep(idle_duration).await;
+            stop_clocks(&fixture, &writer, LONG_RETENTION * 2);
+            if has_read {
+                file.get_status().await.unwrap();
+            }
+            append_bytes().await;
+            assert_retained(&fixture).await;
+        });
+    }
 }
