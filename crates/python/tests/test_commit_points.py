@@ -1,5 +1,6 @@
 """When a file object commits, and how it reports the changes that it discards."""
 
+import codecs
 import contextlib
 import gc
 import gzip
@@ -8,6 +9,7 @@ import logging
 import subprocess
 import sys
 import textwrap
+import wave
 import zipfile
 from collections.abc import Callable, Generator
 from typing import Any
@@ -15,6 +17,7 @@ from typing import Any
 import fsspec
 import h5py
 import numpy
+import pandas
 import pytest
 
 import truckee
@@ -289,6 +292,74 @@ def test_successful_exit_discards_the_changes_of_a_wrapper(
     result = run_program(path, program)
     assert (result.returncode, path.read_bytes()) == (1, b"take one")
     assert "has discarded the uncommitted changes" in result.stderr
+
+
+@pytest.mark.parametrize(
+    "manager",
+    [
+        "fsspec.open(f'truckee://{path}', 'r')",
+        "fsspec.open(f'truckee://{path}', 'rb')",
+        "fsspec.open(f'truckee://{path}', 'r+b')",
+        "io.TextIOWrapper(path.open('rb', buffering=0))",
+    ],
+)
+def test_successful_exit_succeeds_without_changes(path: truckee.Path, manager: str) -> None:
+    program = f"""
+        import fsspec, io, sys
+        with {manager} as stream:
+            stream.read()
+            sys.exit(0)
+    """
+    result = run_program(path, program)
+    assert (result.returncode, result.stderr) == (0, "")
+
+
+def test_exception_discards_the_changes_of_pandas(path: truckee.Path) -> None:
+    table = pandas.DataFrame({"name": ["x"] * 1000 + ["\u20ac"]})
+    with pytest.raises(UnicodeEncodeError), path.open("wb") as stream:
+        table.to_csv(stream, encoding="ascii")
+    assert path.read_bytes() == b"take one"
+    with pytest.raises(UnicodeEncodeError):
+        table.to_csv(f"truckee://{path}", encoding="ascii")
+    gc.collect()
+    assert path.read_bytes() == b"take one"
+    table.to_csv(f"truckee://{path}")
+    assert path.read_text().endswith("1000,\u20ac\n")
+
+
+def test_exception_discards_the_changes_of_standard_writers(path: truckee.Path) -> None:
+    with pytest.raises(KeyError), codecs.getwriter("utf-16")(path.open("wb")) as writer:
+        writer.write("half")
+        raise KeyError
+    with pytest.raises(KeyError), path.open("wb") as stream, wave.open(stream, "wb") as sound:
+        sound.setparams((1, 2, 48000, 0, "NONE", ""))
+        sound.writeframes(b"half")
+        raise KeyError
+    assert path.read_bytes() == b"take one"
+
+
+def test_final_close_discards_after_a_chained_exception(path: truckee.Path) -> None:
+    with pytest.raises(IndexError), contextlib.closing(path.open("wb")) as stream:
+        try:
+            try:
+                with zipfile.ZipFile(stream, "w"):
+                    raise KeyError
+            except KeyError as error:
+                raise ValueError from error
+        except ValueError:
+            raise IndexError from None
+    assert path.read_bytes() == b"take one"
+
+
+def test_truncation_in_the_handler_of_a_librarys_exception_is_committed(path: truckee.Path) -> None:
+    stream = path.open("wb")
+    try:
+        with zipfile.ZipFile(stream, "w"):
+            raise KeyError
+    except KeyError:
+        stream.truncate(0)
+        stream.close()
+    assert path.read_bytes() == b""
 
 
 def test_failed_archive_of_numpy_is_discarded(path: truckee.Path) -> None:

@@ -43,12 +43,14 @@ COMPRESSING_MODULES = frozenset(
 )
 
 # The `__exit__` methods of these packages flush or close their file also after an exception.
-CLOSING_PACKAGES = frozenset(["fsspec", "h5py", "zipfile"])
+CLOSING_PACKAGES = frozenset(["codecs", "fsspec", "h5py", "pandas", "wave", "zipfile"])
 
 
-def is_or_caused(candidate: object, exception: BaseException) -> bool:
-    """`report_discarded_changes` raises a new exception from the one that it reports."""
-    return candidate is exception or (candidate is not None and candidate is exception.__cause__)
+def is_in_chain(candidate: object, exception: BaseException | None) -> bool:
+    """Returns whether `exception` is `candidate`, or was raised while that was being handled."""
+    while exception is not None and exception is not candidate:
+        exception = exception.__context__
+    return exception is not None
 
 
 def find_library_exception() -> BaseException | None:
@@ -65,7 +67,7 @@ def find_library_exception() -> BaseException | None:
         name, module = frame.f_code.co_name, frame.f_globals.get("__name__", "")
         if name == "__exit__" and module.partition(".")[0] in CLOSING_PACKAGES:
             arguments = [*frame.f_locals.values(), *frame.f_locals.get("args", ())]
-            if any(is_or_caused(argument, exception) for argument in arguments):
+            if any(is_in_chain(argument, exception) for argument in arguments):
                 return exception
     return None
 
@@ -83,7 +85,7 @@ class Stream(io.RawIOBase, Generic[Source]):
         self._error: BaseException | None = None
         self._is_in_call = False
         self._defers_commits = False
-        # The exception for which a library has ended its `with` block, until a further write.
+        # The exception for which a library has ended its `with` block, until a further change.
         self._library_exception: BaseException | None = None
         # The `id` of the outermost wrapper, which may have buffered data. Only its finalizer
         # commits, since the cycle collector runs the inner ones first.
@@ -166,15 +168,16 @@ class Stream(io.RawIOBase, Generic[Source]):
             super().flush()
             if not self._defers_commits:
                 self._library_exception = find_library_exception()
-                if self._library_exception is not None:
+                if self._library_exception is None:
+                    if not is_compressor:
+                        self._run_commit(is_final=False)
+                elif self._has_unsaved_changes():
                     report_discarded_changes(self._library_exception, self._path)
-                elif not is_compressor:
-                    self._run_commit(is_final=False)
 
     def close(self) -> None:
         exception = sys.exc_info()[1]
         if exception is not None and (
-            is_or_caused(self._library_exception, exception) or find_library_exception() is not None
+            is_in_chain(self._library_exception, exception) or find_library_exception() is not None
         ):
             self.__exit__(None, exception, None)
         else:
@@ -204,11 +207,14 @@ class Stream(io.RawIOBase, Generic[Source]):
             self.close()
             return
         with self._lock_stream():
-            has_failed = self._error is not None and not self._is_inherited() and not self.closed
-            has_changes = self._source is not None and self._has_changes(self._source)
+            has_unsaved_changes = self._has_unsaved_changes()
             self.discard()
-        if has_failed or has_changes:
+        if has_unsaved_changes:
             report_discarded_changes(exception, self._path)
+
+    def _has_unsaved_changes(self) -> bool:
+        has_failed = self._error is not None and not self._is_inherited() and not self.closed
+        return has_failed or (self._source is not None and self._has_changes(self._source))
 
     def _finalize_wrapper(self, wrapper: io.IOBase) -> None:
         """Closes `wrapper`, and lets the interpreter print an error that no call has raised."""
@@ -320,8 +326,7 @@ class WriteStream(ReadStream[_native.Draft]):
         data = convert_to_bytes(buffer)
         with self._lock_source() as source:
             source.write_data(self._position, data)
-            if self._library_exception is not None:
-                self._library_exception = find_library_exception()
+            self._record_change()
             self._position += len(data)
         return len(data)
 
@@ -329,7 +334,12 @@ class WriteStream(ReadStream[_native.Draft]):
         size = self._position if size is None else check_non_negative("size", size)
         with self._lock_source() as source:
             source.set_size(size)
+            self._record_change()
         return size
+
+    def _record_change(self) -> None:
+        if self._library_exception is not None:
+            self._library_exception = find_library_exception()
 
     def _has_changes(self, source: _native.Draft) -> bool:
         return source.has_changes()
