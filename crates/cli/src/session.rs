@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use tokio::time::timeout;
-use truckee_client::{Client, File, FileStatus};
+use truckee_client::{Client, File};
 use truckee_config::ClientConfig;
 use truckee_directory::{Attributes, FileKind};
 use truckee_format::Entropy;
@@ -86,9 +86,9 @@ pub async fn open_target(client: &Client, target: &Target) -> Result<File> {
     Ok(client.open_file(&target.resolve_capability(client).await?).await?)
 }
 
-/// Fails unless the bytes of the version `status` are a file's contents.
-pub fn check_regular_file(status: &FileStatus) -> Result<()> {
-    match Attributes::from_metadata(&status.metadata).kind {
+/// Fails unless the bytes of a version with `metadata` are a file's contents.
+pub fn check_regular_file(metadata: &[u8]) -> Result<()> {
+    match Attributes::from_metadata(metadata).kind {
         FileKind::File => Ok(()),
         FileKind::Directory => bail!("the target is a directory; copy it with `truckee cp -r`"),
         FileKind::Symlink => bail!("the target is a symbolic link, which only a mount follows"),

@@ -9,8 +9,10 @@ use std::process::Stdio;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use common::{Grid, Outcome, build_command, generate_data, run_command, wait_until};
+use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
+use truckee_config::load_credentials;
 
 fn run_admin(grid: &Grid, arguments: &[&str]) -> Outcome {
     grid.run(&[&["admin"], arguments].concat())
@@ -318,6 +320,47 @@ fn file_that_a_revoked_manager_moved_stays_usable() {
     assert!(grid.run(&["status"]).exit_code != Some(0), "the revoked manager still lists shares");
 }
 
+/// Revokes the name of a manager that has moved a file, with a list that has that name as a client's.
+fn revoke_unlisted_manager(is_client_revoked: bool) {
+    let grid = Grid::start_with_options(&["--no-manager"]);
+    let list_path = grid.get_path("credentials.toml");
+    let backup = fs::read(&list_path).unwrap();
+    let config = run_admin(&grid, &["credential", "issue", "ops", "--manager"]).expect_text();
+    fs::copy(grid.get_path(&config), grid.get_path("manager.toml")).unwrap();
+    grid.run(&["local", "up", ".", "--repair-delay", "1s"]).expect_text();
+    let target = grid.put_data(b"data");
+    let drained = grid.list_share_servers(&target).swap_remove(0).id;
+    run_admin(&grid, &["drain", &drained]).expect_text();
+    wait_until("the server can be removed", || {
+        run_admin(&grid, &["remove", &drained]).exit_code == Some(0)
+    });
+    grid.stop_servers();
+    grid.run(&["local", "up", ".", "--no-manager"]).expect_text();
+    grid.wait_until_current(&target);
+
+    fs::write(&list_path, backup).unwrap();
+    run_admin(&grid, &["credential", "issue", "ops"]).expect_text();
+    if is_client_revoked {
+        let key = load_credentials(&list_path).unwrap().pop().unwrap().key;
+        run_admin(&grid, &["credential", "revoke", &key.to_string()]).expect_text();
+    }
+    run_admin(&grid, &["credential", "revoke", "ops"]).expect_text();
+    assert!(grid.run(&["status"]).exit_code != Some(0), "the revoked manager still lists shares");
+    assert!(grid.run(&["get", &target, "-"]).stdout == b"data", "the moved file is unreadable");
+}
+
+#[test]
+fn files_of_a_revoked_clients_unlisted_successor_stay_readable() {
+    revoke_unlisted_manager(true);
+}
+
+/// Open: journal/bugs/341-revocation-skips-unlisted-managers-files.md.
+#[test]
+#[should_panic(expected = "the moved file is unreadable")]
+fn files_of_an_unlisted_manager_with_a_valid_clients_name_stay_readable() {
+    revoke_unlisted_manager(false);
+}
+
 #[test]
 fn deleted_file_needs_its_servers_and_takes_no_tombstone() {
     let grid = Grid::start_with_options(&["--servers=10", "--racks=10", "--no-manager"]);
@@ -555,6 +598,93 @@ fn new_grid_has_the_highest_feature_level_and_status_names_silent_servers() {
     run_admin(&grid, &["upgrade", "finalize"]).expect_failure(0, "Roster 1 needs no change");
 }
 
+fn back_up_directory(grid: &Grid) {
+    fs::create_dir(grid.get_path("backup")).unwrap();
+    for name in ["authority.toml", "credentials.toml", "roster.toml"] {
+        fs::copy(grid.get_path(name), grid.get_path("backup").join(name)).unwrap();
+    }
+}
+
+fn run_in_backup(grid: &Grid, line: &str) -> Outcome {
+    run_admin(grid, &[vec!["--grid", "backup"], line.split(' ').collect()].concat())
+}
+
+/// Lets the backup sign `change_count` rosters while no server answers.
+fn change_backup_offline(grid: &Grid, change_count: usize) {
+    grid.stop_servers();
+    for index in 0..change_count {
+        run_in_backup(grid, &format!("set server-01 --weight {}", index + 2)).expect_text();
+    }
+    grid.restart_servers();
+}
+
+#[test]
+fn added_and_removed_servers_outlast_another_directorys_higher_serial() {
+    let grid = Grid::start_with_options(&["--no-manager"]);
+    back_up_directory(&grid);
+    fs::write(grid.get_path("new.csv"), format!("new,{},rack-13,1", find_free_address())).unwrap();
+    run_admin(&grid, &["add", "new.csv"]).expect_failure(0, "(new): is unreachable");
+    grid.restart_servers();
+    run_admin(&grid, &["remove", "server-02"]).expect_text();
+    change_backup_offline(&grid, 3);
+    run_in_backup(&grid, "push").expect_failure(1, "have signed different rosters");
+    assert!(find_server(&grid, "new").is_some());
+    assert_eq!(find_server(&grid, "server-02"), None);
+    run_in_backup(&grid, "push").expect_failure(0, "Roster 5 is on 12 of 12");
+}
+
+#[test]
+fn every_command_compares_the_rosters_before_it_sends_its_own() {
+    for line in ["credential issue bo", "list", "files"] {
+        let grid = Grid::start_with_options(&["--no-manager"]);
+        let target = grid.put_data(b"data");
+        let config = run_admin(&grid, &["credential", "issue", "ana"]).expect_text();
+        back_up_directory(&grid);
+        run_admin(&grid, &["credential", "revoke", "ana"]).expect_text();
+        change_backup_offline(&grid, 2);
+        run_in_backup(&grid, line).expect_failure(1, "have signed different rosters");
+        grid.run(&["--config", &config, "get", &target, "-"]).expect_failure(4, "revoked");
+    }
+}
+
+#[test]
+fn comparison_of_rosters_waits_for_servers_that_answer_late() {
+    let grid = Grid::start_with_options(&["--no-manager"]);
+    let target = grid.put_data(b"data");
+    let config = run_admin(&grid, &["credential", "issue", "ana"]).expect_text();
+    back_up_directory(&grid);
+    run_admin(&grid, &["credential", "revoke", "ana"]).expect_text();
+    change_backup_offline(&grid, 2);
+    let servers = grid.list_servers();
+    grid.signal_servers(&servers, Signal::STOP);
+    std::thread::scope(|scope| {
+        let push = scope.spawn(|| run_in_backup(&grid, "push --timeout 60s"));
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        grid.signal_servers(&servers, Signal::CONT);
+        push.join().unwrap().expect_failure(1, "have signed different rosters");
+    });
+    grid.run(&["--config", &config, "get", &target, "-"]).expect_failure(4, "revoked");
+}
+
+/// Open: journal/bugs/new-diverged-rosters.md.
+#[test]
+#[should_panic(expected = "the revoked credential reads")]
+fn revocation_outlasts_a_client_with_another_directorys_higher_serial() {
+    let grid = Grid::start_with_options(&["--no-manager"]);
+    let target = grid.put_data(b"data");
+    let config = run_admin(&grid, &["credential", "issue", "ana"]).expect_text();
+    back_up_directory(&grid);
+    run_admin(&grid, &["credential", "revoke", "ana"]).expect_text();
+    change_backup_offline(&grid, 2);
+    fs::copy(grid.get_path("backup/roster.toml"), grid.get_path("roster.toml")).unwrap();
+    let is_readable = || grid.run(&["--config", &config, "get", &target, "-"]).exit_code == Some(0);
+    let is_ever_readable = (0..20).any(|_| {
+        grid.assert_contents(&target, b"data");
+        is_readable()
+    });
+    assert!(!is_ever_readable, "the revoked credential reads");
+}
+
 #[test]
 fn revocation_outlasts_another_directory_that_has_signed_the_same_serial() {
     // With two changes, the backup's serial is also above that of the servers.
@@ -563,22 +693,12 @@ fn revocation_outlasts_another_directory_that_has_signed_the_same_serial() {
         let target = grid.put_data(b"data");
         let config =
             run_admin(&grid, &["credential", "issue", "ana", "--output", "ana"]).expect_text();
-        fs::create_dir(grid.get_path("backup")).unwrap();
-        for name in ["authority.toml", "roster.toml"] {
-            fs::copy(grid.get_path(name), grid.get_path("backup").join(name)).unwrap();
-        }
-        let run_backup = |line: &str| {
-            run_admin(&grid, &[vec!["--grid", "backup"], line.split(' ').collect()].concat())
-        };
+        back_up_directory(&grid);
         run_admin(&grid, &["credential", "revoke", "ana"]).expect_text();
-        grid.stop_servers();
-        for index in 0..offline_change_count {
-            run_backup(&format!("set server-01 --weight {}", index + 2)).expect_text();
-        }
-        grid.restart_servers();
+        change_backup_offline(&grid, offline_change_count);
 
-        let first_outcome = run_backup("drain server-02");
-        run_backup("drain server-02").expect_text();
+        let first_outcome = run_in_backup(&grid, "drain server-02");
+        run_in_backup(&grid, "drain server-02").expect_text();
         grid.run(&["--config", &config, "get", &target, "-"]).expect_failure(4, "revoked");
         first_outcome.expect_failure(1, "have signed different rosters");
         assert_eq!(find_server(&grid, "server-02").unwrap()["state"], "draining");

@@ -226,3 +226,15 @@ fn file_is_salvaged_through_nested_directories_of_several_pages() {
     salvage_path(&format!("{directory}/absent")).expect_failure(1, "no such file");
     salvage_path(&format!("{path}/child")).expect_failure(1, "not a directory");
 }
+
+#[test]
+fn symbolic_link_and_directory_are_not_salvaged_as_files() {
+    let grid = Grid::start_with_options(&["--no-manager"]);
+    let (root, source) = (grid.run(&["mkdir"]).expect_text(), grid.get_path("source"));
+    fs::create_dir(&source).unwrap();
+    std::os::unix::fs::symlink("take2", source.join("latest")).unwrap();
+    grid.run(&["cp", "-r", source.to_str().unwrap(), &format!("{root}/shots")]).expect_text();
+    for (path, expected) in [("shots", "is a directory"), ("shots/latest", "is a symbolic link")] {
+        grid.run(&["salvage", &format!("{root}/{path}"), "-"]).expect_failure(1, expected);
+    }
+}

@@ -198,6 +198,11 @@ impl SalvagedVersion {
         self.root.version
     }
 
+    /// Returns the decrypted metadata.
+    pub fn decrypt_metadata(&self) -> Result<Vec<u8>> {
+        Ok(self.read_key.decrypt_metadata(&self.root.metadata)?)
+    }
+
     /// Returns the version's size in bytes.
     pub fn get_size(&self) -> u64 {
         self.root.size

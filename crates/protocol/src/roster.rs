@@ -69,7 +69,7 @@ pub struct Roster {
     pub serial: u64,
     /// The servers.
     pub servers: Vec<ServerEntry>,
-    /// The keys of revoked credentials.
+    /// The keys of revoked credentials and removed servers.
     pub revoked_keys: Vec<PublicKey>,
     /// Selects the messages and stored formats that processes use. It starts at 0.
     pub feature_level: u32,

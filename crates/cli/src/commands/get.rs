@@ -42,7 +42,7 @@ impl Arguments {
                     (version.get_status().clone(), version)
                 }
             };
-            check_regular_file(&status)?;
+            check_regular_file(&status.metadata)?;
             let source_mode = Attributes::from_metadata(&status.metadata).mode;
             let destination =
                 local_target.into_destination(AttributePolicy::Restrict { source_mode })?;

@@ -97,7 +97,7 @@ impl Arguments {
             };
             let listener = self.bind_listener().await;
             let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
-            check_regular_file(&file.get_status().await?)?;
+            check_regular_file(&file.get_status().await?.metadata)?;
             let (is_read_only, outage_timeout) =
                 (self.read_only || reader.is_some(), self.outage_timeout);
             if !is_read_only && io::stderr().is_terminal() {

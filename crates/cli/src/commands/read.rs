@@ -43,12 +43,12 @@ impl Arguments {
                 Some(reader) => reader,
                 None if is_small => {
                     let (view, data) = file.read_with_view(self.offset, length).await?;
-                    check_regular_file(view.get_status())?;
+                    check_regular_file(&view.get_status().metadata)?;
                     return destination.write_bytes(data).await;
                 }
                 None => file.pin_latest().await?,
             };
-            check_regular_file(reader.get_status())?;
+            check_regular_file(&reader.get_status().metadata)?;
             destination.write_range(&reader, self.offset, length).await
         })
     }

@@ -11,7 +11,7 @@ use truckee_protocol::ServerId;
 use crate::options::GlobalOptions;
 use crate::output::print_message;
 use crate::progress::Progress;
-use crate::session::{Workload, run_client};
+use crate::session::{Workload, check_regular_file, run_client};
 use crate::target::Target;
 use crate::transfer::mode::OWNER_READ_WRITE;
 use crate::transfer::{AttributePolicy, LocalTarget};
@@ -47,6 +47,7 @@ impl Arguments {
                 }
                 _ => selector.salvage_file(&capability).await?,
             };
+            check_regular_file(&salvaged.decrypt_metadata()?)?;
             let (version, size) = (salvaged.get_version(), salvaged.get_size());
             let progress = Progress::start("Salvaging", Some(size));
             let (mut chunks, mut offset) = (salvaged.stream_contents(), 0);

@@ -252,19 +252,26 @@ async fn revoke_credential(
         check_earlier_managers(session, issued, name, key).await?;
     }
     let listed = credential.filter(|listed| listed.name == name);
-    let unlisted_keys = match listed {
+    let mut unlisted_keys = match listed {
         Some(listed) => list_unlisted_keys(session, &base, listed, is_forced).await?,
         None => Vec::new(),
     };
     let was_revoked = base.is_revoked(&key);
+    // The name of a revoked credential may have gone to a manager, whose files need a scan.
+    let manager_key = session.authority.derive_credential_key(Role::Manager, name, &base);
+    let manager_key = manager_key.get_public_key();
+    unlisted_keys.retain(|unlisted| !was_revoked || *unlisted != manager_key);
     revoke_key(session, &base, (key, &unlisted_keys), may_be_manager, is_forced).await?;
     if !was_revoked {
         print_message(format_args!("The credential {name:?} is revoked."));
     } else if let Some(listed) = listed {
-        let base = session.pool.get_roster();
-        let next_key =
-            session.authority.derive_credential_key(listed.role, name, &base).get_public_key();
-        revoke_key(session, &base, (next_key, &[]), may_be_manager, is_forced).await?;
+        if listed.role != Role::Manager {
+            let base = session.pool.get_roster();
+            let next_key = session.authority.derive_credential_key(listed.role, name, &base);
+            revoke_key(session, &base, (next_key.get_public_key(), &[]), false, is_forced).await?;
+        }
+        revoke_key(session, &session.pool.get_roster(), (manager_key, &[]), true, is_forced)
+            .await?;
         print_message(format_args!(
             "The listed credential {name:?} was already revoked. A directory from a backup does not \
              list its successor, so that key has now been revoked too. A credential from an earlier \

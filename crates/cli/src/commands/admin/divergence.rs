@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use futures::future::try_join_all;
 use tokio::time::timeout;
 use truckee_protocol::{Roster, ServerEntry, ServerState, VerifiedRoster};
@@ -13,8 +13,17 @@ use truckee_transport::RosterCell;
 
 use super::session::AdminSession;
 
-/// Limits what a silent server adds to a command's first probe.
+/// Limits what a silent server adds to a command, if another server answers.
 const FIRST_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Adds the servers that only `other` lists. A removal revokes the server's key, which then drops it again.
+fn add_missing_servers(merged: &mut Roster, other: &VerifiedRoster) {
+    for entry in &other.servers {
+        if merged.servers.iter().all(|it| it.id != entry.id) {
+            merged.servers.push(entry.clone());
+        }
+    }
+}
 
 /// Adds the irreversible changes of `other` to `merged`.
 fn add_permanent_changes(merged: &mut Roster, other: &VerifiedRoster, base: &VerifiedRoster) {
@@ -48,23 +57,29 @@ impl AdminSession {
         Ok(Some(pool.get_roster()).filter(|roster| roster.serial > 0))
     }
 
-    /// Compares the directory's roster with those of all live servers. Call it before the first probe,
-    /// which replaces the one with the lower serial.
+    /// Compares the directory's roster with those of all live servers. It precedes each command,
+    /// whose first probe replaces the one with the lower serial.
     pub async fn merge_diverged_rosters(&self) -> Result<()> {
         let own = self.pool.get_roster();
         let servers = own.servers.iter().filter(|entry| entry.state != ServerState::Lost);
-        self.merge_server_rosters(own.clone(), servers, self.timeout.min(FIRST_FETCH_TIMEOUT)).await
+        for limit in [self.timeout.min(FIRST_FETCH_TIMEOUT), self.timeout] {
+            if self.merge_server_rosters(own.clone(), servers.clone(), limit).await? > 0 {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// If `own` and the rosters of `servers` are not one history, it publishes their merge and fails.
+    /// Otherwise it returns the number of `servers` that have answered.
     pub(super) async fn merge_server_rosters(
         &self,
         own: Arc<VerifiedRoster>,
         servers: impl Iterator<Item = &ServerEntry>,
         limit: Duration,
-    ) -> Result<()> {
+    ) -> Result<usize> {
         let fetched = try_join_all(servers.map(|it| self.fetch_server_roster(it, limit))).await?;
-        let mut copies = vec![(own, 0)];
+        let (mut copies, answer_count) = (vec![(own, 0)], fetched.iter().flatten().count());
         for roster in fetched.into_iter().flatten() {
             match copies.iter_mut().find(|(it, _)| it.get_signed() == roster.get_signed()) {
                 Some((_, server_count)) => *server_count += 1,
@@ -75,20 +90,30 @@ impl AdminSession {
         copies.sort_by_cached_key(|(roster, server_count)| {
             (roster.serial, *server_count, roster.get_signed().signature.to_string())
         });
-        let (base, _) = copies.pop().expect("`copies` has `own`");
+        let (base, base_server_count) = copies.pop().expect("`copies` has `own`");
         let mut merged = Roster::clone(&base);
+        for (other, _) in &copies {
+            // An older roster may list a server that release 0.3.0 has removed without a revocation.
+            if base_server_count == 0 || other.serial == base.serial {
+                add_missing_servers(&mut merged, other);
+            }
+        }
         copies.iter().for_each(|(other, _)| add_permanent_changes(&mut merged, other, &base));
+        merged.servers.retain(|entry| !merged.revoked_keys.contains(&entry.id.0));
         if merged == **base && copies.iter().all(|(other, _)| other.serial < base.serial) {
-            return Ok(());
+            return Ok(answer_count);
         }
         let serial = base.serial + 1;
-        let signed = self.authority.sign_roster(Roster { serial, ..merged })?;
+        let signed = self.authority.sign_roster(Roster { serial, ..merged }).context(
+            "cannot merge the different rosters that two copies of the grid's directory have signed; \
+             replace this directory's roster.toml with a server's",
+        )?;
         self.pool.get_roster_cell().offer_roster(signed)?;
         self.send_roster().await?.warn_of_missing_servers();
         bail!(
             "two copies of the grid's directory have signed different rosters. Roster {serial} has the \
-             revoked credentials and the lost servers of both, and the other changes of only one; check \
-             `truckee admin list`, and run this command again"
+             revoked credentials and the added, removed and lost servers of both, and the other changes of \
+             only one; check `truckee admin list`, and run this command again"
         )
     }
 }

@@ -102,6 +102,7 @@ impl Arguments {
 
 impl SessionAction {
     async fn run(self, session: &AdminSession) -> Result<()> {
+        session.merge_diverged_rosters().await?;
         match self {
             Self::Add(arguments) => arguments.add_servers(session).await,
             Self::List { json } => servers::print_servers(session, json).await,
@@ -112,10 +113,7 @@ impl SessionAction {
             Self::Remove(arguments) => arguments.remove_servers(session).await,
             Self::Recover => placements::recover_files(session).await,
             Self::TrustDisks(arguments) => arguments.trust_disks(session).await,
-            Self::Push => {
-                session.merge_diverged_rosters().await?;
-                Ok(session.push_roster().await?.require_all_servers()?)
-            }
+            Self::Push => Ok(session.push_roster().await?.require_all_servers()?),
             Self::Files { json } => files::print_files(session, json).await,
             Self::Tombstone(arguments) => arguments.install_tombstone(session).await,
             Self::Credential(action) => action.run(session).await,

@@ -167,7 +167,9 @@ impl RetireArguments {
 
     pub async fn remove_servers(&self, session: &AdminSession) -> Result<()> {
         self.retire_servers(session, |roster, ids| {
-            roster.servers.retain(|entry| !ids.contains(&entry.id))
+            roster.servers.retain(|entry| !ids.contains(&entry.id));
+            // A merge of two rosters could not otherwise tell a removal from an addition.
+            roster.revoked_keys.extend(ids.iter().map(|id| id.0));
         })
         .await
     }

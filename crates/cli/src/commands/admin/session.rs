@@ -181,7 +181,6 @@ impl AdminSession {
     ///
     /// A directory from a backup may be stale, and a change based on it would reuse a serial.
     pub async fn fetch_roster(&self) -> Result<Arc<VerifiedRoster>> {
-        self.merge_diverged_rosters().await?;
         self.probe_servers().await;
         let roster = self.pool.get_roster();
         save_roster_if_newer(&self.layout.get_roster_path(), &roster)?;
