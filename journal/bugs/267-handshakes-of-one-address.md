@@ -12,3 +12,4 @@ a NAT gateway or a machine with many servers keeps the 1,024 that it had. Evicti
 **Cost.** Stalled handshakes can hold four times the memory. Four cooperating addresses still fill the pool; only a firewall can tell those from clients.
 
 **Test.** `stalled_handshakes_of_one_address_delay_no_other_address`.
+`stalled_handshakes_of_four_addresses_delay_no_other_address` is an expected failure.

@@ -113,6 +113,21 @@ async fn log_names_the_writer_of_each_save_across_pages_with_two_racks_down() {
     grid.run(&["log", &verify_capability]).expect_failure(1, "needs a read capability");
 }
 
+/// Open: journal/bugs/334-log-names-the-stated-writer.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the log has the name of another credential")]
+async fn log_does_not_name_a_writer_that_the_client_has_only_stated() {
+    let grid = Grid::start();
+    let target = &grid.put_data(b"first");
+    grid.run(&["admin", "credential", "issue", "ana"]).expect_text();
+    let pool = grid.connect_client().get_pool().clone();
+    let client = Client::with_host_name(pool, Entropy::from_system(), Default::default(), "ana");
+    let file = client.open_file(&target.parse().unwrap()).await.unwrap();
+    file.commit(Edit::new().write(0, generate_data(8))).await.unwrap();
+    let log: Value = grid.run(&["log", target, "--json"]).expect_json();
+    assert_ne!(log["saves"][0]["writer"], "ana", "the log has the name of another credential");
+}
+
 #[test]
 fn write_capability_of_a_path_grants_that_subtree() {
     let grid = Grid::start();

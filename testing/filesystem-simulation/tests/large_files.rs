@@ -48,3 +48,8 @@ fn copies_by_preempted_threads_have_one_fresh_version() {
 fn copies_by_stalled_threads_have_one_fresh_version() {
     assert_eq!(check_seeds(LargeFileScenario::StalledCopies, 12, 6), 4);
 }
+
+#[test]
+fn reads_on_servers_without_room_for_a_replaced_version_have_one_fresh_version() {
+    assert_eq!(check_seeds(LargeFileScenario::SmallOverlay, 4, 6), Role::CATEGORY_COUNT);
+}

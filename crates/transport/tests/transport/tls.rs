@@ -181,31 +181,53 @@ async fn connections_move_between_event_loops_in_the_middle_of_transfers() {
     while join_all(send_requests(1)).await.iter().any(Result::is_ok) {}
 }
 
-/// The clock stands still, so no handshake times out.
-#[tokio::test]
-async fn stalled_handshakes_of_one_address_delay_no_other_address() {
+/// Returns whether a client connects beside `stream_count` stalled handshakes of each of
+/// `address_count` other addresses, within `timeout` of real time. The clock stands still, so no
+/// handshake times out.
+async fn connects_beside_stalled_handshakes(
+    address_count: u8,
+    stream_count: usize,
+    timeout: Duration,
+) -> bool {
     let limit = rustix::process::getrlimit(Resource::Nofile);
     rustix::process::setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })
         .unwrap();
     let (address, _handler, _task) = start_server("127.0.0.1:0", SERVER).await;
     // A running blocking task keeps a paused clock from advancing.
     let (_sender, receiver) = std::sync::mpsc::channel::<()>();
-    let mut watchdog =
-        tokio::task::spawn_blocking(move || receiver.recv_timeout(Duration::from_secs(120)));
+    let mut watchdog = tokio::task::spawn_blocking(move || receiver.recv_timeout(timeout));
     tokio::time::pause();
     let connect_clients = async {
         let mut streams = Vec::new();
-        for _ in 0..1025 {
-            let socket = tokio::net::TcpSocket::new_v4().unwrap();
-            socket.bind("127.0.0.2:0".parse().unwrap()).unwrap();
-            streams.push(socket.connect(address).await.unwrap());
+        for index in 0..address_count {
+            for _ in 0..stream_count {
+                let socket = tokio::net::TcpSocket::new_v4().unwrap();
+                socket.bind(([127, 0, 0, 2 + index], 0).into()).unwrap();
+                streams.push(socket.connect(address).await.unwrap());
+            }
         }
         let roster = create_roster_cell(address).get();
         TlsNetwork::new(create_key(CLIENT)).connect(&roster.servers[0]).await.unwrap();
-        assert_eq!(streams[1024].read(&mut [0]).await.unwrap(), 0, "the last one stays open");
+        if stream_count > 1024 {
+            assert_eq!(streams[1024].read(&mut [0]).await.unwrap(), 0, "the last one stays open");
+        }
     };
     tokio::select! {
-        () = connect_clients => {}
-        _ = &mut watchdog => panic!("the stalled handshakes block another address"),
+        () = connect_clients => true,
+        _ = &mut watchdog => false,
     }
+}
+
+#[tokio::test]
+async fn stalled_handshakes_of_one_address_delay_no_other_address() {
+    let is_connected = connects_beside_stalled_handshakes(1, 1025, Duration::from_secs(120)).await;
+    assert!(is_connected, "the stalled handshakes block another address");
+}
+
+/// Open: journal/bugs/267-handshakes-of-one-address.md.
+#[tokio::test]
+#[should_panic(expected = "the stalled handshakes block another address")]
+async fn stalled_handshakes_of_four_addresses_delay_no_other_address() {
+    let is_connected = connects_beside_stalled_handshakes(4, 1024, Duration::from_secs(10)).await;
+    assert!(is_connected, "the stalled handshakes block another address");
 }

@@ -28,6 +28,8 @@ const STEPS_PER_ROUND: usize = 6;
 pub enum LargeFileScenario {
     /// All programs, each in its own process.
     AllPrograms,
+    /// Like `AllPrograms`, on servers whose overlay has no room for a replaced version.
+    SmallOverlay,
     /// Only the saves and copies of the asset, by threads that are preempted within their calls. A mount's
     /// threads share one process in every second pair of seeds.
     PreemptedCopies,
@@ -40,7 +42,7 @@ impl LargeFileScenario {
     /// Returns the programs, each with the index of its mount.
     fn list_assignments(self) -> Vec<(Role, usize)> {
         match self {
-            Self::AllPrograms => Role::ASSIGNMENTS.into(),
+            Self::AllPrograms | Self::SmallOverlay => Role::ASSIGNMENTS.into(),
             Self::PreemptedCopies => {
                 let copiers = [(Role::Copier, 2), (Role::AsynchronousCopier, 3)].repeat(3);
                 [vec![(Role::Saver, 0)], copiers].concat()
@@ -60,7 +62,12 @@ async fn simulate_programs(
 ) -> Result<()> {
     let mut options = GridOptions { seed, ..GridOptions::default() };
     // One record would fill a simulated store's overlay, which then keeps no replaced version until it is pinned.
-    (options.server.store.overlay_bytes, options.server.store.log_bytes) = (192 << 20, 64 << 20);
+    if scenario != LargeFileScenario::SmallOverlay {
+        (options.server.store.overlay_bytes, options.server.store.log_bytes) =
+            (192 << 20, 64 << 20);
+    }
+    let is_preempted =
+        !matches!(scenario, LargeFileScenario::AllPrograms | LargeFileScenario::SmallOverlay);
     let grid = SimulatedGrid::start(options);
     let directories =
         Directories::new((*grid.create_client()).clone(), DirectoryOptions::default());
@@ -90,7 +97,7 @@ async fn simulate_programs(
     Box::pin(create_program(&machines[0]).create_files()).await?;
     let has_faults = seed % 2 == 1;
     for _ in 0..ROUND_COUNT {
-        for machine in machines[1..].iter().filter(|_| scenario != LargeFileScenario::AllPrograms) {
+        for machine in machines[1..].iter().filter(|_| is_preempted) {
             let kernel = &machine.superblock.kernel;
             *kernel.preemption_random.lock() = Some(grid.fork_generator());
             kernel.has_frequent_stalls.store(has_frequent_stalls, Ordering::Relaxed);
