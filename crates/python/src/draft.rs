@@ -212,13 +212,13 @@ impl Draft {
     }
 
     fn read_range(&self, python: Python, offset: u64, length: u64) -> Result<Bytes> {
-        self.0.run_operation(python, |state| async move {
+        self.0.run_blocking_operation(python, |state| async move {
             state.lock().await.read_range(offset, length).await
         })
     }
 
     fn write_data(&self, python: Python, offset: u64, data: &[u8]) -> Result<()> {
-        self.0.run_operation(python, |state| async move {
+        self.0.run_blocking_operation(python, |state| async move {
             if !data.is_empty() {
                 let mut state = state.lock().await;
                 let (end, range_count) =
@@ -258,7 +258,9 @@ impl Draft {
     }
 
     fn commit_changes(&self, python: Python) -> Result<()> {
-        self.0.run_operation(python, |state| async { state.lock().await.commit_changes().await })
+        self.0.run_blocking_operation(python, |state| async {
+            state.lock().await.commit_changes().await
+        })
     }
 
     /// Returns the committed file, with no round trip that could fail after its creation.

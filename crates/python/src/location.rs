@@ -234,7 +234,8 @@ impl Location {
 
     fn open_draft(&self, python: Python, may_exist: bool, is_truncating: bool) -> Result<Draft> {
         let open_state = |path| DraftState::open(path, may_exist, is_truncating);
-        self.0.derive_value(python, open_state).map(Draft)
+        let state = self.0.run_blocking_operation(python, open_state)?;
+        Ok(Draft(self.0.executor.bind_value(state)))
     }
 
     fn list_names(&self, python: Python) -> Result<Vec<OsString>> {

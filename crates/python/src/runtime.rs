@@ -128,6 +128,23 @@ impl Executor {
         }
     }
 
+    /// Like [`Self::run_future`], for a future that may block on a local disk. Other threads run the event loop.
+    fn run_blocking_future<T: Send>(
+        &self,
+        python: Python,
+        future: impl Future<Output = Result<T>> + Send,
+    ) -> Result<T> {
+        let _context = self.event_loop.enter();
+        let mut future = pin!(future);
+        loop {
+            let wait_for_interval = timeout(SIGNAL_CHECK_INTERVAL, &mut future);
+            match python.detach(|| self.event_loop.handle().block_on(wait_for_interval)) {
+                Ok(result) => return result,
+                Err(_) => python.check_signals()?,
+            }
+        }
+    }
+
     pub(crate) fn bind_value<T>(&'static self, value: T) -> ProcessBound<T> {
         ProcessBound { executor: self, value: Some(value) }
     }
@@ -152,6 +169,15 @@ impl<T> ProcessBound<T> {
         operation: impl FnOnce(&'a T) -> F,
     ) -> Result<R> {
         self.executor.run_future(python, operation(self.get_value()?))
+    }
+
+    /// Like [`Self::run_operation`], for an operation that may block on a local disk.
+    pub(crate) fn run_blocking_operation<'a, R: Send, F: Future<Output = Result<R>> + Send>(
+        &'a self,
+        python: Python,
+        operation: impl FnOnce(&'a T) -> F,
+    ) -> Result<R> {
+        self.executor.run_blocking_future(python, operation(self.get_value()?))
     }
 
     /// Like [`Self::run_operation`], and binds the result to this process.

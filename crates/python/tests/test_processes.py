@@ -1,6 +1,7 @@
 """The GIL, signals, `fork` and background renewals."""
 
 import os
+import pathlib
 import signal
 import subprocess
 import sys
@@ -103,3 +104,53 @@ def test_child_does_not_wait_for_a_call_of_its_parent(
     command = [sys.executable, "-W", "ignore", "-c", BUSY_FORK_PROGRAM, str(path), mode]
     result = subprocess.run(command, capture_output=True, text=True, timeout=120, cwd="/")
     assert (result.returncode, result.stdout) == (0, "refused\n" * refusal_count), result.stderr
+
+
+STALLED_DISK_PROGRAM = """
+import os, signal, sys, threading, time, truckee
+path, daemon_id = truckee.Client().get_path(sys.argv[1]), int(sys.argv[2])
+file, stream = path.open_file(), (path.parent / "draft").open("w+b")
+stream.write(b"first")
+os.kill(daemon_id, signal.SIGSTOP)
+watchdog = threading.Timer(30, os.kill, [daemon_id, signal.SIGCONT])
+watchdog.start()
+has_read = threading.Event()
+def write_draft():
+    # The event loop is free just after a call.
+    file.read(0, 4)
+    has_read.set()
+    stream.write(b"second") if sys.argv[3] == "write" else stream.flush()
+writer = threading.Thread(target=write_draft)
+writer.start()
+has_read.wait()
+time.sleep(0.5)
+print(file.read(0, 4).decode(), writer.is_alive() and watchdog.is_alive())
+watchdog.cancel()
+os.kill(daemon_id, signal.SIGCONT)
+writer.join()
+stream.close()
+"""
+
+
+@pytest.mark.parametrize("call", ["write", "flush"])
+def test_stalled_temporary_disk_blocks_no_other_thread(
+    path: truckee.Path, tmp_path: pathlib.Path, call: str
+) -> None:
+    disk, mount_point = tmp_path / "disk", tmp_path / "mount"
+    disk.mkdir()
+    mount_point.mkdir()
+    options = ["-f", "--no-allow-other", "-o", "direct_io"]
+    with subprocess.Popen(["bindfs", *options, disk, mount_point]) as daemon:
+        try:
+            while not mount_point.is_mount():
+                assert daemon.poll() is None, "bindfs has exited"
+                time.sleep(0.01)
+            command = [sys.executable, "-c", STALLED_DISK_PROGRAM, str(path), str(daemon.pid), call]
+            environment = {**os.environ, "TMPDIR": str(mount_point)}
+            result = subprocess.run(
+                command, capture_output=True, text=True, timeout=120, cwd="/", env=environment
+            )
+        finally:
+            daemon.send_signal(signal.SIGCONT)
+            daemon.terminate()
+    assert (result.returncode, result.stdout) == (0, "take True\n"), result.stderr
