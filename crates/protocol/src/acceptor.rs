@@ -1,5 +1,6 @@
 //! The rules by which one share promises and accepts.
 
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -7,7 +8,7 @@ use truckee_format::{
     Ballot, Hash, Proposal, ProposalBody, SignedBallot, SignedProposal, SignedRoot, Version,
 };
 
-use crate::{FastVotes, Rank, Refusal};
+use crate::{FastVotes, FenceCertificate, FenceReport, Placement, Rank, Refusal};
 
 /// Returns the version of `root`, or version 0 for a file that has none.
 pub fn get_root_version(root: Option<&Arc<SignedRoot>>) -> Version {
@@ -15,8 +16,10 @@ pub fn get_root_version(root: Option<&Arc<SignedRoot>>) -> Version {
 }
 
 /// A share's durable voting state, as it tells it to a writer or a peer.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct AcceptorReport {
+    /// Its snapshot fence. It is `None` below [`crate::SNAPSHOT_FENCE_FEATURE_LEVEL`].
+    pub snapshot_fence: Option<FenceReport>,
     /// The highest ballot that the share has promised or accepted.
     pub promised: Option<SignedBallot>,
     /// The proposal that it holds for the version after `applied_version`, or after `latest_root`.
@@ -33,6 +36,44 @@ pub struct AcceptorReport {
     pub fast_votes: FastVotes,
 }
 
+/// Precedes a `snapshot_fence`, in place of the tag of `promised`. Without it, a report has its released encoding.
+const FENCE_MARKER: u8 = 0xff;
+
+impl BorshSerialize for AcceptorReport {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if let Some(fence) = &self.snapshot_fence {
+            (FENCE_MARKER, fence).serialize(writer)?;
+        }
+        (&self.promised, &self.accepted, self.lacks_blocks, self.is_catch_up_blocked)
+            .serialize(writer)?;
+        (&self.latest_root, self.applied_version, &self.fast_votes).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for AcceptorReport {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (snapshot_fence, first_byte) = match u8::deserialize_reader(reader)? {
+            FENCE_MARKER => {
+                (Some(FenceReport::deserialize_reader(reader)?), u8::deserialize_reader(reader)?)
+            }
+            byte => (None, byte),
+        };
+        let promised = Option::deserialize_reader(&mut (&[first_byte][..]).chain(&mut *reader))?;
+        let (accepted, lacks_blocks, is_catch_up_blocked, latest_root, applied_version, fast_votes) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            snapshot_fence,
+            promised,
+            accepted,
+            lacks_blocks,
+            is_catch_up_blocked,
+            latest_root,
+            applied_version,
+            fast_votes,
+        })
+    }
+}
+
 /// Returns the higher of the ballot of `proposal` and the recovery ballot that `votes` has for it.
 fn get_proposal_rank(proposal: &SignedProposal, votes: &FastVotes) -> Rank {
     let recovery_ranks = votes.recovery_proposal.iter().map(|promises| promises.subject.rank);
@@ -40,6 +81,14 @@ fn get_proposal_rank(proposal: &SignedProposal, votes: &FastVotes) -> Rank {
 }
 
 impl AcceptorReport {
+    /// Returns the report's fence certificate, if it is complete in `placement`.
+    pub fn find_fence_certificate(&self, placement: &Placement) -> Option<&FenceCertificate> {
+        match &self.snapshot_fence {
+            Some(FenceReport::Certificate(it)) if it.is_complete(placement) => Some(it),
+            _ => None,
+        }
+    }
+
     /// Returns whether the share holds `body`, under any ballot.
     pub fn holds_body(&self, body: &ProposalBody) -> bool {
         self.accepted.as_ref().is_some_and(|held| held.body == *body)

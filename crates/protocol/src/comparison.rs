@@ -99,6 +99,14 @@ impl ShareReport {
     pub fn build_peer_report(&self, index: ShareIndex) -> Self {
         let incarnation = self.placement.get_member(index).incarnation;
         // Each share has its own count of unreleased leases.
-        Self { share_index: index, incarnation, leases: LeaseRecord::default(), ..self.clone() }
+        let mut report = Self {
+            share_index: index,
+            incarnation,
+            leases: LeaseRecord::default(),
+            ..self.clone()
+        };
+        // Only a takeover needs a fence certificate, and members do not copy it from each other.
+        report.acceptor.snapshot_fence = None;
+        report
     }
 }

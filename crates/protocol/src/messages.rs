@@ -327,6 +327,9 @@ pub enum FileRequest {
     /// Removes the share of a file that its creator will never write, unless it has a version or a
     /// proposal. Needs the file's key.
     ReleaseAllocation,
+    /// Stores the result of a snapshot read's fence round, from [`crate::SNAPSHOT_FENCE_FEATURE_LEVEL`] on.
+    /// Anyone may send it.
+    StoreFenceCertificate(Arc<crate::FenceCertificate>),
 }
 
 impl FileRequest {

@@ -234,6 +234,11 @@ impl Quorums {
         report_count.saturating_sub(self.get_exclusion_threshold(encoding, false))
     }
 
+    /// Returns whether `shares` lacks at most U members.
+    pub fn is_fence_quorum(&self, encoding: &Encoding, shares: ShareSet) -> bool {
+        shares.count_shares() + self.get_stale_holder_limit(encoding) >= encoding.total_shares()
+    }
+
     /// Returns whether over U of `holders` are honest, so that no snapshot read has excluded their body.
     pub fn exceeds_stale_holder_limit(&self, encoding: &Encoding, holders: ShareSet) -> bool {
         holders.count_shares() > self.get_stale_holder_limit(encoding) + encoding.tolerated_liars()

@@ -140,6 +140,7 @@ impl FileRequest {
             | Self::ReportMissingShares
             | Self::ForwardRoot(_)
             | Self::ReleaseAllocation
+            | Self::StoreFenceCertificate(_)
             | Self::InstallTombstone(_) => DiskAccess::Vote,
         }
     }
@@ -185,6 +186,7 @@ impl FileRequest {
             | Self::ReportMissingShares
             | Self::ForwardRoot(_)
             | Self::ReleaseAllocation
+            | Self::StoreFenceCertificate(_)
             | Self::ReportFork(_)
             | Self::GetTime
             | Self::GetRetainedList(_)

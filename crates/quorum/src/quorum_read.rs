@@ -12,8 +12,8 @@ use truckee_protocol::machine::reader::{
     HeadAnswer, ReadGoal, ReadPlan, Reader, ReaderAction, ReaderEvent,
 };
 use truckee_protocol::{
-    BootTime, CacheLeaseRequest, FileRequest, HeadReply, HeadRequest, Omissions, Refusal, Reply,
-    ShareSet, SnapshotAccess, get_root_version,
+    AcceptorReport, BootTime, CacheLeaseRequest, FenceReport, FenceVote, FileRequest, HeadReply,
+    HeadRequest, Omissions, Refusal, Reply, ShareSet, SnapshotAccess, get_root_version,
 };
 use truckee_transport::Lane;
 
@@ -42,6 +42,8 @@ pub(crate) struct QuorumRead<'a> {
     compares_roots: bool,
     ballot_counters: BTreeMap<ShareIndex, u64>,
     snapshot_access: SnapshotAccess,
+    /// Each request for a fence carries a root of this version or above.
+    carried_version: Version,
     cache_lease: Option<CacheLeaseRequest>,
     own_proposal: Option<Arc<SignedProposal>>,
     is_active_writer: bool,
@@ -118,6 +120,7 @@ impl<'a> QuorumRead<'a> {
             compares_roots,
             ballot_counters: BTreeMap::new(),
             snapshot_access: goal.get_snapshot_access(),
+            carried_version: file.get_highest_version(),
             cache_lease: file.get_cache_lease_request(),
             own_proposal,
             is_active_writer,
@@ -143,6 +146,7 @@ impl<'a> QuorumRead<'a> {
                     .handle_event(ReaderEvent::FalseHolders(proposal, shares), &mut actions);
             }
             if let Some(answers) = self.run_actions(&mut actions) {
+                self.send_fence_certificate();
                 return self.check_snapshot_answers().map(|()| Some(answers));
             }
             if has_ended {
@@ -201,6 +205,39 @@ impl<'a> QuorumRead<'a> {
     /// Returns [`Reader::needs_fence_round`] of the finished round.
     pub(crate) fn needs_fence_round(&self) -> bool {
         self.machine.needs_fence_round()
+    }
+
+    /// Sends any certificate of the finished round to all members. Only later takeovers need it, so the read
+    /// does not wait for the replies.
+    fn send_fence_certificate(&self) {
+        if let Some(certificate) = self.machine.build_fence_certificate() {
+            let placement = self.round.get_placement();
+            let request = FileRequest::StoreFenceCertificate(Arc::new(certificate));
+            self.file.notify_shares(&placement, placement.get_all_shares(), &request);
+        }
+    }
+
+    /// Returns whether the share `index` at `version` has signed a requested fence, or claims a proposal.
+    /// A liar could otherwise let the read return without a certificate.
+    fn is_valid_fence_reply(
+        &self,
+        index: ShareIndex,
+        version: Version,
+        report: &AcceptorReport,
+    ) -> bool {
+        let SnapshotAccess::Fence(serial) = self.snapshot_access else {
+            return !matches!(report.snapshot_fence, Some(FenceReport::Vote(_)));
+        };
+        let (file_id, epoch) = (self.file.get_file_id(), self.answers.epoch);
+        let vote = FenceVote { file_id, epoch, version: version.get_next(), serial };
+        let server = self.round.get_placement().get_member(index).server;
+        version >= self.carried_version
+            && match &report.snapshot_fence {
+                Some(FenceReport::Vote(signed)) => {
+                    signed.content == vote && signed.is_signed_by(&server.0)
+                }
+                _ => report.accepted.iter().any(|held| held.body.version >= vote.version),
+            }
     }
 
     /// Returns the answers if one of `actions` ends the round.
@@ -278,6 +315,7 @@ impl<'a> QuorumRead<'a> {
         let root = report.latest_root.as_ref();
         if !root.map_or(version <= self.known_version, |root| root.version == version)
             || !self.file.authenticate_report(&report, None)
+            || !self.is_valid_fence_reply(index, version, &report)
         {
             return None;
         }

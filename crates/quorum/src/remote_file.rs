@@ -9,8 +9,8 @@ use truckee_format::{
     Encoding, Entropy, FileId, SegmentCodec, SignedBallot, SignedProposal, SignedRoot, Version,
 };
 use truckee_protocol::{
-    AcceptorReport, BootTime, FileRequest, Fork, Placement, Request, STAMP_WINDOW, ShareSet,
-    SignedPlacement, get_root_version, is_valid_proposal,
+    AcceptorReport, BootTime, FenceCertificate, FenceReport, FileRequest, Fork, Placement, Request,
+    STAMP_WINDOW, ShareSet, SignedPlacement, get_root_version, is_valid_proposal,
 };
 use truckee_transport::{Lane, Pool};
 
@@ -57,6 +57,8 @@ pub(crate) struct State {
     pub(crate) holder_audits: Option<HolderAudits>,
     /// The last proposal whose signature was checked. Most shares report the same one.
     pub(crate) verified_proposal: Option<Arc<SignedProposal>>,
+    /// The last fence certificate whose signatures were checked.
+    verified_certificate: Option<Arc<FenceCertificate>>,
     /// When a read last saw another client's fast proposal.
     pub(crate) last_foreign_proposal_time: Option<Instant>,
     /// Whether the last freshness round has seen one.
@@ -94,6 +96,7 @@ impl RemoteFile {
                 own_writes: OwnWrites::default(),
                 holder_audits: None,
                 verified_proposal: None,
+                verified_certificate: None,
                 last_foreign_proposal_time: None,
                 expects_foreign_proposal: false,
                 last_foreign_root_time: None,
@@ -268,7 +271,16 @@ impl RemoteFile {
         is_valid
     }
 
-    /// Returns whether the file's key signed every record in `report`.
+    fn authenticate_fence_certificate(&self, certificate: &Arc<FenceCertificate>) -> bool {
+        let is_known = self.0.state.lock().verified_certificate.as_ref() == Some(certificate);
+        let is_valid = is_known || certificate.has_valid_signatures();
+        if is_valid && !is_known {
+            self.0.state.lock().verified_certificate = Some(certificate.clone());
+        }
+        is_valid
+    }
+
+    /// Returns whether every record in `report` is authentic, apart from a [`FenceReport::Vote`].
     ///
     /// `known_ballot` is one that needs no check.
     pub fn authenticate_report(
@@ -288,6 +300,10 @@ impl RemoteFile {
             && report.latest_root.as_ref().is_none_or(|root| self.authenticate_root(root))
             && report.accepted.as_ref().is_none_or(|held| self.authenticate_proposal(held))
             && (report.fast_votes.is_empty() || has_valid_fast_votes())
+            && match &report.snapshot_fence {
+                Some(FenceReport::Certificate(it)) => self.authenticate_fence_certificate(it),
+                _ => true,
+            }
     }
 
     /// Sends `request` to `shares` and ignores the replies.

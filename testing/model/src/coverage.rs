@@ -93,6 +93,8 @@ pub enum Milestone {
     Restamp,
     /// A snapshot read of the latest version was final.
     FinalSnapshotRead,
+    /// A snapshot read certified its fences.
+    FenceCertificate,
     /// A share freed a version of a deleted snapshot.
     SnapshotVersionFreed,
 }
@@ -107,6 +109,7 @@ impl Milestone {
                 | Self::RetainedVersionReleased
                 | Self::Restamp
                 | Self::FinalSnapshotRead
+                | Self::FenceCertificate
                 | Self::SnapshotVersionFreed
         )
     }

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use truckee_format::{ShareIndex, SignedProposal, Version};
 use truckee_protocol::{
-    AcceptorReport, Confirmation, FileRequest, Finality, HeadReply, MembershipState,
-    PlacementRegister, Rank, RecoveryStep, Refusal, Reply, Response, ShareReport, SignedPlacement,
-    SyncState, VoteSubject, get_root_version,
+    AcceptorReport, Confirmation, FenceReport, FenceVote, FileRequest, Finality, HeadReply,
+    MembershipState, PlacementRegister, Rank, RecoveryStep, Refusal, Reply, Response, ShareReport,
+    SignedPlacement, SnapshotAccess, SyncState, VoteSubject, get_root_version,
 };
 
-use crate::records::SIGNATURE;
+use crate::records::{SIGNATURE, sign_record};
 use crate::state::History;
 
 /// The positions in the history of the requests whose records a liar claims to hold.
@@ -65,6 +65,9 @@ impl History {
                     }
                 }
                 FileRequest::PublishRoot { root, .. } => report.latest_root = Some(root.clone()),
+                FileRequest::StoreFenceCertificate(certificate) => {
+                    report.snapshot_fence = Some(FenceReport::Certificate(certificate.clone()))
+                }
                 FileRequest::ProposePlacement(proposal) => {
                     register.accepted = Some(*proposal.clone())
                 }
@@ -119,8 +122,19 @@ impl History {
                     _ => Reply::Accepted { proof: None, has_space: true },
                 }
             }
-            FileRequest::ReadHead(_) => {
+            FileRequest::ReadHead(request) => {
                 report.promised = None;
+                if let SnapshotAccess::Fence(serial) = request.snapshot_access {
+                    let carried_root = request.carried_root.as_ref().map(|(root, _)| root);
+                    let version = get_root_version(carried_root).get_next();
+                    let vote = FenceVote {
+                        file_id: placement.file_id,
+                        epoch: placement.epoch,
+                        version,
+                        serial,
+                    };
+                    report.snapshot_fence = Some(FenceReport::Vote(Arc::new(sign_record(vote))));
+                }
                 let version = get_root_version(report.latest_root.as_ref());
                 Reply::Head(Box::new(HeadReply {
                     ballot_counter: None,

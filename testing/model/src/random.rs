@@ -75,7 +75,9 @@ fn classify_server_step(state: &State, step: ServerStep) -> StepKind {
         ServerStep::Reconnect => unreachable!("only the progress check reconnects a server"),
         ServerStep::Receive(position) => match state.history.requests[position].get_content() {
             FileRequest::PublishRoot { .. } | FileRequest::PublishFinality(_) => (18, -10.0..2.0),
-            FileRequest::InstallPlacement { .. } => (19, -1.0..4.0),
+            FileRequest::InstallPlacement { .. } | FileRequest::StoreFenceCertificate(_) => {
+                (19, -1.0..4.0)
+            }
             _ => (20, -12.0..0.0),
         },
     }

@@ -259,7 +259,7 @@ fn snapshot_reads_agree_beside_liars_and_unfinished_writes() {
     check_randomly(
         "unfinished-snapshot-writes",
         10_000,
-        &[FinalSnapshotRead, Handover, FinalWrite],
+        &[FinalSnapshotRead, FenceCertificate, Handover, FinalWrite],
     );
 }
 

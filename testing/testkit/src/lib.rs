@@ -28,7 +28,7 @@ mod wall_clock;
 
 pub use grid::{GridOptions, SimulatedClient, SimulatedGrid};
 pub use interceptor::{Interceptor, InterceptorSlot};
-pub use liar::{Coalition, Liar, Lie, Strategy};
+pub use liar::{Coalition, Liar, Lie, Strategy, sign_requested_fence};
 pub use network::{Latency, Node, NodeTraffic, Process, SimulatedNetwork};
 pub use random::Random;
 pub use runtime::run_simulation;

@@ -122,6 +122,11 @@ impl Catalog {
         self.snapshots.last().is_some_and(|newest| body.stamp < newest.serial)
     }
 
+    /// Returns whether a snapshot up to `fence_serial` would show `body`.
+    pub fn is_fenced_body(&self, body: &ProposalBody, fence_serial: Stamp) -> bool {
+        self.snapshots.iter().any(|it| body.stamp < it.serial && it.serial <= fence_serial)
+    }
+
     /// Returns whether a snapshot in `range` exists in this catalog, or may exist in a later one.
     pub fn needs_range(&self, range: StampRange) -> bool {
         self.serial < range.through || self.snapshots.iter().any(|it| range.contains(it.serial))

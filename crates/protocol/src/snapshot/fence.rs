@@ -6,6 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{Hash, SignedRoot, Stamp, Version, VersionByte, encode_to_vec};
 
+use crate::FenceCertificate;
+
 /// The feature level from which readers request fences and servers store them.
 pub const SNAPSHOT_FENCE_FEATURE_LEVEL: u32 = 1;
 /// The first byte of a stored fence. No control record or damage record starts with it.
@@ -25,12 +27,14 @@ pub enum SnapshotAccess {
 }
 
 /// The bodies that a share refuses even if a takeover, a recovery, a sync or a handover repeats them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct SnapshotFence {
     /// The share refuses a body that a snapshot with this serial or a lower one would show.
     pub serial: Stamp,
     /// The version and digest of a body with too many holders for any snapshot read to have excluded it.
     pub exempt_body: Option<(Version, Hash)>,
+    /// The latest complete certificate that a reader has sent.
+    pub certificate: Option<Arc<FenceCertificate>>,
 }
 
 impl SnapshotFence {

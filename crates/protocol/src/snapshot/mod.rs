@@ -2,6 +2,7 @@
 
 mod catalog;
 mod fence;
+mod fence_certificate;
 mod register;
 mod stamper;
 
@@ -12,6 +13,7 @@ pub use catalog::{
     SignedCatalog, Snapshot, SnapshotPeriod, SnapshotSchedule, validate_snapshot_name,
 };
 pub use fence::{SNAPSHOT_FENCE_FEATURE_LEVEL, SnapshotAccess, SnapshotFence};
+pub use fence_certificate::{FenceCertificate, FenceReport, FenceVote};
 pub use register::{
     CatalogBallot, CatalogProposal, CatalogRegister, CatalogReply, CatalogRequest,
     SignedCatalogBallot, SignedCatalogProposal,

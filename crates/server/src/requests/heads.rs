@@ -8,7 +8,8 @@ use truckee_format::RangeData;
 use truckee_protocol::machine::Timer;
 use truckee_protocol::machine::share::{ReadAccess, ShareHost};
 use truckee_protocol::{
-    HeadReply, HeadRequest, Refusal, Reply, Response, SnapshotAccess, get_root_version,
+    FenceCertificate, HeadReply, HeadRequest, Refusal, Reply, Response, SnapshotAccess,
+    get_root_version,
 };
 use truckee_transport::Caller;
 
@@ -35,6 +36,23 @@ impl LockedShare<'_> {
         self.delay_head_request(caller, request)
     }
 
+    pub(super) fn store_fence_certificate(
+        &mut self,
+        certificate: &Arc<FenceCertificate>,
+    ) -> Answered {
+        if self.server.supports_snapshot_fences()
+            && self.get_machine().needs_fence_certificate(certificate)
+        {
+            if !certificate.has_valid_signatures() {
+                return Err(Refusal::Invalid(
+                    "the fence certificate has an invalid signature".into(),
+                ));
+            }
+            self.get_machine().store_fence_certificate(certificate)?;
+        }
+        Ok(self.answer_durably(Reply::Done))
+    }
+
     fn delay_head_request(&self, caller: &Caller, request: HeadRequest) -> Answered {
         let permit = self.server.delay_budget.reserve_request(caller, &request)?;
         Ok(self.delay_request(DelayedRequest::Head(request, permit)))
@@ -58,13 +76,17 @@ impl LockedShare<'_> {
         let read = range.and_then(|range| self.start_applied_read(range, request.omissions));
         let mut report = self.build_acceptor_report();
         let version = get_root_version(report.latest_root.as_ref());
-        let promised = report.promised.take();
+        let (promised, server) = (report.promised.take(), self.server);
+        report.snapshot_fence = (self.get_machine())
+            .build_fence_report(request.snapshot_access, |vote| server.key.sign_record(vote))
+            .filter(|_| server.supports_snapshot_fences());
         report.latest_root.take_if(|_| version <= request.known_version);
         let store = &self.server.store;
         report.fast_votes.acceptance.take_if(|_| !store.is_durable(self.store.get_log_position()));
-        // Logging the evidence advances the root's log position.
+        // Logging the evidence advances the root's log position. The answer to a fence follows a sync.
         let is_root_durable = self.get_control().get_finality(version).is_some()
-            || (access == ReadAccess::Full && store.is_durable(self.store.get_root_log_position()));
+            || (access == ReadAccess::Full
+                && (sets_fence || store.is_durable(self.store.get_root_log_position())));
         let attribute_segment_count = self.store.get_applied_root().map_or(0, |root| {
             root.encoding.count_segments(root.extended_attribute_bytes.into()) as u32
         });

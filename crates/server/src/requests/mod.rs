@@ -83,6 +83,7 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
         | FileRequest::Commit { .. }
         | FileRequest::PublishRoot { .. }
         | FileRequest::ReadHead(_)
+        | FileRequest::StoreFenceCertificate(_)
         | FileRequest::GetRetainedList(_)
         | FileRequest::GetRetainedRoot(_)
         | FileRequest::ScrubRetained(..)
@@ -379,6 +380,9 @@ impl Server {
                 share.receive_root(caller, root.map(|(root, _)| root))?;
                 share.report_committer(caller);
                 share.answer_head_request(caller, request)
+            }
+            FileRequest::StoreFenceCertificate(certificate) => {
+                share.store_fence_certificate(&certificate)
             }
             FileRequest::Recover(request) => {
                 share.authenticate_recovery(caller, &request)?;

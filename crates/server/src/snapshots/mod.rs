@@ -66,12 +66,15 @@ impl Server {
         self.snapshots.get_saved_serial() >= self.pool.get_catalog_cell().get_serial()
     }
 
+    pub(crate) fn supports_snapshot_fences(&self) -> bool {
+        self.pool.get_roster().feature_level >= SNAPSHOT_FENCE_FEATURE_LEVEL
+    }
+
     /// Returns the fence of `control`, or the default while the grid may have a release without fences.
     pub(crate) fn select_stored_fence(&self, control: &Control) -> SnapshotFence {
-        match control.snapshot_fence == SnapshotFence::default()
-            || self.pool.get_roster().feature_level >= SNAPSHOT_FENCE_FEATURE_LEVEL
+        match control.snapshot_fence == SnapshotFence::default() || self.supports_snapshot_fences()
         {
-            true => control.snapshot_fence,
+            true => control.snapshot_fence.clone(),
             false => SnapshotFence::default(),
         }
     }

@@ -14,6 +14,7 @@ use truckee_protocol::{
 
 use super::write_back::WriteBackDriver;
 use super::{Channel, Context, Input, Output};
+use crate::hashed::Message;
 use crate::ranges::ReadScope;
 use crate::records::{PlacementId, replace_quorums};
 use crate::state::Visibility;
@@ -191,6 +192,11 @@ impl ReaderDriver {
                     let knowledge = knowledge.clone();
                     (self.snapshot_round, self.fenced_root) = (SnapshotRound::Fence, root);
                     return self.start_quorum_read(required, knowledge, context);
+                }
+                if let Some(certificate) = machine.build_fence_certificate() {
+                    let request = FileRequest::StoreFenceCertificate(Arc::new(certificate));
+                    context.outputs.push(Output::Publish(Message::from_content(request)));
+                    context.mark_milestone(Milestone::FenceCertificate, true);
                 }
                 context.outputs.push(Output::CheckSnapshotRead { root, has_enough_answers });
             }

@@ -6,13 +6,13 @@ use truckee_format::{ShareIndex, SignedProposal, Version};
 use truckee_protocol::machine::share::{MemoryShare, ReadAccess, ShareHost};
 use truckee_protocol::{
     Confirmation, Epoch, FileRequest, Finality, HeadReply, RecoveryRequest, RecoveryStep, Refusal,
-    Reply, Response, SyncState, VotePhase, get_root_version,
+    Reply, Response, SnapshotAccess, SyncState, VotePhase, get_root_version,
 };
 
 use crate::Mutation;
 use crate::hashed::{Hashed, Message};
 use crate::model::Model;
-use crate::records::{SIGNATURE, build_server_id};
+use crate::records::{SIGNATURE, build_server_id, sign_record};
 
 #[derive(Clone)]
 pub(crate) struct Answer {
@@ -153,6 +153,8 @@ impl Model {
                 }
                 let access = share.get_machine().check_head_request(request)?;
                 let mut report = share.build_acceptor_report();
+                report.snapshot_fence =
+                    share.get_machine().build_fence_report(request.snapshot_access, sign_record);
                 // No reader uses these, so they would only multiply the states.
                 (report.promised, report.fast_votes.acceptance, report.applied_version) =
                     Default::default();
@@ -160,6 +162,7 @@ impl Model {
                 let is_root_durable = share.control.get_finality(version).is_some()
                     || access == ReadAccess::Full
                         && (storage.is_root_durable
+                            || matches!(request.snapshot_access, SnapshotAccess::Fence(_))
                             || self.has_mutation(Mutation::UnsyncedRootCounts));
                 Ok(Reply::Head(Box::new(HeadReply {
                     ballot_counter: None,
@@ -171,6 +174,9 @@ impl Model {
                     report,
                     data: None,
                 })))
+            }
+            FileRequest::StoreFenceCertificate(certificate) => {
+                share.get_machine().store_fence_certificate(certificate).map(|()| Reply::Done)
             }
             FileRequest::Recover(request) => {
                 request.parent.iter().try_for_each(|root| share.get_machine().record_root(root))?;

@@ -145,6 +145,9 @@ impl Forgery {
         self.apply_lie(lie, &memory.files[source_id.unwrap_or(&self.file_id)], &mut response);
         drop(memory);
         retention::alter_response(lie, &mut self.request, &mut response);
+        if let Some(key) = self.server_key.as_ref().filter(|_| response != honest_response) {
+            super::sign_requested_fence(key, self.file_id, &self.request, &mut response);
+        }
         if response != honest_response {
             coalition.count_lie();
         }

@@ -17,7 +17,9 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::task::JoinHandle;
 use truckee_format::{FileId, PublicKey, SigningKey};
-use truckee_protocol::{FileRequest, Reply, Request, Role};
+use truckee_protocol::{
+    FenceReport, FenceVote, FileRequest, Reply, Request, Response, Role, SnapshotAccess,
+};
 use truckee_transport::{Caller, Handler, Link, Outcome, Pool};
 use wire::LyingStream;
 
@@ -89,6 +91,22 @@ impl Lie {
             self,
             Self::StaySilent | Self::Trickle | Self::SendMalformedFrames | Self::SendHugeFrames
         )
+    }
+}
+
+/// Adds the vote of `key` to `response` if `request` asks for a snapshot fence, whatever the share holds.
+pub fn sign_requested_fence(
+    key: &SigningKey,
+    file_id: FileId,
+    request: &FileRequest,
+    response: &mut Response,
+) {
+    if let (FileRequest::ReadHead(request), Ok(Reply::Head(head))) = (request, response)
+        && let SnapshotAccess::Fence(serial) = request.snapshot_access
+    {
+        let version = head.version.get_next();
+        let vote = FenceVote { file_id, epoch: request.epoch, version, serial };
+        head.report.snapshot_fence = Some(FenceReport::Vote(Arc::new(key.sign_record(vote))));
     }
 }
 

@@ -108,6 +108,14 @@ fn each_request_needs_its_role_and_key() {
             panic!()
         };
         // A letter is a role that may send the request, in upper case with the file's key.
+        let vote = truckee_protocol::FenceVote {
+            file_id: root.file_id,
+            epoch,
+            version: root.version,
+            serial: root.stamp,
+        };
+        let fence_certificate =
+            Arc::new(truckee_protocol::FenceCertificate { vote, signatures: Default::default() });
         let file_requests = [
             (build_creation(false, false), WRITERS),
             (build_creation(true, false), WRITERS),
@@ -140,6 +148,7 @@ fn each_request_needs_its_role_and_key() {
             (FileRequest::ReportFork([root.clone(), root]), ANYONE),
             (FileRequest::InstallPlacement { placement, previous: None }, ANYONE),
             (get_recorded("ReadHead"), ANYONE),
+            (FileRequest::StoreFenceCertificate(fence_certificate), ANYONE),
             (get_recorded("Pin"), ANYONE),
             (FileRequest::Unpin { pin_id: 1 }, ANYONE),
         ];

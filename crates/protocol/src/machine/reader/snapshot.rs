@@ -10,7 +10,9 @@ use truckee_format::{SignedProposal, Stamp};
 
 use super::{ReadGoal, Reader, ReaderAction};
 use crate::machine::Timer;
-use crate::{Evidence, ShareSet, SnapshotAccess, get_root_version};
+use crate::{
+    Evidence, FenceCertificate, FenceReport, FenceVote, ShareSet, SnapshotAccess, get_root_version,
+};
 
 /// The rounds of a snapshot read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -62,7 +64,29 @@ impl Reader {
     fn get_open_snapshot(&self) -> Option<(Stamp, SnapshotRound)> {
         let (serial, _) = self.member_wait.snapshot?;
         let is_final = self.head.as_ref().is_some_and(|head| head.is_final_in_snapshot(serial));
-        self.member_wait.snapshot.filter(|_| !is_final)
+        let version = get_root_version(self.head.as_ref()).get_next();
+        let is_certified = (self.reports.values())
+            .filter_map(|report| report.find_fence_certificate(&self.plan.placement))
+            .any(|it| it.vote.version == version && it.vote.serial >= serial);
+        self.member_wait.snapshot.filter(|_| !is_final && !is_certified)
+    }
+
+    /// Returns the certificate that a finished [`SnapshotRound::Fence`] must send to the members. It is
+    /// `None` if no honest member can hold a stale proposal, or too few have signed.
+    pub fn build_fence_certificate(&self) -> Option<FenceCertificate> {
+        let ((serial, _), placement) = (self.get_open_snapshot()?, &self.plan.placement);
+        let version = get_root_version(self.head.as_ref()).get_next();
+        let vote =
+            FenceVote { file_id: placement.file_id, epoch: placement.epoch, version, serial };
+        let signatures =
+            self.reports.iter().filter_map(|(index, report)| match &report.snapshot_fence {
+                Some(FenceReport::Vote(signed)) if signed.content == vote => {
+                    Some((placement.get_member(*index).server, signed.signature))
+                }
+                _ => None,
+            });
+        Some(FenceCertificate { vote, signatures: signatures.collect() })
+            .filter(|it| self.count_possible_holders() > 0 && it.is_complete(placement))
     }
 
     /// Returns the most widely held proposal that the snapshot would show, and the number of its holders.
@@ -94,12 +118,16 @@ impl Reader {
     }
 
     /// Returns a stale proposal that over f members hold, if the round must have it recovered: k hold it, so
-    /// that a recovery could race the fences, or the members that will not answer exceed the limit.
+    /// that a recovery could race the first fences, or the members that will not answer exceed the limit.
     pub(super) fn find_stale_proposal(&self) -> Option<Arc<SignedProposal>> {
         let ((proposal, holder_count), encoding) =
             (self.find_stale_holders()?, &self.plan.placement.encoding);
-        let needs_recovery = holder_count >= encoding.needed_shares()
-            || (!self.expects_answers() && self.count_missing_answers() > 0);
+        let is_recoverable = holder_count >= encoding.needed_shares();
+        let mut fences = self.reports.values().flat_map(|report| &report.snapshot_fence);
+        let needs_recovery = match self.count_missing_answers() {
+            0 => is_recoverable && !fences.any(|fence| proposal.body.stamp < fence.get_serial()),
+            _ => is_recoverable || !self.expects_answers(),
+        };
         (needs_recovery && holder_count > encoding.tolerated_liars()).then(|| proposal.clone())
     }
 

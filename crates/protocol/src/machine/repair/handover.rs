@@ -103,6 +103,7 @@ impl HandoverMachine {
                 takeover.allow_late_join();
             }
         }
+        takeover.reject_fenced_proposals(source, &host.get_catalog());
         takeover.discard_undecided_withdrawals();
         takeover
     }

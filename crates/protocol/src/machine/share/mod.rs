@@ -186,6 +186,10 @@ pub trait ShareHost: Sized {
             .recovery_promise
             .clone()
             .filter(|ballot| ballot.origin.body.version > latest_version);
+        let certificate = self.get_control().snapshot_fence.certificate.clone();
+        report.snapshot_fence = certificate
+            .filter(|it| it.vote.version > latest_version)
+            .map(crate::FenceReport::Certificate);
         report
     }
 
@@ -317,6 +321,10 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         if new == *old {
             return Ok(());
         }
+        let latest_root = self.host.get_acceptor().latest_root;
+        new.snapshot_fence
+            .certificate
+            .take_if(|it| it.vote.version <= get_root_version(latest_root));
         let get_promised =
             |control: &Control| control.promised.as_ref().map(|ballot| ballot.content);
         assert!(get_promised(&new) >= get_promised(old), "the promised ballot decreased");

@@ -1,9 +1,14 @@
 //! A share's rules for snapshots: its fence against stale bodies, and the freeing of versions.
 
-use truckee_format::{ProposalBody, Stamp};
+use std::sync::Arc;
+
+use truckee_format::{ProposalBody, Signed, Stamp};
 
 use super::{ShareHost, ShareMachine};
-use crate::{Refusal, RetentionReport, SyncState, get_root_version};
+use crate::{
+    FenceCertificate, FenceReport, FenceVote, Refusal, RetentionReport, SnapshotAccess, SyncState,
+    get_root_version,
+};
 
 /// Returns whether the fence of `host` keeps it from becoming a holder of `body`.
 fn is_fenced_body(host: &impl ShareHost, body: &ProposalBody) -> bool {
@@ -11,8 +16,7 @@ fn is_fenced_body(host: &impl ShareHost, body: &ProposalBody) -> bool {
     body.stamp < fence.serial
         && body.version > get_root_version(acceptor.latest_root)
         && acceptor.accepted.is_none_or(|held| held.body != *body)
-        && (host.get_catalog().snapshots.iter())
-            .any(|snapshot| body.stamp < snapshot.serial && snapshot.serial <= fence.serial)
+        && host.get_catalog().is_fenced_body(body, fence.serial)
         && fence.exempt_body != Some((body.version, body.compute_digest()))
 }
 
@@ -50,12 +54,61 @@ impl<H: ShareHost> ShareMachine<'_, H> {
     /// Raises the fence to `serial`, but not beyond the catalog. Fails while an exempt body has no root.
     pub fn promise_snapshot_fence(&mut self, serial: Stamp) -> Result<(), Refusal> {
         let latest_version = get_root_version(self.host.get_acceptor().latest_root);
-        let mut fence = self.host.get_control().snapshot_fence;
+        let mut fence = self.host.get_control().snapshot_fence.clone();
         if fence.exempt_body.take().is_some_and(|(version, _)| version > latest_version) {
             return Err(Refusal::Recovering);
         }
         fence.serial = fence.serial.max(serial.min(self.host.get_catalog().serial));
         self.log_vote(|control| control.snapshot_fence = fence)
+    }
+
+    /// Returns what the answer to a [checked](Self::check_head_request) read with `access` says of the fence.
+    pub fn build_fence_report(
+        &self,
+        access: SnapshotAccess,
+        sign_vote: impl FnOnce(FenceVote) -> Signed<FenceVote>,
+    ) -> Option<FenceReport> {
+        let (control, acceptor) = (self.host.get_control(), self.host.get_acceptor());
+        let fence = &control.snapshot_fence;
+        match access {
+            SnapshotAccess::None => None,
+            SnapshotAccess::Read => {
+                self.host.build_acceptor_report().snapshot_fence.or_else(|| {
+                    let serial = fence.get_reported_serial(acceptor.latest_root);
+                    (serial > Stamp(0)).then_some(FenceReport::Serial(serial))
+                })
+            }
+            SnapshotAccess::Fence(serial) => {
+                let (file_id, epoch) = (control.placement.file_id, control.placement.epoch);
+                let version = get_root_version(acceptor.latest_root).get_next();
+                let vote = FenceVote { file_id, epoch, version, serial };
+                let is_holder = acceptor.accepted.is_some_and(|held| held.body.version >= version);
+                (serial <= fence.serial && !is_holder)
+                    .then(|| FenceReport::Vote(Arc::new(sign_vote(vote))))
+            }
+        }
+    }
+
+    /// Returns whether `certificate` is complete, and newer than the share's. It checks no signature.
+    pub fn needs_fence_certificate(&self, certificate: &FenceCertificate) -> bool {
+        let control = self.host.get_control();
+        let get_order = |it: &FenceCertificate| (it.vote.epoch, it.vote.version, it.vote.serial);
+        certificate.is_complete(&control.placement)
+            && certificate.vote.version > get_root_version(self.host.get_acceptor().latest_root)
+            && control.snapshot_fence.certificate.as_deref().map(get_order)
+                < Some(get_order(certificate))
+    }
+
+    /// Stores an authenticated `certificate` if the share [needs it](Self::needs_fence_certificate).
+    pub fn store_fence_certificate(
+        &mut self,
+        certificate: &Arc<FenceCertificate>,
+    ) -> Result<(), Refusal> {
+        if !self.needs_fence_certificate(certificate) {
+            return Ok(());
+        }
+        self.check_vote(certificate.vote.epoch)?;
+        self.log_vote(|control| control.snapshot_fence.certificate = Some(certificate.clone()))
     }
 
     /// Lets `body` pass the fence. Its holders must exceed [`crate::Quorums::get_stale_holder_limit`].

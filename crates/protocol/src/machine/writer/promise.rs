@@ -252,6 +252,7 @@ impl<H: WriterHost> Transition<'_, H> {
         if !quorums.is_write_quorum(reporters.difference(refusing_shares)) {
             return self.check_leases(round);
         }
+        round.takeover.reject_fenced_proposals(&round.placement, &self.host.get_stamper().catalog);
         let head_version = get_root_version(round.session.head.as_ref());
         if let Some(root) = self.host.get_highest_root().filter(|root| root.version > head_version)
         {

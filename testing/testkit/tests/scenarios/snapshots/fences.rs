@@ -7,8 +7,11 @@ use std::time::Duration;
 use tokio::time::sleep;
 use truckee_client::{Result, Version};
 use truckee_format::{ProposalKind, Stamp};
-use truckee_protocol::{FileRequest, HeadRequest, Reply, SnapshotAccess};
-use truckee_testkit::{SimulatedGrid, run_simulation};
+use truckee_protocol::{
+    FenceCertificate, FenceReport, FileRequest, HeadRequest, Refusal, Reply, Request, ServerState,
+    SnapshotAccess,
+};
+use truckee_testkit::{SimulatedGrid, run_simulation, sign_requested_fence};
 use truckee_transport::{Caller, Handler};
 
 use super::support::*;
@@ -31,9 +34,18 @@ async fn leave_stale_proposal(writer: &RawWriter, indexes: Range<usize>) -> Fast
     edit
 }
 
+/// Makes `server` deny its proposal to readers, sign their fences, and discard their certificates.
 fn hide_proposals(grid: &SimulatedGrid, server: usize) {
-    let hide_proposal = |handler: &dyn Handler, caller: &Caller, request| {
-        map_response(handler.handle_request(caller, request), |mut response| {
+    let key = grid.get_server_key(server);
+    let hide_proposal = move |handler: &dyn Handler, caller: &Caller, request: Request| {
+        if matches!(&request, Request::File(_, request) if is_certificate(request)) {
+            return drop_request();
+        }
+        let key = key.clone();
+        map_response(handler.handle_request(caller, request.clone()), move |mut response| {
+            if let Request::File(file_id, request) = &request {
+                sign_requested_fence(&key, *file_id, request, &mut response);
+            }
             if let Ok(Reply::Head(head)) = &mut response {
                 (head.report.accepted, head.report.fast_votes) = Default::default();
             }
@@ -43,8 +55,51 @@ fn hide_proposals(grid: &SimulatedGrid, server: usize) {
     grid.set_interceptor(server, Some(Arc::new(hide_proposal)));
 }
 
-/// Two stopped servers and two liars hold the write. A takeover that misses two other members then has
-/// the reports of an acknowledged write.
+/// Makes the share `index` fence the first snapshot, and returns what it reports of that.
+async fn request_fence(writer: &RawWriter, index: usize) -> Option<FenceReport> {
+    let request =
+        HeadRequest { snapshot_access: SnapshotAccess::Fence(Stamp(1)), ..HeadRequest::default() };
+    match writer.send_request(index, FileRequest::ReadHead(request)).await {
+        Ok(Reply::Head(head)) => head.report.snapshot_fence,
+        other => panic!("expected a head from share {index}, got {other:?}"),
+    }
+}
+
+/// Fences the shares in `indexes`, and returns their signatures.
+async fn collect_fence_votes(writer: &RawWriter, indexes: Range<usize>) -> FenceCertificate {
+    let mut certificate = None;
+    for index in indexes {
+        let Some(FenceReport::Vote(signed)) = request_fence(writer, index).await else {
+            panic!("share {index} has not signed its fence")
+        };
+        let empty = FenceCertificate { vote: signed.content, signatures: Default::default() };
+        let server = writer.grid.get_server_id(writer.holders[index]);
+        certificate.get_or_insert(empty).signatures.insert(server, signed.signature);
+    }
+    certificate.unwrap()
+}
+
+/// Makes `server` add `certificate` to its promises.
+fn report_certificate(grid: &SimulatedGrid, server: usize, certificate: FenceCertificate) {
+    let fence = FenceReport::Certificate(Arc::new(certificate));
+    let add_certificate = move |handler: &dyn Handler, caller: &Caller, request| {
+        let fence = fence.clone();
+        map_response(handler.handle_request(caller, request), move |mut response| {
+            if let Ok(Reply::Promised { report, .. }) = &mut response {
+                report.snapshot_fence = Some(fence);
+            }
+            response
+        })
+    };
+    grid.set_interceptor(server, Some(Arc::new(add_certificate)));
+}
+
+fn is_certificate(request: &FileRequest) -> bool {
+    matches!(request, FileRequest::StoreFenceCertificate(_))
+}
+
+/// Two stopped servers and two liars hold the write, and the reader's certificate is lost. A takeover that
+/// misses two other members then has the reports of an acknowledged write.
 #[test]
 fn takeover_adds_no_hidden_write_to_a_snapshot() {
     for restarts_servers in [false, true] {
@@ -54,7 +109,9 @@ fn takeover_adds_no_hidden_write_to_a_snapshot() {
             leave_stale_proposal(&writer, 0..4).await;
             holders[..2].iter().for_each(|server| grid.kill_server(*server));
             holders[2..4].iter().for_each(|server| hide_proposals(grid, *server));
+            drop_requests(grid, &holders[4..], is_certificate);
             assert_eq!(fetch_snapshot_version(&writer).await.unwrap(), Version(1));
+            wait_for_publication().await;
             holders[2..4].iter().for_each(|server| grid.set_interceptor(*server, None));
             if restarts_servers {
                 holders[4..].iter().for_each(|server| grid.kill_server(*server));
@@ -118,18 +175,171 @@ fn read_capability_reads_an_idle_file_during_an_outage() {
     }
 }
 
-/// Two liars acknowledge their fences and later claim the write, and two other members are then stopped.
+/// One member has the root of a decided write. No other request delivers it before the fence round.
+#[test]
+fn fence_does_not_cover_the_version_that_the_snapshot_shows() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let RawWriter { grid, holders, .. } = &writer;
+        let mut edit = writer.build_edit(1);
+        edit.body.kind = ProposalKind::Classic;
+        let root = writer.sign_root(&edit, &writer.propose_edit(0..7, &edit, 1).await);
+        let commit = FileRequest::Commit { epoch: writer.placement.epoch, root };
+        writer.send_request(0, commit).await.unwrap();
+        grid.kill_server(holders[9]);
+        create_snapshot(grid, "cut").await;
+        let is_publication =
+            |it: &_| matches!(it, FileRequest::Commit { .. } | FileRequest::PublishRoot { .. });
+        drop_requests(grid, holders, is_publication);
+        assert_eq!(writer.read_head(8, None).await.version, Version(1));
+        fetch_snapshot_version(&writer).await.unwrap();
+        assert_eq!(writer.read_head(8, None).await.version, Version(2));
+    });
+}
+
+/// Two liars sign their fences and later claim the write, and two other members are then stopped.
+#[test]
+fn fenced_file_is_writable_beside_two_liars_and_two_stopped_racks() {
+    for silent_count in [0, 2] {
+        run_simulation(async {
+            let writer = RawWriter::start().await;
+            let RawWriter { grid, file, holders, old_contents, .. } = &writer;
+            leave_stale_proposal(&writer, 0..4).await;
+            holders[..silent_count].iter().for_each(|server| grid.kill_server(*server));
+            holders[2..4].iter().for_each(|server| hide_proposals(grid, *server));
+            assert_eq!(fetch_snapshot_version(&writer).await.unwrap(), Version(1));
+            if silent_count > 0 {
+                grid.start_stopped_servers();
+                sleep(Duration::from_secs(30)).await;
+            }
+            holders[8..].iter().for_each(|server| grid.kill_server(*server));
+            let result = reopen_file(grid, file).await.write(0, "after").await;
+            assert!(result.is_ok(), "the fences block the file: {result:?}");
+            assert_snapshot_contents(grid, file, "cut", old_contents).await;
+        });
+    }
+}
+
+/// Returns a file on nine racks, where k = U = 3. Three members held a write and were stopped while the
+/// snapshot was read. They run again.
+async fn fence_write_of_stopped_members(loses_certificate: bool) -> RawWriter {
+    let options =
+        truckee_testkit::GridOptions { rack_count: 9, server_count: 18, ..Default::default() };
+    let writer = RawWriter::from_grid(SimulatedGrid::start(options)).await;
+    let RawWriter { grid, holders, placement, .. } = &writer;
+    assert_eq!(placement.quorums.get_stale_holder_limit(&placement.encoding), 3);
+    leave_stale_proposal(&writer, 0..3).await;
+    holders[..3].iter().for_each(|server| grid.kill_server(*server));
+    if loses_certificate {
+        drop_requests(grid, holders, is_certificate);
+    }
+    assert_eq!(fetch_snapshot_version(&writer).await.unwrap(), Version(1));
+    grid.start_stopped_servers();
+    sleep(Duration::from_secs(30)).await;
+    writer
+}
+
+#[test]
+fn read_capability_reads_a_fenced_file_after_k_holders_return() {
+    for loses_certificate in [false, true] {
+        run_simulation(async {
+            let writer = fence_write_of_stopped_members(loses_certificate).await;
+            assert_eq!(fetch_snapshot_version(&writer).await.unwrap(), Version(1));
+        });
+    }
+}
+
+#[test]
+fn certified_file_stays_readable_in_its_snapshot_on_a_read_quorum() {
+    run_simulation(async {
+        let writer = fence_write_of_stopped_members(false).await;
+        writer.holders[5..].iter().for_each(|server| writer.grid.kill_server(*server));
+        assert_eq!(fetch_snapshot_version(&writer).await.unwrap(), Version(1));
+    });
+}
+
+/// The seven survivors show three holders and four non-holders, which do not exclude the write.
+#[test]
+fn fenced_file_is_repaired_after_the_loss_of_three_servers() {
+    run_simulation(async {
+        let writer = fence_write_of_stopped_members(false).await;
+        let RawWriter { grid, file, holders, old_contents, .. } = &writer;
+        holders[7..].iter().for_each(|server| grid.kill_server(*server));
+        grid.update_roster(|roster| {
+            holders[7..].iter().for_each(|server| roster.servers[*server].state = ServerState::Lost)
+        });
+        let (manager, _client) = create_manager(grid);
+        manager.recover_files().await;
+        sleep(Duration::from_secs(60)).await;
+        writer.assert_readable_and_writable(old_contents).await;
+        assert_snapshot_contents(grid, file, "cut", old_contents).await;
+    });
+}
+
+/// The write is decided once the snapshot is deleted, and the members keep the certificate.
+#[test]
+fn certificate_of_a_deleted_snapshot_excludes_no_write() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let edit = leave_stale_proposal(&writer, 0..2).await;
+        assert_eq!(fetch_snapshot_version(&writer).await.unwrap(), Version(1));
+        delete_snapshot(&writer.grid, "cut").await;
+        writer.propose_edit(2..10, &edit, 1).await;
+        let file = reopen_file(&writer.grid, &writer.file).await;
+        file.commit(truckee_client::Edit::new().retry_on_conflict()).await.unwrap();
+        writer.assert_readable_and_writable(&edit.contents).await;
+    });
+}
+
+/// Seven signatures are valid. The other three are missing, are those of other servers, or are invalid.
+#[test]
+fn forged_certificate_excludes_no_write() {
+    for forgery in ["missing", "other servers", "invalid"] {
+        run_simulation(async {
+            let writer = RawWriter::start().await;
+            let RawWriter { grid, holders, .. } = &writer;
+            let edit = leave_stale_proposal(&writer, 0..7).await;
+            assert_eq!(request_fence(&writer, 0).await, None);
+            let mut certificate = collect_fence_votes(&writer, 7..10).await;
+            let others =
+                Vec::from_iter(grid.list_servers().into_iter().filter(|it| !holders.contains(it)));
+            for (index, server) in holders[..7].iter().copied().enumerate() {
+                let (signer, listed) = match forgery {
+                    _ if index < 4 => (server, server),
+                    "missing" => continue,
+                    "other servers" => (others[index - 4], others[index - 4]),
+                    _ => (holders[0], server),
+                };
+                let signature = grid.get_server_key(signer).sign_record(certificate.vote).signature;
+                certificate.signatures.insert(grid.get_server_id(listed), signature);
+            }
+            let request = FileRequest::StoreFenceCertificate(Arc::new(certificate.clone()));
+            let response = writer.send_request(9, request).await;
+            assert_eq!(matches!(response, Err(Refusal::Invalid(_))), forgery == "invalid");
+            let report = writer.manager.inspect_share(grid, holders[9]).await;
+            assert_eq!(report.acceptor.snapshot_fence, None);
+            holders[..2]
+                .iter()
+                .for_each(|server| report_certificate(grid, *server, certificate.clone()));
+            let file = reopen_file(grid, &writer.file).await;
+            file.commit(truckee_client::Edit::new().retry_on_conflict()).await.unwrap();
+            writer.assert_readable_and_writable(&edit.contents).await;
+        });
+    }
+}
+
+/// Bug 293: a reader has fenced four members against a write on four others, and has no certificate.
 #[test]
 #[should_panic(expected = "the fences block the file")]
-fn fenced_file_is_writable_beside_two_liars_and_two_stopped_racks() {
+fn fences_of_a_failed_read_block_no_write_beside_two_stopped_racks() {
     run_simulation(async {
         let writer = RawWriter::start().await;
         let RawWriter { grid, file, holders, .. } = &writer;
         leave_stale_proposal(&writer, 0..4).await;
-        holders[2..4].iter().for_each(|server| hide_proposals(grid, *server));
-        assert_eq!(fetch_snapshot_version(&writer).await.unwrap(), Version(1));
+        collect_fence_votes(&writer, 4..8).await;
         holders[8..].iter().for_each(|server| grid.kill_server(*server));
-        let result = reopen_file(grid, file).await.write(0, "after").await;
+        let edit = truckee_client::Edit::new().retry_on_conflict();
+        let result = reopen_file(grid, file).await.commit(edit).await;
         assert!(result.is_ok(), "the fences block the file: {result:?}");
     });
 }
