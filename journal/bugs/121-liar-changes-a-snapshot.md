@@ -28,6 +28,8 @@ two holders and two liars from an acknowledged write that two liars deny.
 Each share logs it once for each snapshot. A fence can delay the live file; that is bug 293. It needs feature level 1.
 
 **Left** (argued). A new or rolled-back share that hears at most f fenced peers lacks the fence until a later sweep, and counts against f meanwhile. The model has not found a violation through that.
+A reader also counts the holder of a newer proposal as a non-holder. Within one fence round, two liars could have a peer exempt the stale one that this member held before.
 
 **Tests.** `snapshot_does_not_change_if_a_liar_hides_a_write`, the scenarios in `snapshots/fences.rs`, the mutation `SnapshotReadSetsNoFence`, and `snapshot_reads_agree_beside_liars_and_unfinished_writes`.
+`fence_does_not_cover_the_version_that_the_snapshot_shows` failed at first, because the answer to a fence did not count toward the root's write-back although it follows a sync. It now does.
 The simulation and the model now require all reads of a snapshot to agree, with liars too. The simulation lets the client commit its own empty version, and counts those reads.

@@ -14,7 +14,11 @@ So one rack may be down on every grid, and two from nine racks on. A member that
 **Why fences go no further.** Take 2-of-10 with four members silent, and let those hold a stale proposal. Two liars acknowledge their fence and later claim it. All ten members then show six claims and four non-holders.
 So does an acknowledged write that two liars deny. A takeover must repeat the one and must not repeat the other, so the file would be blocked for good.
 
-**Next step.** Signed fence acknowledgements would tell the two apart. So would a record, made before the outage, that all members had answered.
+**Certificates** tell the two apart, but only once they exist. A file that was read while one rack was down has [one](../../docs/snapshot-fences.md#certificates), and then stays readable on any R members.
+They do not raise the limit. A read that fails leaves fences and no certificate, so a decided write must still pass them by its claims alone, of which liars leave W - f.
+A finished read leaves up to U + f claims, so U is at most W - 2f - 1. That is the present limit of 3-of-10.
 
-**Tests.** `read_capability_reads_an_idle_file_during_an_outage` and `members_without_a_share_block_no_snapshot_read_beside_two_stopped_racks`.
+**Next step.** A fence that is a [ballot](293-snapshot-fence-blocks-a-file.md#what-remains) would need only R members.
+
+**Tests.** `read_capability_reads_an_idle_file_during_an_outage`, `certified_file_stays_readable_in_its_snapshot_on_a_read_quorum` and `members_without_a_share_block_no_snapshot_read_beside_two_stopped_racks`.
 `idle_file_of_a_snapshot_is_readable_without_two_of_five_racks` is the expected failure.

@@ -175,6 +175,8 @@ impl RepairDriver {
                         && report.compute_digest() == Some(digest)
                     {
                         let expanded = own.build_peer_report(context.get_sender());
+                        // The digest omits a fence certificate, which no sync uses.
+                        report.acceptor.snapshot_fence = None;
                         assert_eq!(expanded, *report, "equal digests stand for different reports");
                         *report = expanded;
                         if context.model.has_mutation(Mutation::EqualDigestCountsAsSynced) {

@@ -343,3 +343,16 @@ fn fences_of_a_failed_read_block_no_write_beside_two_stopped_racks() {
         assert!(result.is_ok(), "the fences block the file: {result:?}");
     });
 }
+
+/// Bug 343: the holder and the two stopped members are three possible holders, and one is too few for a recovery.
+#[test]
+#[should_panic(expected = "the snapshot is unreadable")]
+fn read_capability_reads_past_a_dead_write_beside_two_stopped_racks() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        leave_stale_proposal(&writer, 0..1).await;
+        writer.holders[8..].iter().for_each(|server| writer.grid.kill_server(*server));
+        let result = fetch_snapshot_version(&writer).await;
+        assert!(result.is_ok(), "the snapshot is unreadable: {result:?}");
+    });
+}
