@@ -107,9 +107,15 @@ pub enum Request {
     PublishStatus(Arc<crate::SignedStatus>),
     /// Asks for [`Reply::PublishedStatus`]. Only a manager may.
     GetPublishedStatus,
+    /// Asks for the [`Reply::Placement`] of any share that has R members among these servers, or else for
+    /// [`Reply::Done`]. Only a manager may.
+    FindReadQuorum(std::collections::BTreeSet<ServerId>),
 }
 
 impl Request {
+    /// The feature level from which [`Self::FindReadQuorum`] may be sent.
+    pub const FIND_READ_QUORUM_FEATURE_LEVEL: u32 = 1;
+
     /// Returns whether the server sends a response.
     pub fn expects_response(&self) -> bool {
         !matches!(

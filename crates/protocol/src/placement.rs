@@ -138,6 +138,12 @@ fn compute_quorums(encoding: &Encoding, members: &[Member]) -> Result<Quorums, P
 }
 
 impl Placement {
+    /// Returns whether `servers` include R members.
+    pub fn has_read_quorum_in(&self, servers: &std::collections::BTreeSet<ServerId>) -> bool {
+        let indexes = servers.iter().filter_map(|server| self.find_share_index(server));
+        self.quorums.is_read_quorum(indexes.collect())
+    }
+
     /// Builds a placement, or says why `members` cannot keep the promises.
     pub fn new(
         file_id: FileId,

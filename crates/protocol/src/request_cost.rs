@@ -46,6 +46,7 @@ impl Request {
             | Self::GetRebuiltBytes
             | Self::KeepReadQuorum(_)
             | Self::GetReadQuorums(_)
+            | Self::FindReadQuorum(_)
             | Self::MarkEmptyServers(_)
             | Self::ExchangeAnnouncements(_)
             | Self::KeepPosition { .. }

@@ -12,6 +12,7 @@ use truckee_protocol::{
 };
 use truckee_quorum::{Failure, GridRound, Unavailable};
 
+use super::absence::check_absence;
 use super::{SnapshotError, UnconfirmedServers};
 use crate::Manager;
 
@@ -35,19 +36,12 @@ pub(super) struct GridState {
     pub(super) outage: Option<Unavailable>,
 }
 
-/// Fails if the servers without a reply in `round` may be a quorum of some file.
-fn check_absence(round: &GridRound) -> Result<(), Unavailable> {
-    match round.has_tolerable_absence() {
-        true => Ok(()),
-        false => Err(round.build_error("reaching every file's servers", 0)),
-    }
-}
-
 impl GridState {
     fn from_replies(
         known_catalog: Arc<Catalog>,
         replies: &[CatalogReply],
         round: &GridRound,
+        outage: Option<Unavailable>,
     ) -> Self {
         let server_count = replies.len() + round.get_failures().len();
         // The key of a revoked manager can sign anything, so an honest server must vouch for its catalog.
@@ -70,7 +64,7 @@ impl GridState {
                 .expect("a quorum has replied"),
             full_count: replies.iter().filter(|reply| reply.is_full).count(),
             reply_count: replies.len(),
-            outage: check_absence(round).err(),
+            outage,
         }
     }
 
@@ -162,9 +156,14 @@ impl CatalogProposer<'_> {
             Arc::new(key.sign_record(CatalogBallot { ballot, manager: credential.clone() }));
         let promises =
             self.collect_votes(CatalogRequest::Promise(ballot.clone()), PROMISE_STRAGGLER_TIMEOUT);
-        let (replies, round) = promises.await.map_err(SnapshotError::Unavailable)?;
-        let mut grid =
-            GridState::from_replies(pool.get_catalog_cell().get_catalog(), &replies, &round);
+        let (replies, mut round) = promises.await.map_err(SnapshotError::Unavailable)?;
+        let outage = check_absence(pool, &mut round).await.err();
+        let mut grid = GridState::from_replies(
+            pool.get_catalog_cell().get_catalog(),
+            &replies,
+            &round,
+            outage,
+        );
         let registers = replies.iter().map(|reply| &reply.register);
         if let Some(required) =
             CatalogRegister::find_required_catalog(registers, grid.catalog.serial)
@@ -218,7 +217,7 @@ impl Manager {
         };
         proposer.deadline = deadline.max(Instant::now() + STORE_STRAGGLER_TIMEOUT);
         let delivery = proposer.collect_votes(CatalogRequest::Store, STORE_STRAGGLER_TIMEOUT);
-        let (_, round) = delivery.await.map_err(SnapshotError::Indeterminate)?;
+        let (_, mut round) = delivery.await.map_err(SnapshotError::Indeterminate)?;
         // Only these errors state the outcome of an earlier command.
         let reports_outcome = matches!(
             result,
@@ -227,7 +226,7 @@ impl Manager {
                     | SnapshotError::Invalid(CatalogError::DuplicateName(_)))
         );
         if reports_outcome {
-            check_absence(&round).map_err(SnapshotError::Unconfirmed)?;
+            check_absence(&self.pool, &mut round).await.map_err(SnapshotError::Unconfirmed)?;
         }
         result.map(|()| round.list_failures())
     }

@@ -1,5 +1,6 @@
 //! Creates and deletes snapshots, and runs their schedule.
 
+mod absence;
 mod consensus;
 mod schedule;
 mod summary;

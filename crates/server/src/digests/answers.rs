@@ -1,6 +1,9 @@
-//! Answers a peer's comparison and a manager's filtered listing from the digest table.
+//! Answers a peer's comparison and a manager's searches from the digest table.
+
+use std::collections::BTreeSet;
 
 use truckee_format::FileId;
+use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{
     Bucket, BucketAnswer, MAX_COMPARED_SHARES, Refusal, Reply, Response, ServerId, ShareDigest,
     ShareFilter,
@@ -76,6 +79,41 @@ impl Server {
         let describe_entry =
             |it: &Entry| Some((it.get_digest()?, self.get_entry_state(table, it.sync_key)));
         BucketAnswer::Shares(common.filter_map(describe_entry).collect())
+    }
+
+    /// Answers [`truckee_protocol::Request::FindReadQuorum`].
+    pub(crate) async fn find_read_quorum(
+        &self,
+        servers: &BTreeSet<ServerId>,
+    ) -> Result<Reply, StoreError> {
+        let (mut first, mut is_selected) = (Bucket(0), Vec::new());
+        loop {
+            let buckets = self.refresh_next_buckets(first, CHUNK_SHARE_COUNT).await?;
+            let Some(last) = buckets.last() else { return Ok(Reply::Done) };
+            first = Bucket(last.0 + 1);
+            let file_ids = {
+                let table = self.digests.table.lock();
+                let new_servers = table.servers.get_values()[is_selected.len()..].iter();
+                is_selected.extend(new_servers.map(|it| servers.contains(it)));
+                let has_read_quorum = |entry: &&Entry| {
+                    let members = entry.members.iter();
+                    let selected =
+                        members.filter(|it| is_selected.get(usize::from(**it)) == Some(&true));
+                    !matches!(entry.status, ShareStatus::Unknown | ShareStatus::Released)
+                        && selected.count() >= entry.read_quorum.into()
+                };
+                let entries = buckets.iter().flat_map(|bucket| table.get_entries(*bucket));
+                Vec::from_iter(entries.filter(has_read_quorum).map(|entry| entry.file_id))
+            };
+            for file_id in file_ids {
+                let Some(hosted) = self.load_share(file_id).await? else { continue };
+                let placement = hosted.lock(self).get_control().placement.clone();
+                if placement.has_read_quorum_in(servers) {
+                    return Ok(Reply::Placement(placement));
+                }
+            }
+            tokio::task::yield_now().await;
+        }
     }
 
     /// Returns the first `limit` files above `after` that `filter` selects.

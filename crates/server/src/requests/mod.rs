@@ -146,6 +146,11 @@ impl Handler for RequestHandler {
             Request::GetReadQuorums(servers) if caller.role == Role::Manager => {
                 server.list_read_quorums(&servers).map(Answer::from)
             }
+            Request::FindReadQuorum(servers) if caller.role == Role::Manager => {
+                return server.start_response(async move |it| {
+                    it.find_read_quorum(&servers).await.map_err(convert_store_error)
+                });
+            }
             Request::MarkEmptyServers(servers) if caller.role == Role::Manager => {
                 let witness = server.clone();
                 let response = async move { Ok(witness.mark_empty_servers(servers).await) };
@@ -176,6 +181,7 @@ impl Handler for RequestHandler {
             | Request::GetPublishedStatus
             | Request::GetHealth
             | Request::GetReadQuorums(_)
+            | Request::FindReadQuorum(_)
             | Request::MarkEmptyServers(_)
             | Request::KeepPosition { .. }
             | Request::KeepReadQuorum(_) => Err(Refusal::Forbidden),

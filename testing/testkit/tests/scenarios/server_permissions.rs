@@ -170,6 +170,7 @@ fn each_request_needs_its_role_and_key() {
             (Request::TrustDisk, MANAGERS),
             (Request::MarkEmptyServers(Vec::new()), MANAGERS),
             (Request::GetReadQuorums(Vec::new()), MANAGERS),
+            (Request::FindReadQuorum(Default::default()), MANAGERS),
             (Request::KeepReadQuorum(u8::MAX), "sS"),
             (Request::ExchangeAnnouncements(None), MANAGERS),
             (Request::KeepPosition { position: None, checked: None }, "sS"),

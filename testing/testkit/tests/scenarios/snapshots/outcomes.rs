@@ -180,18 +180,58 @@ fn scheduled_snapshot_waits_for_a_files_servers() {
     });
 }
 
-/// Bug 312: only the encoding of a new file counts, and the earlier files are still 3-of-14.
+/// Adds a sixth rack to five, and stops two of those. A file from before that is 3-of-14 with R = 5.
+async fn start_grown_grid_without_two_racks(has_earlier_file: bool) -> SimulatedGrid {
+    let options = GridOptions { rack_count: 5, server_count: 15, ..Default::default() };
+    let grid = SimulatedGrid::start(options);
+    let create_file =
+        async || grid.create_client().create_file(Default::default(), 100).await.unwrap();
+    if has_earlier_file {
+        crate::support::wait_until_current(&create_file().await).await;
+    }
+    (0..3).for_each(|_| _ = grid.add_server(5));
+    create_snapshot(&grid, "first").await;
+    crate::support::wait_until_current(&create_file().await).await;
+    [0, 5, 10, 1, 6, 11].into_iter().for_each(|server| grid.kill_server(server));
+    grid
+}
+
 #[test]
-#[should_panic(expected = "a read quorum of an earlier file lacks the snapshot")]
 fn change_is_indeterminate_while_a_read_quorum_of_an_earlier_default_lacks_it() {
     run_simulation(async {
-        let options = GridOptions { rack_count: 5, server_count: 15, ..Default::default() };
-        let grid = SimulatedGrid::start(options);
-        let _file = crate::support::create_filled_file(&grid, 100).await;
-        (0..3).for_each(|_| _ = grid.add_server(5));
-        create_snapshot(&grid, "first").await;
-        [0, 5, 10, 1, 6, 11].into_iter().for_each(|server| grid.kill_server(server));
+        let grid = start_grown_grid_without_two_racks(true).await;
         let creation = create_manager(&grid).0.create_snapshot("second").await;
-        assert!(creation.is_err(), "a read quorum of an earlier file lacks the snapshot");
+        assert!(
+            matches!(creation, Err(SnapshotError::Unconfirmed(_))),
+            "a read quorum of an earlier file lacks the snapshot: {creation:?}"
+        );
+        let deletion = create_manager(&grid).0.delete_snapshot("first").await;
+        assert!(matches!(deletion, Err(SnapshotError::Unconfirmed(_))), "{deletion:?}");
+    });
+}
+
+#[test]
+fn change_succeeds_without_two_of_six_racks_if_no_file_has_an_earlier_default() {
+    run_simulation(async {
+        let grid = start_grown_grid_without_two_racks(false).await;
+        assert_eq!(create_snapshot(&grid, "second").await, 6);
+    });
+}
+
+#[test]
+fn change_is_indeterminate_if_the_servers_do_not_search_their_shares() {
+    run_simulation(async {
+        let grid = start_grown_grid_without_two_racks(true).await;
+        let drop_search = |handler: &dyn truckee_transport::Handler,
+                           caller: &truckee_transport::Caller,
+                           request| match request {
+            truckee_protocol::Request::FindReadQuorum(_) => crate::support::drop_request(),
+            request => handler.handle_request(caller, request),
+        };
+        (0..15).for_each(|server| {
+            grid.set_interceptor(server, Some(std::sync::Arc::new(drop_search)))
+        });
+        let creation = create_manager(&grid).0.create_snapshot("second").await;
+        assert!(matches!(creation, Err(SnapshotError::Unconfirmed(_))), "{creation:?}");
     });
 }
