@@ -22,11 +22,21 @@ impl LockedShare<'_> {
             View::Retained(version) if version >= self.store.get_applied_version() => {
                 Ok(View::Version(version))
             }
-            View::Retained(_) if !caller.is_writer && !caller.role.may_read_history() => {
+            View::Retained(version)
+                if !caller.is_writer
+                    && !caller.role.may_read_history()
+                    && !self.has_applied_tree(version) =>
+            {
                 Err(Refusal::Forbidden)
             }
             view => Ok(view),
         }
+    }
+
+    /// Returns whether the retained `version` has the tree of the applied one, as after an empty version.
+    fn has_applied_tree(&self, version: Version) -> bool {
+        let roots = self.store.get_retained_root(version).zip(self.store.get_applied_root());
+        roots.is_some_and(|(retained, applied)| retained.tree_root == applied.tree_root)
     }
 
     /// Returns why the share cannot serve the retained `version`.

@@ -107,6 +107,32 @@ fn read_capability_does_not_reveal_what_was_cut_after_the_snapshot() {
     });
 }
 
+/// Three silent members make the first read commit an empty version.
+#[test]
+fn read_capability_reads_a_snapshot_after_a_read_with_the_write_capability() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, contents) = create_filled_file(&grid, 8 * KIB).await;
+        wait_until_current(&file).await;
+        create_snapshot(&grid, "before").await;
+        (0..3).for_each(|server| grid.kill_server(server));
+        assert_snapshot_contents(&grid, &file, "before", &contents).await;
+        let status = reopen_file(&grid, &file).await.get_status().await.unwrap();
+        assert_eq!(status.version, truckee_client::Version(2));
+        // Servers keep a replaced version readable for about two seconds.
+        tokio::time::sleep(std::time::Duration::from_secs(30)).await;
+        let capability = file.get_capability().to_read().unwrap();
+        let read_snapshot = async || {
+            let client = grid.create_client().open_snapshot("before").await?;
+            Ok::<_, Error>(client.open_file(&capability).await?.read(0, MIB).await?.data)
+        };
+        assert_eq!(read_snapshot().await.unwrap(), contents);
+        reopen_file(&grid, &file).await.write(0, "after").await.unwrap();
+        wait_for_publication().await;
+        assert!(matches!(read_snapshot().await, Err(Error::HistoryForbidden)));
+    });
+}
+
 #[test]
 fn two_liars_change_no_snapshot() {
     for &lie in Lie::list_all() {
