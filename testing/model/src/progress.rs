@@ -254,19 +254,38 @@ impl Run<'_> {
         Ok(waiting.is_empty())
     }
 
-    /// Delivers the retractions in flight, and returns whether a running member keeps a confirmation
-    /// for which readers wait. Its writer has then died before it could retract it or send the root.
-    fn has_unretracted_confirmation(&mut self) -> Result<bool, Property> {
+    /// Delivers the retractions in flight. The members of the placement `id` then repeat their repairs, which
+    /// may have waited for those confirmations.
+    fn deliver_retractions(&mut self, id: PlacementId) -> Result<(), Property> {
         let requests = self.state.history.list_requests();
         let retractions =
             requests.filter(|(_, it)| matches!(it, FileRequest::RetractConfirmation(..)));
         for position in Vec::from_iter(retractions.map(|(position, _)| position)) {
             self.run_on_all_servers(ServerStep::Receive(position))?;
+            self.repair_members(id)?;
         }
-        let shares = || self.state.nodes.iter().filter_map(|node| node.share.as_ref());
-        let version = shares().filter_map(|it| Some(it.latest_root.as_ref()?.version)).max();
-        let mut proposals = shares().filter_map(|share| share.get_pending_proposal());
-        Ok(proposals.any(|held| !held.body.is_fast() && Some(held.body.version) > version))
+        Ok(())
+    }
+
+    /// Returns whether a placement has a confirmation for which readers wait, and fewer than R running
+    /// members lack it. Its writer has then died before it could retract it or send the root.
+    fn has_unretracted_confirmation(&self) -> bool {
+        let shares = self.state.nodes.iter().filter_map(|node| node.share.as_ref());
+        let version = shares.filter_map(|it| Some(it.latest_root.as_ref()?.version)).max();
+        let select_members = |id: PlacementId, is_confirmer: bool| {
+            self.model.select_members(id, |server| {
+                self.state.get_share(server).is_some_and(|share| {
+                    let pending = share.get_pending_proposal();
+                    pending.is_some_and(|held| {
+                        !held.body.is_fast() && Some(held.body.version) > version
+                    }) == is_confirmer
+                })
+            })
+        };
+        self.state.history.placements.iter().any(|&id| {
+            !select_members(id, true).is_empty()
+                && !self.model.placements[id].quorums.is_read_quorum(select_members(id, false))
+        })
     }
 
     fn reconnect_silent_servers(&mut self, id: PlacementId) -> Result<(), Property> {
@@ -356,7 +375,8 @@ impl Run<'_> {
         }
         let Some(availability) = expected.or(promised) else { return Ok(()) };
         if availability == Availability::Readable && promised.is_none() {
-            match self.has_unretracted_confirmation()? {
+            self.deliver_retractions(newest)?;
+            match self.has_unretracted_confirmation() {
                 true => self.reconnect_silent_servers(newest)?,
                 false => self.deliver_finality_or_reconnect(newest)?,
             }

@@ -180,6 +180,15 @@ fn file_stays_readable_when_two_racks_fail_during_a_drain() {
 }
 
 #[test]
+fn file_with_three_round_writes_stays_readable_when_two_racks_fail_during_a_drain() {
+    check_randomly(
+        "three-round-drains",
+        2000,
+        &[Handover, Release, Retraction, ReadAwaitedServers],
+    );
+}
+
+#[test]
 fn target_may_replace_a_retired_share_before_its_successor_has_joined() {
     check_randomly("replacements", 3000, &[Release, SurvivorHandover, SecondMove, Deletion]);
 }

@@ -12,7 +12,7 @@ use crate::{Availability, Bodies, Move, Rollbacks, Scenario};
 pub type ScenarioBuilder = fn(u64) -> Scenario;
 
 /// The named families of random scenarios.
-pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 25] = [
+pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 26] = [
     ("small-grids", build_small_scenario),
     ("4-racks", |seed| build_default_scenario(4, seed)),
     ("5-racks", |seed| build_default_scenario(5, seed)),
@@ -34,7 +34,10 @@ pub const RANDOM_FAMILIES: [(&str, ScenarioBuilder); 25] = [
     ("audits", build_audit_scenario),
     ("stagings", build_staging_scenario),
     ("legacy-proposals", |seed| Scenario { bodies: Bodies::Legacy, ..draw_any_scenario(seed) }),
-    ("drains", build_drain_scenario),
+    ("drains", |seed| build_drain_scenario(Bodies::Classic, seed)),
+    ("three-round-drains", |seed| {
+        build_drain_scenario([Bodies::Fast, Bodies::Mixed][seed as usize % 2], seed)
+    }),
     ("replacements", |seed| Scenario { replaces_retired_shares: true, ..draw_any_scenario(seed) }),
     ("retained-versions", build_retention_scenario),
     ("snapshots", build_snapshot_scenario),
@@ -290,7 +293,7 @@ fn build_full_disk_scenario(seed: u64) -> Scenario {
 }
 
 /// Two of 4 to 9 racks fail at any step of a drain. The file must stay readable, unless a commit is in flight.
-fn build_drain_scenario(seed: u64) -> Scenario {
+fn build_drain_scenario(bodies: Bodies, seed: u64) -> Scenario {
     let mut generator = Xoshiro256PlusPlus::seed_from_u64(!seed);
     let rack_count = generator.random_range(4..=9);
     let racks: Vec<u8> = (0..10).map(|index| index % rack_count).collect();
@@ -302,6 +305,7 @@ fn build_drain_scenario(seed: u64) -> Scenario {
     Scenario {
         liars: Vec::new(),
         writers: vec![(3, 2)],
+        bodies,
         has_creator: true,
         moves: vec![Move { targets: vec![(index, target_rack)], ..build_move(1, &[]) }],
         has_release: true,
