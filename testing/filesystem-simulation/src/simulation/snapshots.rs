@@ -7,10 +7,9 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use truckee_client::{Capability, Error, FileId};
 use truckee_directory::{Directories, Directory, Entry, FileKind};
-use truckee_protocol::Refusal;
 use truckee_testkit::SimulatedGrid;
 
 use crate::checker::Name;
@@ -18,8 +17,6 @@ use crate::workload::Random;
 
 /// Lower seeds create no snapshot.
 pub const FIRST_SNAPSHOT_SEED: u64 = 1_000_000_000;
-
-const REPAIR_DURATION: Duration = Duration::from_secs(120);
 
 /// An owned file or directory.
 #[derive(Debug, PartialEq)]
@@ -63,7 +60,7 @@ async fn read_tree(directories: &Directories, roots: &[Capability]) -> Result<Tr
             async { directories.get_client().open_file(&capability).await?.read(0, 1 << 20).await };
         let data = match read.await {
             Err(Error::Deleted) if is_purging => None,
-            Err(error) => return Err(error).context(format!("cannot read {path}")),
+            Err(error) => bail!("cannot read {path}: {error}"),
             Ok(_) if kind == FileKind::Directory => {
                 let owners = list_owners(&directories.open_root(&capability).await?, &path).await;
                 for (entry, path, is_child_purging) in owners.context(path.clone())? {
@@ -89,21 +86,6 @@ fn connect_client(grid: &SimulatedGrid) -> Directories {
 async fn read_snapshot(grid: &SimulatedGrid, roots: &[Capability], name: &str) -> Result<Tree> {
     let read = async { read_tree(&connect_client(grid).open_snapshot(name).await?, roots).await };
     read.await.with_context(|| format!("snapshot {name}"))
-}
-
-/// Returns whether `error` is about a file that was created while over two of its servers were down.
-fn is_missing_three_shares(error: &anyhow::Error) -> bool {
-    let Some(Error::Unavailable(cause)) = error.downcast_ref() else { return false };
-    let message = Refusal::NoSuchShare.to_string();
-    cause.failures.iter().filter(|(_, failure)| failure.to_string() == message).count() >= 3
-}
-
-/// Starts the killed `servers`, lets a manager give each file its missing shares, and kills them again.
-async fn repair_files(grid: &SimulatedGrid, servers: &[usize]) {
-    servers.iter().for_each(|server| grid.start_server(*server));
-    let (manager, _client) = grid.create_manager();
-    let _ = timeout(REPAIR_DURATION, manager.run()).await;
-    servers.iter().for_each(|server| grid.kill_server(*server));
 }
 
 fn check_tree(name: &str, actual: &Tree, expected: &Tree) -> Result<()> {
@@ -157,14 +139,7 @@ impl Snapshots {
         let (live, mut trees) = (connect_client(grid), Vec::new());
         let mut expected_trees = std::mem::take(&mut *self.expected_trees.lock());
         for snapshot in &live.get_client().fetch_catalog().await?.snapshots {
-            let tree = match read_snapshot(grid, roots, &snapshot.name).await {
-                // Such a file lacks five racks now, because no manager runs in the simulation.
-                Err(error) if is_missing_three_shares(&error) => {
-                    Box::pin(repair_files(grid, &servers)).await;
-                    read_snapshot(grid, roots, &snapshot.name).await?
-                }
-                result => result?,
-            };
+            let tree = read_snapshot(grid, roots, &snapshot.name).await?;
             if let Some(Some(expected)) = expected_trees.remove(&snapshot.name) {
                 check_tree(&snapshot.name, &tree, &expected)?;
             }
