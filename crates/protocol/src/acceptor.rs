@@ -19,7 +19,7 @@ pub fn get_root_version(root: Option<&Arc<SignedRoot>>) -> Version {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct AcceptorReport {
     /// Its snapshot fence. It is `None` below [`crate::SNAPSHOT_FENCE_FEATURE_LEVEL`].
-    pub snapshot_fence: Option<FenceReport>,
+    pub snapshot_fence: Option<Box<FenceReport>>,
     /// The highest ballot that the share has promised or accepted.
     pub promised: Option<SignedBallot>,
     /// The proposal that it holds for the version after `applied_version`, or after `latest_root`.
@@ -54,7 +54,7 @@ impl BorshDeserialize for AcceptorReport {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (snapshot_fence, first_byte) = match u8::deserialize_reader(reader)? {
             FENCE_MARKER => {
-                (Some(FenceReport::deserialize_reader(reader)?), u8::deserialize_reader(reader)?)
+                (Some(Box::deserialize_reader(reader)?), u8::deserialize_reader(reader)?)
             }
             byte => (None, byte),
         };
@@ -83,7 +83,7 @@ fn get_proposal_rank(proposal: &SignedProposal, votes: &FastVotes) -> Rank {
 impl AcceptorReport {
     /// Returns the report's fence certificate, if it is complete in `placement`.
     pub fn find_fence_certificate(&self, placement: &Placement) -> Option<&FenceCertificate> {
-        match &self.snapshot_fence {
+        match self.snapshot_fence.as_deref() {
             Some(FenceReport::Certificate(it)) if it.is_complete(placement) => Some(it),
             _ => None,
         }

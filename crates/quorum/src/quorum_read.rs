@@ -226,13 +226,13 @@ impl<'a> QuorumRead<'a> {
         report: &AcceptorReport,
     ) -> bool {
         let SnapshotAccess::Fence(serial) = self.snapshot_access else {
-            return !matches!(report.snapshot_fence, Some(FenceReport::Vote(_)));
+            return !matches!(report.snapshot_fence.as_deref(), Some(FenceReport::Vote(_)));
         };
         let (file_id, epoch) = (self.file.get_file_id(), self.answers.epoch);
         let vote = FenceVote { file_id, epoch, version: version.get_next(), serial };
         let server = self.round.get_placement().get_member(index).server;
         version >= self.carried_version
-            && match &report.snapshot_fence {
+            && match report.snapshot_fence.as_deref() {
                 Some(FenceReport::Vote(signed)) => {
                     signed.content == vote && signed.is_signed_by(&server.0)
                 }

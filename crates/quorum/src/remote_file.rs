@@ -300,7 +300,7 @@ impl RemoteFile {
             && report.latest_root.as_ref().is_none_or(|root| self.authenticate_root(root))
             && report.accepted.as_ref().is_none_or(|held| self.authenticate_proposal(held))
             && (report.fast_votes.is_empty() || has_valid_fast_votes())
-            && match &report.snapshot_fence {
+            && match report.snapshot_fence.as_deref() {
                 Some(FenceReport::Certificate(it)) => self.authenticate_fence_certificate(it),
                 _ => true,
             }

@@ -35,6 +35,7 @@ const MAX_ADVANCING_REQUESTS: usize = 3;
 
 /// What happened next in a [`Round`].
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "nearly every event is a reply")]
 pub enum Event {
     /// A share answered.
     Reply(ShareIndex, Reply),

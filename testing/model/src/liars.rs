@@ -66,7 +66,8 @@ impl History {
                 }
                 FileRequest::PublishRoot { root, .. } => report.latest_root = Some(root.clone()),
                 FileRequest::StoreFenceCertificate(certificate) => {
-                    report.snapshot_fence = Some(FenceReport::Certificate(certificate.clone()))
+                    report.snapshot_fence =
+                        Some(Box::new(FenceReport::Certificate(certificate.clone())))
                 }
                 FileRequest::ProposePlacement(proposal) => {
                     register.accepted = Some(*proposal.clone())
@@ -133,7 +134,7 @@ impl History {
                         version,
                         serial,
                     };
-                    report.snapshot_fence = Some(FenceReport::Vote(Arc::new(sign_record(vote))));
+                    report.snapshot_fence = Some(Box::new(FenceReport::Vote(sign_record(vote))));
                 }
                 let version = get_root_version(report.latest_root.as_ref());
                 Reply::Head(Box::new(HeadReply {

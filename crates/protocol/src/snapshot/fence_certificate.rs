@@ -66,7 +66,7 @@ pub enum FenceReport {
     /// The unproven serial of the fence, in reply to [`crate::SnapshotAccess::Read`].
     Serial(Stamp),
     /// The share's own vote, in reply to [`crate::SnapshotAccess::Fence`].
-    Vote(Arc<Signed<FenceVote>>),
+    Vote(Signed<FenceVote>),
     /// The certificate that the share stores for a version without a root.
     Certificate(Arc<FenceCertificate>),
 }

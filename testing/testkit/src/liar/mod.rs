@@ -106,7 +106,7 @@ pub fn sign_requested_fence(
     {
         let version = head.version.get_next();
         let vote = FenceVote { file_id, epoch: request.epoch, version, serial };
-        head.report.snapshot_fence = Some(FenceReport::Vote(Arc::new(key.sign_record(vote))));
+        head.report.snapshot_fence = Some(Box::new(FenceReport::Vote(key.sign_record(vote))));
     }
 }
 

@@ -78,13 +78,14 @@ impl Reader {
         let version = get_root_version(self.head.as_ref()).get_next();
         let vote =
             FenceVote { file_id: placement.file_id, epoch: placement.epoch, version, serial };
-        let signatures =
-            self.reports.iter().filter_map(|(index, report)| match &report.snapshot_fence {
+        let signatures = self.reports.iter().filter_map(|(index, report)| {
+            match report.snapshot_fence.as_deref() {
                 Some(FenceReport::Vote(signed)) if signed.content == vote => {
                     Some((placement.get_member(*index).server, signed.signature))
                 }
                 _ => None,
-            });
+            }
+        });
         Some(FenceCertificate { vote, signatures: signatures.collect() })
             .filter(|it| self.count_possible_holders() > 0 && it.is_complete(placement))
     }

@@ -189,7 +189,7 @@ pub trait ShareHost: Sized {
         let certificate = self.get_control().snapshot_fence.certificate.clone();
         report.snapshot_fence = certificate
             .filter(|it| it.vote.version > latest_version)
-            .map(crate::FenceReport::Certificate);
+            .map(|it| Box::new(crate::FenceReport::Certificate(it)));
         report
     }
 

@@ -67,7 +67,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         &self,
         access: SnapshotAccess,
         sign_vote: impl FnOnce(FenceVote) -> Signed<FenceVote>,
-    ) -> Option<FenceReport> {
+    ) -> Option<Box<FenceReport>> {
         let (control, acceptor) = (self.host.get_control(), self.host.get_acceptor());
         let fence = &control.snapshot_fence;
         match access {
@@ -75,7 +75,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
             SnapshotAccess::Read => {
                 self.host.build_acceptor_report().snapshot_fence.or_else(|| {
                     let serial = fence.get_reported_serial(acceptor.latest_root);
-                    (serial > Stamp(0)).then_some(FenceReport::Serial(serial))
+                    (serial > Stamp(0)).then(|| Box::new(FenceReport::Serial(serial)))
                 })
             }
             SnapshotAccess::Fence(serial) => {
@@ -84,7 +84,7 @@ impl<H: ShareHost> ShareMachine<'_, H> {
                 let vote = FenceVote { file_id, epoch, version, serial };
                 let is_holder = acceptor.accepted.is_some_and(|held| held.body.version >= version);
                 (serial <= fence.serial && !is_holder)
-                    .then(|| FenceReport::Vote(Arc::new(sign_vote(vote))))
+                    .then(|| Box::new(FenceReport::Vote(sign_vote(vote))))
             }
         }
     }

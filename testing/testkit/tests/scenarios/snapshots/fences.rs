@@ -60,7 +60,7 @@ async fn request_fence(writer: &RawWriter, index: usize) -> Option<FenceReport> 
     let request =
         HeadRequest { snapshot_access: SnapshotAccess::Fence(Stamp(1)), ..HeadRequest::default() };
     match writer.send_request(index, FileRequest::ReadHead(request)).await {
-        Ok(Reply::Head(head)) => head.report.snapshot_fence,
+        Ok(Reply::Head(head)) => head.report.snapshot_fence.map(|it| *it),
         other => panic!("expected a head from share {index}, got {other:?}"),
     }
 }
@@ -86,7 +86,7 @@ fn report_certificate(grid: &SimulatedGrid, server: usize, certificate: FenceCer
         let fence = fence.clone();
         map_response(handler.handle_request(caller, request), move |mut response| {
             if let Ok(Reply::Promised { report, .. }) = &mut response {
-                report.snapshot_fence = Some(fence);
+                report.snapshot_fence = Some(Box::new(fence));
             }
             response
         })
