@@ -4,8 +4,10 @@
 //! arrives before any timeout. Liars grant votes and supply no blocks. They report nothing, unless the
 //! scenario has false holders.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use truckee_format::SignedProposal;
 use truckee_protocol::machine::share::ShareHost;
 use truckee_protocol::{FileRequest, Finality, ShareSet};
 
@@ -267,25 +269,23 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// Returns whether a placement has a confirmation for which readers wait, and fewer than R running
-    /// members lack it. Its writer has then died before it could retract it or send the root.
-    fn has_unretracted_confirmation(&self) -> bool {
-        let shares = self.state.nodes.iter().filter_map(|node| node.share.as_ref());
+    /// Returns whether the running members of the placement `id` have a confirmation without a root, and fewer
+    /// than R lack it. Its writer has then died before it could retract it or send them the root.
+    fn has_unretracted_confirmation(&self, id: PlacementId) -> bool {
+        let placement = &self.model.placements[id];
+        let shares = placement.members.iter().filter_map(|server| self.state.get_share(*server));
         let version = shares.filter_map(|it| Some(it.latest_root.as_ref()?.version)).max();
-        let select_members = |id: PlacementId, is_confirmer: bool| {
+        let is_open =
+            |held: &Arc<SignedProposal>| !held.body.is_fast() && Some(held.body.version) > version;
+        let select_members = |is_confirmer: bool| {
             self.model.select_members(id, |server| {
-                self.state.get_share(server).is_some_and(|share| {
-                    let pending = share.get_pending_proposal();
-                    pending.is_some_and(|held| {
-                        !held.body.is_fast() && Some(held.body.version) > version
-                    }) == is_confirmer
+                let share = self.state.get_share(server);
+                share.is_some_and(|it| {
+                    it.get_pending_proposal().is_some_and(is_open) == is_confirmer
                 })
             })
         };
-        self.state.history.placements.iter().any(|&id| {
-            !select_members(id, true).is_empty()
-                && !self.model.placements[id].quorums.is_read_quorum(select_members(id, false))
-        })
+        !select_members(true).is_empty() && !placement.quorums.is_read_quorum(select_members(false))
     }
 
     fn reconnect_silent_servers(&mut self, id: PlacementId) -> Result<(), Property> {
@@ -376,7 +376,8 @@ impl Run<'_> {
         let Some(availability) = expected.or(promised) else { return Ok(()) };
         if availability == Availability::Readable && promised.is_none() {
             self.deliver_retractions(newest)?;
-            match self.has_unretracted_confirmation() {
+            let placements = &self.state.history.placements;
+            match placements.iter().any(|id| self.has_unretracted_confirmation(*id)) {
                 true => self.reconnect_silent_servers(newest)?,
                 false => self.deliver_finality_or_reconnect(newest)?,
             }

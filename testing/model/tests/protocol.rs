@@ -188,6 +188,12 @@ fn file_with_three_round_writes_stays_readable_when_two_racks_fail_during_a_drai
     );
 }
 
+/// Only the retired member has the root, so the members of the new placement wait for their confirmation.
+#[test]
+fn read_waits_for_a_confirmation_whose_root_reached_only_a_former_member() {
+    replay_seed("three-round-drains", 102_466);
+}
+
 #[test]
 fn target_may_replace_a_retired_share_before_its_successor_has_joined() {
     check_randomly("replacements", 3000, &[Release, SurvivorHandover, SecondMove, Deletion]);
