@@ -30,7 +30,9 @@ Sixteen quick transactions would have displaced yesterday's saves, since thinnin
 | Option | Result |
 |---|---|
 | Copy an evicted version to the trash | Not built. It has no limit on the count, but it brings back [bug 87](87-small-save-copies-file.md): `echo x > f` would copy 60 GB, under the lease. A commit also has no directory, and a file from `put FILE` has no trash |
-| Refuse a save at the limit | Not built. A status file that is rewritten each second would fail after two minutes, for a week |
+| Refuse a save at the limit | Built and withdrawn. Nothing was evicted, but the 129th save of a file failed, and so did the complete save after 128 killed ones. A status file that is rewritten each second would fail after two minutes, for a week |
+| At the limit, move the file to the trash and continue in a new one | Not built. The file would change its identity, so its capabilities, links, locks and open descriptors would go stale during a plain `> f` |
+| A list in several pages | Not built, and the only option that meets the promise. Two proposals with their whole lists must fit a share's control record, and each report names every version. It changes the root, the store, repair and the model |
 | 128 whole replacements (chosen) | It is the limit of snapshot entries, so lists of that order were already in use. Each retaining write sends the list, about 130 bytes an entry |
 
 **What remains.** A file that is replaced over 128 times within its retention period is thinned by age, which can evict the last complete version. No bounded list avoids that.

@@ -8,7 +8,10 @@
 
 **Fix.** An `O_TRUNC` by a user other than root clears the bits. A change through a pinned inode fails with `EACCES` if the mode or the owners differ from the current ones, unless it is by the owner or root. The header read is not fixed.
 
-**Options.** The read sends the same requests as a real reload. A smaller `st_blksize` would only lower the size of the affected files, and slow every buffered reader.
+**Why the header read stays.** On a real mount, `f.read(4)`, `f.read(size)` and `pickle.load(f)` of a file of 2,760 bytes each made one `read` of 1 MiB, which returned all of it, and none at the end of the file.
+The last two are reloads, after which a save must succeed, or the program could never save again. So no rule on the requests refuses the first. The colleague's version is retained, which ext4 does not do.
+
+**Options.** A smaller `st_blksize` would only lower the size of the affected files, and slow every buffered reader.
 
 **Cost.** One round trip for another user's change through a pinned inode. A user with `CAP_FSETID` other than root loses the bits too.
 

@@ -47,5 +47,17 @@ An exporter's save used to count as an edit after any process on its mount had r
 saved the file before and never read it now stays blind (`export_succeeds_after_an_unrelated_read`). Its first save still counts as an edit, because `cat f` and then
 an unrelated export are the requests of `sed s/a/b/ f > t; mv t f`.
 
-**Further unchecked saves.** An audit has listed more, for which no fix has been tried. Each retains the replaced version. Three have expected failures in `indistinguishable_calls.rs`, whose comments name the program that needs the opposite result:
-`stale_save_between_two_clients_of_one_gateway_is_refused`, `stale_write_at_offset_0_after_a_header_read_is_refused` and `stale_edit_under_a_write_lock_on_another_file_is_refused`. A forgotten base and a 65th backup name have no test.
+**Refusing the creator's second save** was tried again, by ignoring the mark of a blind write. `stale_save_by_the_creator_after_a_blind_write_is_refused` then got its refusal, but exporters that take turns got the same one
+(`export_succeeds_after_an_unrelated_read`). They never read, so nothing clears it. It was withdrawn.
+
+## Further unchecked saves
+
+An audit listed these. Each retains the replaced version, and ext4 refuses none of them.
+
+| Save | State | Expected failure |
+|---|---|---|
+| At offset 0 after a read of the header | [Refused](new-header-read-hides-stale-save.md) if its first write replaces more than it has read. Otherwise it equals a database that updates its header and then its records | `stale_write_at_offset_0_after_a_header_read_is_refused` |
+| By two SMB clients of one gateway | They are two processes of one mount, like an editor and the formatter that it runs on its file. Refusing one refuses the other | `stale_save_between_two_clients_of_one_gateway_is_refused` |
+| An edit under a write lock on another file | It equals a correct update of one record under a lock file. No request says which files a lock protects | `stale_edit_under_a_write_lock_on_another_file_is_refused` |
+| After the base was evicted | A bounded table cannot tell a forgotten read from none. Refusing both would fail each overwrite by an `rsync` that has read 100,000 other files. Only the processes with the most records lose any | `running_process_keeps_its_bases_past_the_limit` |
+| While the name is missing, and 64 other names that extend it precede its backup | The check reads the status of each name. Refusing past the limit would keep a process that has read `shot` from creating it beside 64 frames, with no read that clears the refusal. The colleague's version stays under the backup's name | `stale_save_is_refused_if_64_names_precede_the_backup` |

@@ -30,3 +30,6 @@ A creation or a rename there repeats its walk too. A first version of that passe
 `saves::read_in_a_renamed_directory_is_no_base_for_its_old_path` in `crates/cli/tests/mount` and `moved_directories` in the simulated tests cover the working directory.
 
 A tester found that appends followed a temporary backup named by a process ID. Suffixes of 3 to 7 digits no longer count as a rotation. Appends also kept succeeding after the backup's removal, because the mount remembered the rotation. It now checks each time (`stale_saves::appends_fail_once_the_rotated_file_is_removed`). [Another fix](new-backup-removal-discards-appends.md) keeps the appends before that removal.
+
+**Callers outside the PID namespace.** Linux gives all of them the PID 0, and `OPEN`, `LOOKUP` and `RENAME` have no other field that names the caller. So their remaining false refusals cannot be told from true ones.
+Refusing such callers altogether would end every mount in a container that serves its host. The expected failures are the `unmapped_*` tests in `indistinguishable_calls.rs` and `environments.rs`.

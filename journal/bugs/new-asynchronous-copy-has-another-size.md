@@ -17,3 +17,6 @@ A first asynchronous read past the cached size reaches no code of the mount.
 
 **Test.** `asynchronous_calls::copy_has_the_size_of_its_version` in `crates/cli/tests/mount`, with an expected failure beside it, and `large_files.rs` in `testing/filesystem-simulation/tests`.
 Because of what remains, the asynchronous readers there have a mount of their own.
+
+**Why no fix is possible.** `fuse_direct_IO` returns 0 for a read at or past the cached size before it builds a request. The mount would have to raise that size before the other client's write is acknowledged.
+So every writer would wait for every mount that has the file open, and would have to give up on one that is paused or cut off. That one's kernel keeps answering from its size. A reader could also block writers, which the trust model excludes.

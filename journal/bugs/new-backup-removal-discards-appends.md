@@ -13,6 +13,7 @@ racing append only one succeeds. After such a refusal the saver cannot rename ov
 **What failed:** Guessing from the name which backups are temporary. The name now only selects which of the two programs gets the error.
 Removal by another process stays unchecked, since it equals an administrator's `rm` of an old log. Checking every process of the mount was tried and undone:
 it refused that `rm` in `appends_fail_once_the_rotated_file_is_removed`. `indistinguishable_calls` has the expected failure.
+On ext4 the same append and removal both succeed too, and no trash keeps the record.
 
 **Cost:** That removal is a transaction with the file. A rotator that has read the log must read the late appends before it deletes the log itself.
 

@@ -22,3 +22,6 @@ That file expired a retention period after its *removal*, so a save on the seven
 **A trap.** File times are real in a simulation, and its servers' clock started within a week of the real date. It now starts 520 weeks earlier.
 
 **Tests.** `write_after_a_removal_stays_restorable_for_a_whole_retention_period`, and `save_to_a_file_that_another_mount_has_recreated_is_listed`, which also passed before.
+
+**What remains.** The write still succeeds, and `trash purge --all` frees it. A run of the same calls on ext4 gave the same results for `write`, `fsync` and `close`, and ext4 frees the data at that `close`.
+Programs rely on that when a cleanup removes their scratch file or their rotated log. The expected failure is `write_fails_after_another_mounts_removal`.

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until};
 use truckee_format::Encoding;
 use truckee_protocol::{
     MAX_QUARANTINE_COUNT, Placement, RackLayout, Reply, Request, ServerId, ServerState,
-    ServerStatus,
+    ServerStatus, ShareSet,
 };
 use truckee_transport::{CallError, Lane, Transfer};
 
@@ -83,6 +85,32 @@ impl Client {
             }
         }
         (capacity, sum_usable_bytes(free_sizes, needed_count))
+    }
+
+    /// Returns whether a write to `file` could be refused for lack of space within a few seconds: a write quorum
+    /// of its servers answers, but none in which each has 4 GiB free. Answers are cached for 5 s.
+    pub async fn has_low_space(&self, file: &File) -> bool {
+        let placement = file.shared.remote.get_placement();
+        let (transfer, deadline) = (&start_probe_transfer(), Instant::now() + PROBE_TIMEOUT);
+        let fetch_status = |(index, server)| async move {
+            self.probe_server(server, transfer, deadline).await;
+            (index, self.0.server_statuses.lock().get(&server).and_then(|(_, status)| *status))
+        };
+        let members =
+            placement.get_all_shares().iter().zip(placement.members.iter().map(|it| it.server));
+        let mut replies = FuturesUnordered::from_iter(members.map(fetch_status));
+        let (mut live_shares, mut ample_shares) = (ShareSet::default(), ShareSet::default());
+        while let Some((index, status)) = replies.next().await {
+            let Some(status) = status else { continue };
+            live_shares.insert(index);
+            if status.accepts_new_shares && status.free_bytes >= AMPLE_FREE_BYTES {
+                ample_shares.insert(index);
+            }
+            if placement.quorums.is_write_quorum(ample_shares) {
+                return false;
+            }
+        }
+        placement.quorums.is_write_quorum(live_shares)
     }
 
     pub(crate) async fn probe_server(

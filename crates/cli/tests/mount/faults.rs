@@ -77,3 +77,19 @@ fn sigterm_during_an_outage_keeps_the_data_and_fails() {
     assert!(!mount.is_mounted());
     assert_eq!(fs::read(mount.find_unsaved_path().join("data")).unwrap(), b"unsaved");
 }
+
+/// A known bug: Linux withholds the call from the mount.
+#[test]
+#[should_panic(expected = "syncfs has succeeded without a commit")]
+fn syncfs_fails_during_an_outage() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start(&grid, &root, &[]);
+    let file = mount.open_or_create("file");
+    file.write_all_at(b"leased", 0).and_then(|()| file.sync_all()).unwrap();
+    grid.kill_servers(&grid.list_servers()[..8]);
+    file.write_all_at(b"during", 0).unwrap();
+    let result = rustix::fs::syncfs(&file);
+    grid.restart_servers();
+    wait_until("fsync succeeds", || file.sync_all().is_ok());
+    assert_eq!(result, Err(Errno::IO), "syncfs has succeeded without a commit");
+}

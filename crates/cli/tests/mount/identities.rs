@@ -1,9 +1,13 @@
-//! One file has one `st_ino`, and all threads of a process have one process ID.
+//! One file has one `st_ino` and one owner, and all threads of a process have one process ID.
 
 use std::fs::{self, File};
 use std::os::unix::fs::{DirEntryExt, MetadataExt};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 
 use rustix::io::Errno;
+use truckee_client::Edit;
+use truckee_directory::{Attributes, Directories};
 
 use crate::harness::{Mount, assert_errno, open_read_write, start_grid};
 use crate::shell::run_script;
@@ -80,4 +84,36 @@ fn rename_does_not_take_the_target_name_of_a_directory_link() {
     let mount = Mount::start(&grid, &root, &[]);
     let result = fs::rename(mount.get_path("other"), mount.get_path(".truckee-link.link"));
     assert_eq!(result.unwrap_err().kind(), std::io::ErrorKind::ResourceBusy);
+}
+
+/// A known bug: Linux refuses by its cached owner, and sends no request.
+#[test]
+#[should_panic(expected = "the new owner is refused")]
+fn new_owner_sets_the_times_through_an_open_descriptor() {
+    let (grid, root) = start_grid();
+    grid.run_with_input(&["put", "-", &format!("{root}/f")], b"data").expect_text();
+    let set_owner = |user_id: Option<u32>| {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let directories = Directories::new(grid.connect_client(), Default::default());
+            let root = directories.open_root(&root.parse().unwrap()).await.unwrap();
+            let file = root.open_file(&root.get_entry(b"f").await.unwrap()).await.unwrap();
+            let edit = Attributes::update_in_edit(Edit::new(), move |attributes| {
+                (attributes.user_id, attributes.mode) = (user_id, 0o666);
+            });
+            directories.commit_attribute_edit(&file, edit.retry_on_conflict()).await.unwrap();
+        })
+    };
+    set_owner(Some(70_001));
+    // Root may set the times of any file, so it runs `touch` as another user.
+    let other_id = rustix::process::geteuid().is_root().then_some(65534);
+    let mount = Mount::start(&grid, &root, other_id.map_or(&[], |_| &["--allow-other"]));
+    let mut command = Command::new("touch");
+    command.args(["-d", "@1", "-"]).env("LC_ALL", "C").stdout(mount.open_or_create("f"));
+    if let Some(id) = other_id {
+        command.uid(id).gid(id);
+    }
+    set_owner(other_id);
+    let error = String::from_utf8(command.output().unwrap().stderr).unwrap();
+    assert!(!error.contains("Operation not permitted"), "the new owner is refused");
+    assert_eq!(error, "");
 }

@@ -245,6 +245,10 @@ fn only_a_stale_save_fails_between_the_renames_of_a_backup_save() {
             }
             assert_eq!(fs::read(&first_path).unwrap(), b"winner", "{name}");
 
+            // This equals the cleanup after a refused `open`.
+            if (method, state) == ("open", "unchanged") {
+                assert_errno(fs::remove_file(&second_path), Errno::BUSY);
+            }
             // An old backup does not turn the removal of an unchanged file into a conflict.
             fs::remove_file(&second_path).unwrap();
             save(&first_path, "recreated").unwrap();

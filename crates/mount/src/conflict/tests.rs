@@ -49,3 +49,16 @@ fn scan_of_many_files_does_not_evict_the_base_of_an_editor() {
     assert!(has_base(&table, editor, 0) && has_base(&table, scanner, file_count - 1));
     assert!(!has_base(&table, scanner, 0) && !has_base(&table, exited, 0));
 }
+
+#[test]
+#[should_panic(expected = "a save of the first file is no longer checked")]
+fn running_process_keeps_its_bases_past_the_limit() {
+    let (mut table, reader) = (BaseTable::new(), ProcessId { pid: 1, generation: 0 });
+    let mut file_count = 0;
+    while table.begin_eviction().is_none() {
+        read_entry(&mut table, reader, file_count);
+        file_count += 1;
+    }
+    table.evict_records(&[]);
+    assert!(has_base(&table, reader, 0), "a save of the first file is no longer checked");
+}

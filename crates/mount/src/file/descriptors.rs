@@ -93,6 +93,7 @@ impl Volume {
             runs: RunTracker::default(),
             passes: PassTracker::default(),
             range_copy: Default::default(),
+            extension: Mutex::default(),
             base,
             write_back: self.write_back.clone(),
             can_write,
@@ -165,15 +166,18 @@ impl Volume {
         max_depth: Option<usize>,
     ) -> Result<FileHandle> {
         let open_file = self.register_open_file(node.clone(), access, caller, max_depth).await?;
+        let opener = (open_file.base.process, open_file.base.get_entry());
         let finish_open = async {
             if open_file.can_write {
                 self.check_unpinned(node)?;
             }
             open_file.session.refresh_opened_pages(node.number, access).await;
             if has_flag(flags, OFlags::TRUNC) {
-                open_file.begin_rewrite(caller).await?;
+                let result = open_file.begin_rewrite(caller).await;
+                result.inspect_err(|failure| self.record_refused_rewrite(opener, *failure))?;
                 node.state.lock().kernel_size.record_truncating_open(open_file.handle);
             }
+            self.forget_refused_rewrite(opener);
             Ok(open_file.handle)
         };
         let result = finish_open.await;

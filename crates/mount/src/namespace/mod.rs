@@ -12,5 +12,6 @@ mod lookup;
 mod missing_save;
 mod open_retry;
 mod permissions;
+mod refused_rewrites;
 mod rename;
 mod versions;

@@ -11,8 +11,8 @@ use crate::conflict::path::BasePath;
 use crate::conflict::record::{Base, Origin, SaveKind};
 use crate::conflict::table::BaseTable;
 use crate::errno::Result;
-use crate::inode::Node;
 use crate::inode::contents::Contents;
+use crate::inode::{EntryKey, Node};
 use crate::kernel::ProcessId;
 use crate::session::write_back::WriteBack;
 
@@ -29,6 +29,8 @@ struct ReadPass {
 #[derive(Default)]
 struct TrackerState {
     read_pass: Option<ReadPass>,
+    /// How many bytes from offset 0 on its reads have returned.
+    read_prefix_bytes: u64,
     /// The flag of the uncommitted rewrite that its last read has seen.
     drop_flag: Option<Arc<AtomicBool>>,
     /// Whether it has created the file, or has passed the check of a save.
@@ -103,11 +105,19 @@ impl BaseTracker {
         }
     }
 
+    /// Returns the entry through which the descriptor was opened.
+    pub(crate) fn get_entry(&self) -> &EntryKey {
+        &self.path.entry
+    }
+
     /// Records a read of `length` bytes at `offset` from `contents`, of which this mount shows `size`
     /// bytes. Only a read from the start renews the descriptor's base: a program that loads one more
     /// part of a document still holds the older parts.
     pub(crate) fn record_read(&self, offset: u64, length: usize, contents: Contents, size: u64) {
         let (state, content_id) = (&mut *self.state.lock(), contents.content_id);
+        if offset <= state.read_prefix_bytes {
+            state.read_prefix_bytes = state.read_prefix_bytes.max(offset + length as u64);
+        }
         state.read_pass.take_if(|_| offset == 0);
         let is_first = state.read_pass.is_none();
         let pass = state.read_pass.get_or_insert(ReadPass { content_id, missing_bytes: size });
@@ -206,13 +216,19 @@ impl BaseTracker {
     }
 
     /// Returns the kind of save that a write of `start..end` begins in a file of `size` bytes, if it is
-    /// the descriptor's first access that overwrites anything.
+    /// the descriptor's first access that overwrites anything, or a first write at offset 0 that overwrites
+    /// more than the descriptor has read.
     pub(crate) fn classify_write(&self, start: u64, end: u64, size: u64) -> Option<SaveKind> {
         let state = &mut *self.state.lock();
+        let overwrites_unread_prefix = start == 0
+            && end.min(size) > state.read_prefix_bytes
+            && !(state.has_written || state.is_scripted);
         state.has_written = true;
         state.is_saving |= state.has_extended && (1..size).contains(&start);
         let kind = match start {
-            _ if state.is_saving || state.read_pass.is_some() => None,
+            _ if state.is_saving || (state.read_pass.is_some() && !overwrites_unread_prefix) => {
+                None
+            }
             0 if end >= size => Some(SaveKind::Replacement),
             0 => Some(SaveKind::Overwrite),
             _ => (start < size).then_some(SaveKind::Edit(start)),
@@ -257,9 +273,6 @@ impl BaseTracker {
         if let Some(base) = table.find_base(self.process, &self.path)
             && self.write_back.is_save_stale((&base, path), kind, (self.file_id, status))
         {
-            // A later write replaces only a part.
-            state.refused_kind =
-                Some(if kind == SaveKind::Replacement { SaveKind::Overwrite } else { kind });
             return Err(table.refuse_save(&base, path, "nothing was written"));
         }
         if kind == EXTENSION {
@@ -274,6 +287,13 @@ impl BaseTracker {
         verdict.is_blind = table.is_blind_save(self.process, &self.path, Some(contents));
         table.record_save(self.process, &self.path, contents, !state.is_scripted);
         Ok(verdict)
+    }
+
+    /// Follows any failure to begin a save of `kind`.
+    pub(crate) fn record_refused_save(&self, kind: SaveKind) {
+        // A later write replaces only a part.
+        self.state.lock().refused_kind =
+            Some(if kind == SaveKind::Replacement { SaveKind::Overwrite } else { kind });
     }
 
     /// Returns whether the file is the journal, log or index of a database that the process has locked.

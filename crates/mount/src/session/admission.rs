@@ -19,6 +19,7 @@ use super::page_merges::PageMerge;
 use super::rewrite::RewriteState;
 use super::state::State;
 use super::upload::WritePattern;
+use super::write_back::MAX_BUFFERED_BYTES;
 use crate::errno::{Failure, Result};
 use crate::interrupt::Arrival;
 use crate::kernel::{MAX_REQUEST_BYTES, ThreadId, is_maximal_request};
@@ -425,6 +426,9 @@ impl State {
             Change::Claim(_) => {}
         }
         batch.attributes.merge_change(attributes);
+        if attributes.modification_time.is_some() {
+            batch.commit_time.reset_state();
+        }
         batch.kind = batch.kind.max(kind);
         if starts_rewrite {
             // The rewrite would have replaced the data of an earlier drop.
@@ -544,8 +548,14 @@ impl State {
             Err(error) => {
                 let (path, directory) = (&self.path, self.write_back.recovery_directory.display());
                 tracing::error!("cannot buffer the new contents of {path} in {directory}: {error}");
-                if self.queue.find_rewrite().is_none() {
-                    return self.queue.end_partial_write();
+                if batch.rewrite.is_none() {
+                    // A smaller batch may be a series of complete calls, beside other files that fill the buffer.
+                    if batch.changes.get_byte_count() < MAX_BUFFERED_BYTES / 2 {
+                        return self.queue.end_partial_write();
+                    }
+                    let (index, reason) =
+                        (self.queue.batches.len() - 1, "the local disk cannot buffer a write call");
+                    return self.drop_batches(index, Errno::ENOSPC.into(), reason);
                 }
                 // Until a write needs the room, the data can stay in memory.
                 if !self.waiting_changes.is_empty() || self.write_back.is_memory_exhausted() {

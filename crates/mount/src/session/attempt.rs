@@ -6,7 +6,6 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::io::StreamReader;
 use truckee_client::{
@@ -16,6 +15,7 @@ use truckee_client::{
 use truckee_directory::Attributes;
 
 use super::batch::{Batch, BatchKind};
+use super::commit_time::CommitTime;
 use super::job::run_disk_operation;
 use super::name_check::commit_through_nodes;
 use super::protection::{INVALID_LOCK_REASON, Protection};
@@ -24,7 +24,7 @@ use super::upload::WritePattern;
 use super::write_back::WriteBack;
 use crate::inode::Node;
 use crate::lock::locked_files::{LockError, Renewal};
-use crate::write::attribute_change::{AttributeChange, TimeChange};
+use crate::write::attribute_change::AttributeChange;
 use crate::write::changes::{ChangeSet, Chunk};
 use crate::write::extended_attributes::ExtendedAttributeChanges;
 use crate::write::retention::ParentRetention;
@@ -65,8 +65,7 @@ pub(super) struct Attempt {
     attributes: AttributeChange,
     extended_attributes: ExtendedAttributeChanges,
     base_time: SystemTime,
-    /// The modification time in the last proposal, if that is not the one in `attributes`.
-    pub(super) commit_time: Arc<Mutex<Option<SystemTime>>>,
+    commit_time: CommitTime,
     pattern: WritePattern,
     retention: ParentRetention,
     continues_save: bool,
@@ -109,7 +108,7 @@ impl Attempt {
             attributes: batch.attributes,
             extended_attributes: batch.extended_attributes.clone(),
             base_time: state.base_time,
-            commit_time: Arc::default(),
+            commit_time: batch.commit_time.clone(),
             pattern,
             retention: batch.retention,
             continues_save: state.continues_save(batch),
@@ -138,22 +137,14 @@ impl Attempt {
         }
     }
 
-    /// Adds the batch's attributes to `edit`. Other clients see the writes of a rewrite only now, so those
-    /// get the current time.
+    /// Adds the batch's attributes to `edit`, with the time at which each proposal is built.
     fn add_attributes(&self, edit: Edit) -> Edit {
         let (change, base_time) = (self.attributes, self.base_time);
-        let (BatchKind::Replacement, Some(TimeChange::Written(write_time))) =
-            (self.kind, change.modification_time)
-        else {
-            return change.extend_edit(edit, base_time);
-        };
-        let commit_time = self.commit_time.clone();
+        let (commit_time, is_rewrite) =
+            (self.commit_time.clone(), self.kind == BatchKind::Replacement);
         Attributes::update_in_edit(edit, move |attributes| {
-            change.update_attributes(attributes, base_time);
-            if attributes.modification_time == write_time {
-                let now = *commit_time.lock().insert(SystemTime::now());
-                (attributes.modification_time, attributes.change_time) = (now, now);
-            }
+            commit_time.advance_time(is_rewrite);
+            commit_time.update_attributes(&change, attributes, base_time);
         })
     }
 

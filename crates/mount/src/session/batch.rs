@@ -8,6 +8,7 @@ use fuser::FileHandle;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::batch_limit::BatchLimit;
+use super::commit_time::CommitTime;
 use super::event::Reply;
 use super::rewrite::RewriteState;
 use super::split_calls::PartialWrite;
@@ -45,6 +46,7 @@ pub(super) struct Batch {
     pub(super) changes: Arc<ChangeSet>,
     pub(super) pattern: WritePattern,
     pub(super) attributes: AttributeChange,
+    pub(super) commit_time: CommitTime,
     /// Only a `Replacement` has any.
     pub(super) extended_attributes: ExtendedAttributeChanges,
     /// The descriptors that fail if the batch does, with the nodes whose names the commit checks.
@@ -115,6 +117,7 @@ impl Batch {
                     // Any of the parts may have the first page that overwrites bytes.
                     retention: self.retention,
                     attributes: self.attributes,
+                    commit_time: self.commit_time.duplicate_state(),
                     writers: self.writers.clone(),
                     pids: self.pids.clone(),
                     is_requested: self.is_requested,
@@ -134,6 +137,7 @@ impl Batch {
         self.kind = self.kind.max(later.kind);
         self.edit_changes().merge_changes(Arc::unwrap_or_clone(later.changes));
         self.attributes.merge_change(later.attributes);
+        self.commit_time = later.commit_time;
         self.pattern = WritePattern::Other;
         self.writers.append(&mut later.writers);
         self.pids.append(&mut later.pids);

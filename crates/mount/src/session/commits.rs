@@ -20,7 +20,6 @@ use crate::errno::{Failure, Result};
 use crate::inode::contents::Contents;
 use crate::lock::locked_files::LockError;
 use crate::unsaved::writer::RecoveryOrigin;
-use crate::write::attribute_change::TimeChange;
 
 const RECENT_VERSION_COUNT: usize = 16;
 
@@ -185,11 +184,7 @@ impl State {
         if let Some(parent) = parent {
             self.write_back.bases.lock().record_commit(parent, Contents::new(file_id, &status));
         }
-        if let Some(TimeChange::Written(time) | TimeChange::Explicit(time)) =
-            batch.attributes.modification_time
-        {
-            self.base_time = attempt.commit_time.lock().unwrap_or(time);
-        }
+        self.base_time = batch.commit_time.get_time(&batch.attributes).unwrap_or(self.base_time);
         if status.size > 0 {
             self.end_new_file(&batch.pids);
         }

@@ -105,6 +105,8 @@ pub(crate) struct Descriptor {
     /// Whether it has created or replaced the contents, and this mount had not read the old ones.
     pub(super) is_blind_writer: bool,
     pub(super) is_closed_by_opener: bool,
+    /// Whether its opener has closed it before any read or write, as a shell does after `> file`.
+    pub(super) is_redirection: bool,
     /// When a process last closed it. The kernel reports the last close only some time afterwards.
     pub(super) close_time: Option<Instant>,
     /// The oldest contents that a mapping of it may have shown.
@@ -160,6 +162,7 @@ impl Descriptor {
             empty_open: None,
             is_blind_writer: false,
             is_closed_by_opener: false,
+            is_redirection: false,
             close_time: None,
             mapped_base: None,
             is_mapped_base_rewritten: false,
@@ -169,6 +172,13 @@ impl Descriptor {
             may_mix_pages: false,
             has_revoked_pages: false,
         }
+    }
+
+    /// Records a `close` of it, or of a duplicate, by `process`.
+    pub(super) fn record_close(&mut self, process: Option<ProcessId>) {
+        self.close_time = Some(Instant::now());
+        self.is_closed_by_opener |= process == Some(self.process);
+        self.is_redirection |= self.is_closed_by_opener && self.used_ranges.is_empty();
     }
 
     pub(super) fn check_health(&self) -> Result<()> {
@@ -311,6 +321,14 @@ impl State {
     /// Returns whether process `pid` has opened or written `handle`.
     pub(crate) fn is_descriptor_used_by(&self, handle: FileHandle, pid: u32) -> bool {
         self.get_descriptor(handle).is_ok_and(|descriptor| descriptor.is_used_by(pid))
+    }
+
+    /// Returns whether `handle` keeps the exclusive lease, has no mapping, and is the only writable descriptor.
+    pub(crate) fn is_sole_writer(&self, handle: FileHandle) -> bool {
+        self.descriptors.iter().all(|(other, it)| match *other == handle {
+            true => it.holds_lease && !it.has_writable_mapping(),
+            false => !it.can_write,
+        })
     }
 
     /// Returns whether writes through `handle` were dropped.

@@ -88,6 +88,13 @@ impl State {
         Err(failure)
     }
 
+    /// Returns whether a drop of a write through `handle` may reach no program, and a commit could report it
+    /// now. The last `close` of a redirection is usually that of an exit.
+    pub(super) fn may_hide_write_error(&self, handle: FileHandle) -> bool {
+        self.get_descriptor(handle).is_ok_and(|descriptor| descriptor.is_redirection)
+            && !(self.has_rewrite() || self.commits.is_delayed)
+    }
+
     /// Fails if writes through `handle` were dropped.
     pub(super) fn report_writer_failure(&self, handle: FileHandle) -> Result<()> {
         self.report_drop(self.get_descriptor(handle)?.failure)

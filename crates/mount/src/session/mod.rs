@@ -12,6 +12,7 @@ mod attempt;
 pub(crate) mod barriers;
 mod batch;
 mod batch_limit;
+mod commit_time;
 mod commits;
 mod descriptor;
 mod drops;

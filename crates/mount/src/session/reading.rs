@@ -21,8 +21,9 @@ use crate::write::changes::Overlay;
 /// Returns a function that adds `batch` to a snapshot of the contents before it.
 fn capture_attributes(state: &State, batch: &Batch) -> impl Fn(&mut InodeAttributes) + use<> {
     let (change, size, base_time) = (batch.attributes, batch.changes.get_size(), state.base_time);
+    let commit_time = batch.commit_time.clone();
     move |snapshot| {
-        change.update_attributes(&mut snapshot.attributes, base_time);
+        commit_time.update_attributes(&change, &mut snapshot.attributes, base_time);
         (snapshot.size, snapshot.version) = (size, None);
     }
 }
@@ -144,7 +145,11 @@ impl Session {
         file: &File,
     ) -> Result<(InodeAttributes, VersionView)> {
         let fetch_view = || async { Ok((file.fetch_latest_view().await?, ())) };
-        let (view, (), changes) = self.fetch_with_changes(fetch_view, capture_attributes).await?;
+        let show_batch = |state: &State, batch: &Batch| {
+            batch.commit_time.mark_shown();
+            capture_attributes(state, batch)
+        };
+        let (view, (), changes) = self.fetch_with_changes(fetch_view, show_batch).await?;
         self.extend_pages(&view).await;
         let mut snapshot = view.get_status().into();
         changes.iter().for_each(|add_change| add_change(&mut snapshot));

@@ -230,8 +230,7 @@ impl State {
             }
             Event::Close { handle, process } => {
                 self.descriptors.entry(handle).and_modify(|descriptor| {
-                    descriptor.close_time = Some(Instant::now());
-                    descriptor.is_closed_by_opener |= process == Some(descriptor.process);
+                    descriptor.record_close(process);
                 });
             }
             Event::Release(handle) => self.remove_descriptor(handle),

@@ -30,7 +30,7 @@ use crate::unsaved::unreported_drops::UnreportedDrops;
 use crate::unsaved::writer::{create_directories, raise_descriptor};
 
 /// The uncommitted data of all files that is in memory, past which writes wait.
-const MAX_BUFFERED_BYTES: usize = 256 << 20;
+pub(super) const MAX_BUFFERED_BYTES: usize = 256 << 20;
 /// With less free memory than this, data that cannot be committed yet goes to the local disk.
 const MIN_FREE_BYTES: usize = 64 << 20;
 /// The invalidations that run at once. Each blocks one of the runtime's 512 blocking threads until its

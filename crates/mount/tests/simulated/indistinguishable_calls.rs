@@ -144,13 +144,14 @@ fn stale_save_after_a_buffered_read_of_the_header_is_refused() {
     });
 }
 
-/// A program that checks its last `close` needs buffered writes.
+/// The servers reserve nothing, and lose all their free space within the lifetime of their status.
 #[test]
 #[should_panic(expected = "only the ignored close has failed")]
 fn redirection_gets_the_error_of_servers_that_fill_meanwhile() {
     run_with_page_cache(async |mounts| {
         let output = mounts.open_file("file", O_WRONLY | O_TRUNC).await;
         output.close_file().await;
+        output.write_bytes(0, "first").await.unwrap();
         mounts.fill_disks();
         let data = mounts.fixture.grid.fork_generator().generate_bytes(1 << 20);
         let result = output.write_bytes(0, data).await;
@@ -162,10 +163,11 @@ fn redirection_gets_the_error_of_servers_that_fill_meanwhile() {
 /// git needs the time that its `fstat` before the `close` has returned.
 #[test]
 #[should_panic(expected = "the edit is older than a build that has not seen it")]
-fn edit_in_place_has_the_time_of_its_commit() {
+fn edit_in_place_has_the_time_of_its_commit_after_a_stat() {
     run_with_page_cache(async |mounts| {
         let file = mounts.open_file("file", O_WRONLY).await;
         file.write_bytes(0, "new").await.unwrap();
+        mounts.local.look_up_entry(fuser::INodeNo::ROOT, b"file", ThreadId(1)).await.unwrap();
         let build_time = std::time::SystemTime::now();
         file.close_file().await;
         let status = mounts.open_with_library("file").await.get_status().await.unwrap();
@@ -195,14 +197,15 @@ fn stale_save_between_two_clients_of_one_gateway_is_refused() {
     assert_stale_save_is_refused(true, async |saver| saver.write_file("f", "stale").await);
 }
 
-/// A database updates its header after it has read it.
+/// A database updates its header after it has read it, and then its records.
 #[test]
 #[should_panic(expected = "the stale save has succeeded")]
 fn stale_write_at_offset_0_after_a_header_read_is_refused() {
     assert_stale_save_is_refused(false, async |saver| {
         let file = saver.open_file("f", libc::O_RDWR).await?;
         file.read_bytes(0, 1).await?;
-        file.write_bytes(0, "stale").await.and(file.close_file().await)
+        file.write_bytes(0, "s").await?;
+        file.write_bytes(1, "tale").await.and(file.close_file().await)
     });
 }
 
@@ -213,5 +216,34 @@ fn stale_edit_under_a_write_lock_on_another_file_is_refused() {
     assert_stale_save_is_refused(false, async |saver| {
         saver.open_file("other", O_WRONLY | O_CREAT).await?.lock_file().await;
         saver.write_at("f", O_WRONLY, 1, "stale").await
+    });
+}
+
+/// A sequence of frames extends a name like a backup does, and the check of all of them has no bound.
+#[test]
+#[should_panic(expected = "the stale save has succeeded")]
+fn stale_save_is_refused_if_64_names_precede_the_backup() {
+    run_on_two_mounts(async |local, remote| {
+        for index in 0..64 {
+            remote.write_file(&format!("f.{index:04}"), "frame").await.unwrap();
+        }
+        remote.write_file("f", "old").await.unwrap();
+        local.read_file("f").await;
+        remote.write_file("f", "new").await.and(remote.rename_file("f", "f~").await).unwrap();
+        let result = local.write_file("f", "stale").await;
+        assert_eq!(result, Err(Errno::ESTALE), "the stale save has succeeded");
+    });
+}
+
+/// A program keeps using a scratch file that a cleanup has removed, as on a local file system.
+#[test]
+#[should_panic(expected = "the write has gone to the trash")]
+fn write_fails_after_another_mounts_removal() {
+    run_on_two_mounts(async |local, remote| {
+        local.write_file("f", "old").await.unwrap();
+        let file = local.open_file("f", O_WRONLY).await.unwrap();
+        remote.remove_file("f").await.unwrap();
+        let result = file.write_bytes(0, "new").await.and(file.close_file().await);
+        assert!(result.is_err(), "the write has gone to the trash");
     });
 }

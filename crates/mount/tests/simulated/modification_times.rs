@@ -1,0 +1,46 @@
+//! The modification time of buffered writes, by which another machine's `make` decides.
+
+use std::time::SystemTime;
+
+use fuser::INodeNo;
+use libc::O_WRONLY;
+use tokio::join;
+use tokio::time::sleep;
+use truckee_mount::ThreadId;
+
+use crate::page_cache::{TwoMounts, run_with_page_cache};
+use crate::support::ROUND_TRIP;
+
+async fn fetch_local_time(mounts: &TwoMounts) -> SystemTime {
+    mounts.local.look_up_entry(INodeNo::ROOT, b"file", ThreadId(1)).await.unwrap().mtime
+}
+
+#[test]
+fn edit_in_place_has_the_time_of_its_commit() {
+    run_with_page_cache(async |mounts| {
+        let file = mounts.open_file("file", O_WRONLY).await;
+        file.write_bytes(0, "n").await.unwrap();
+        fetch_local_time(mounts).await;
+        file.write_bytes(1, "ew").await.unwrap();
+        let build_time = SystemTime::now();
+        file.close_file().await;
+        let time = fetch_local_time(mounts).await;
+        assert!(time > build_time, "the edit is older than a build that has not seen it");
+    });
+}
+
+#[test]
+fn commit_keeps_the_time_that_stat_has_shown() {
+    run_with_page_cache(async |mounts| {
+        for delay in (0..12).map(|index| index * ROUND_TRIP / 4) {
+            let file = mounts.open_file("file", O_WRONLY).await;
+            file.write_bytes(0, "new").await.unwrap();
+            let fetch_during_commit = async {
+                sleep(delay).await;
+                fetch_local_time(mounts).await
+            };
+            let (shown_time, ()) = join!(fetch_during_commit, file.close_file());
+            assert_eq!(fetch_local_time(mounts).await, shown_time, "{delay:?}");
+        }
+    });
+}

@@ -1,0 +1,97 @@
+//! What a program does after its save was refused must leave the other client's version intact.
+
+use fuser::Errno;
+use libc::{O_RDWR, O_TRUNC, O_WRONLY};
+
+use crate::process::{Process, run_on_two_mounts};
+use crate::support::CHILD_PID_OFFSET;
+
+/// Leaves `local` with a stale base for `f`, which then has "newer".
+async fn make_base_stale(local: Process<'_>, remote: Process<'_>) {
+    remote.write_file("f", "old").await.unwrap();
+    local.read_file("f").await;
+    remote.write_file("f", "newer").await.unwrap();
+}
+
+#[test]
+fn cleanup_after_a_stale_save_keeps_the_file() {
+    run_on_two_mounts(async |local, remote| {
+        make_base_stale(local, remote).await;
+        for _ in 0..2 {
+            assert_eq!(local.write_file("f", "stale").await, Err(Errno::ESTALE));
+            assert_eq!(local.remove_file("f").await, Err(Errno::EBUSY));
+            assert_eq!(remote.read_file("f").await, "newer");
+        }
+        assert_eq!(local.remove_file("f").await, Ok(()));
+    });
+}
+
+#[test]
+fn cleanup_after_a_busy_save_keeps_the_file() {
+    run_on_two_mounts(async |local, remote| {
+        let child = Process::new(local.volume, local.caller.0 + CHILD_PID_OFFSET);
+        remote.write_file("f", "old").await.unwrap();
+        let output = remote.open_file("f", O_WRONLY | O_TRUNC).await.unwrap();
+        output.write_bytes(0, "newer").await.unwrap();
+        assert_eq!(child.write_file("f", "late").await, Err(Errno::EBUSY));
+        assert_eq!(local.remove_file("f").await, Err(Errno::EBUSY));
+        output.close_file().await.unwrap();
+        assert_eq!(child.remove_file("f").await, Err(Errno::EBUSY));
+        assert_eq!(remote.read_file("f").await, "newer");
+        assert_eq!(local.remove_file("f").await, Ok(()));
+    });
+}
+
+#[test]
+fn removal_after_a_refused_save_succeeds_after_a_read_or_in_another_process() {
+    for is_other_process in [false, true] {
+        run_on_two_mounts(async |local, remote| {
+            make_base_stale(local, remote).await;
+            assert_eq!(local.write_file("f", "stale").await, Err(Errno::ESTALE));
+            let remover = if is_other_process { Process::new(local.volume, 7) } else { local };
+            if !is_other_process {
+                local.read_file("f").await;
+            }
+            assert_eq!(remover.remove_file("f").await, Ok(()));
+        });
+    }
+}
+
+#[test]
+fn busy_save_is_not_continued_past_the_end() {
+    run_on_two_mounts(async |local, remote| {
+        remote.write_file("f", "old").await.unwrap();
+        local.read_file("f").await;
+        let output = remote.open_file("f", O_WRONLY | O_TRUNC).await.unwrap();
+        output.write_bytes(0, "newer").await.unwrap();
+        let file = local.open_file("f", O_RDWR).await.unwrap();
+        assert_eq!(file.set_size(20).await, Err(Errno::EBUSY));
+        output.close_file().await.unwrap();
+        assert_eq!(file.write_bytes(19, "\0").await, Err(Errno::ESTALE));
+        _ = file.close_file().await;
+        assert_eq!(remote.read_file("f").await, "newer");
+    });
+}
+
+#[test]
+fn refused_save_undoes_its_extension_unless_another_process_has_written() {
+    for has_append in [false, true] {
+        run_on_two_mounts(async |local, remote| {
+            make_base_stale(local, remote).await;
+            let preview = local.open_file("f", libc::O_RDONLY).await.unwrap();
+            preview.read_bytes(0, 1).await.and(preview.close_file().await).unwrap();
+            let file = local.open_file("f", O_RDWR).await.unwrap();
+            file.set_size(6).await.and(file.set_size(7).await).unwrap();
+            if has_append {
+                let appender = Process::new(local.volume, 7);
+                appender.write_at("f", O_WRONLY | libc::O_APPEND, 7, "!").await.unwrap();
+            }
+            assert_eq!(file.write_bytes(0, "stale!!").await, Err(Errno::ESTALE));
+            file.close_file().await.unwrap();
+            assert_eq!(
+                remote.read_file("f").await,
+                if has_append { "newer\0\0!" } else { "newer" }
+            );
+        });
+    }
+}

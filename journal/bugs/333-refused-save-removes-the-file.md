@@ -1,0 +1,19 @@
+# 333. A refused save removed the colleague's file
+
+**Found by** a model tester of the clients and connectors.
+
+**Symptom.** A save of a classic netCDF or Parquet file failed with `ESTALE` or `EBUSY`, and the colleague's file was then in the trash. `gcc -S` did the same.
+
+**Cause.** Those programs unlink their output if its `open` fails. The mount refused such an `unlink` only after a refused backup rename.
+
+**Fix.** After a process's `O_TRUNC` has failed with `ESTALE`, `EBUSY` or `EIO`, its next `unlink` of that name fails with `EBUSY`, unless it has opened the file since.
+`gcc` cleans up in the parent process, so the parent's `unlink` is refused while another client has the exclusive lease, or its own base is stale.
+
+**Options.** Checking the conflict again at the process's own `unlink` would miss a colleague who closes the file in between. Linux repeats an `unlink` after `ESTALE`, so that error would not hold.
+Refusing every `unlink` until a read would keep the user of a long SMB connection from deleting the file.
+
+**What remains.** A parent's cleanup succeeds if the colleague closes the file between the child's `open` and that `unlink`. The file is then in the trash.
+
+**Cost.** `cp -f` no longer replaces such a file. A deliberate removal by the refused process takes a second attempt. The mount remembers 4,096 refusals.
+
+**Tests.** `cleanup_after_a_stale_save_keeps_the_file`, `cleanup_after_a_busy_save_keeps_the_file` and `removal_after_a_refused_save_succeeds_after_a_read_or_in_another_process`.
