@@ -32,7 +32,7 @@ Later reads of that snapshot save the second round. It needs feature level 1.
 
 ## What remains
 
-There is no certificate if the reader died before it sent one, lost its fence round to a takeover or a recovery, or was modified to skip its inspection. Nor is there one if a member had no share or held another proposal, or after the file's next move.
+There is no certificate if the reader died before it sent one, lost its fence round to a takeover or a recovery, or was modified to skip its inspection. Nor is there one on full servers, if a member had no share or held another proposal, or after the file's next move.
 If U + 1 to U + f members then claim the proposal, and fewer than X others answer, the file waits. Start one more member, or delete the snapshots that would show the proposal.
 Ordinary reads use no certificate, because a reader's rule has no catalog. So beside two liars and two stopped racks, a fast proposal blocks them until the next write.
 

@@ -43,6 +43,10 @@ impl LockedShare<'_> {
         if self.server.supports_snapshot_fences()
             && self.get_machine().needs_fence_certificate(certificate)
         {
+            // No promise depends on a certificate, so it gets none of the reserve.
+            if !self.server.has_space() {
+                return Err(Refusal::DiskFull);
+            }
             if !certificate.has_valid_signatures() {
                 return Err(Refusal::Invalid(
                     "the fence certificate has an invalid signature".into(),

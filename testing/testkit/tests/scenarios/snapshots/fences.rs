@@ -356,3 +356,23 @@ fn read_capability_reads_past_a_dead_write_beside_two_stopped_racks() {
         assert!(result.is_ok(), "the snapshot is unreadable: {result:?}");
     });
 }
+
+/// A backup during an outage reads every file, so its certificates must not use up the reserve.
+#[test]
+fn full_server_stores_no_certificate() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let RawWriter { grid, holders, manager, .. } = &writer;
+        create_snapshot(grid, "cut").await;
+        let disk = grid.get_disk(holders[0]);
+        disk.set_capacity(disk.get_allocated_bytes());
+        grid.kill_server(holders[9]);
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(fetch_snapshot_version(&writer).await.unwrap(), Version(1));
+        wait_for_publication().await;
+        for (server, expects_certificate) in [(holders[1], true), (holders[0], false)] {
+            let fence = manager.inspect_share(grid, server).await.acceptor.snapshot_fence;
+            assert_eq!(fence.is_some(), expects_certificate, "server {server}");
+        }
+    });
+}
