@@ -21,3 +21,6 @@ use `mark_rewritten`.
 A tester found two faults in the first version of this fix, which `sequential_reads` now covers. A buffered reader reads the end twice, and got the tail of a longer rewrite.
 Only a lock or write through the reading descriptor itself ended a pass, so another descriptor's lock or write was followed by old bytes.
 Each descriptor also had its own pin, so 900 idle ones exhausted a file's pins. They now share one for each version, which has no test of its own.
+
+**What remains.** A copy still mixes versions if it reads out of order, or if the replacement lacks `mark_rewritten`. ext4 mixes both too. Failing a read after any change of what its descriptor has read has not been built:
+it would also fail a program that polls a record, or reads a database without a lock, which sends the same requests. `--pin` avoids both. The expected failure is `copy_that_reads_out_of_order_has_one_version`.

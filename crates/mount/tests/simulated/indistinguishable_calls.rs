@@ -247,3 +247,17 @@ fn write_fails_after_another_mounts_removal() {
         assert!(result.is_err(), "the write has gone to the trash");
     });
 }
+
+/// A program that reads records at any offset must get the latest version.
+#[test]
+#[should_panic(expected = "the copy has mixed two versions")]
+fn copy_that_reads_out_of_order_has_one_version() {
+    run_on_two_mounts(async |local, remote| {
+        remote.write_file("f", "aaaa").await.unwrap();
+        let file = local.open_file("f", O_RDONLY).await.unwrap();
+        let tail = file.read_bytes(2, 2).await;
+        remote.write_file("f", "bbbb").await.unwrap();
+        let head = file.read_bytes(0, 2).await;
+        assert!(head.is_err() || head == tail, "the copy has mixed two versions");
+    });
+}
