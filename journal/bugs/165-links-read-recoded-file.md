@@ -10,8 +10,10 @@ Found by a model tester (admitted bugs).
 
 **Options.** Forwarding to the copy needs its key in the old file's metadata, which has no room. Failing the reads of open descriptors would end a running render with `SIGBUS`, so those keep reading, as after a rename.
 
-**Cost.** Each read decrypts the metadata. A read by path that races with the replacement can fail with a conflict, and so does an open Python file or a read-only export. `stat` through an old link still shows the old attributes. A `recode` that dies between its decision and its last write leaves the old file readable, except on a writable mount.
+**Cost.** Each read decrypts the metadata. A read by path that races with the replacement can fail with a conflict, and so does an open Python file or a read-only export. `stat` through an old link still shows the old attributes.
 
 **Tests.** `link_that_the_search_misses_gives_no_old_bytes`, `links_follow_the_copy_and_old_capabilities_are_refused`, `lost_files_are_named_and_prevent_no_removal`.
 
-**Open.** `recode_that_crashes_at_any_point_leaves_no_replaced_file_readable` is an expected failure. Refusing every read of an undecided mark would make a live file unreadable after an abort. Next: give `recode` a [public record](155-bulk-commands-displace-files-in-use.md#a-lock-or-a-save-just-after-the-check), and let the client's read look up its outcome.
+**Second fix.** A `recode` that died between its decision and its last write left the old file readable. From feature level 1 on its transaction has a
+[public record](155-bulk-commands-displace-files-in-use.md#a-lock-or-a-save-just-after-the-check), and a read that finds the pending mark looks up the outcome. Refusing every such read would make a live file unreadable after an abort.
+It costs a new suffix, and two round trips for each read of a pending mark, which fails if that record is unavailable. Test: `recode_that_crashes_at_any_point_leaves_no_replaced_file_readable`.

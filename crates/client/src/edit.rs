@@ -100,6 +100,7 @@ pub struct Edit {
     pub(crate) deletes_file: bool,
     pub(crate) ignores_leases: bool,
     pub(crate) skips_lease_queue: bool,
+    pub(crate) ignores_replacement_mark: bool,
     pub(crate) uses_reserve: bool,
     pub(crate) retention: Option<Retention>,
     pub(crate) continues_save: bool,
@@ -216,6 +217,13 @@ impl Edit {
         self
     }
 
+    /// Lets the edit change the bytes of a file that a directory has marked as replaced. Its
+    /// [`Self::update_metadata`] must check that mark instead.
+    pub fn ignore_replacement_mark(mut self) -> Self {
+        self.ignores_replacement_mark = true;
+        self
+    }
+
     /// Makes an append fail with [`Error::Leased`] like any other edit, for a caller that waits for the lease itself.
     pub fn skip_lease_queue(mut self) -> Self {
         self.skips_lease_queue = true;
@@ -294,6 +302,11 @@ impl Edit {
             Step::Zero { .. } | Step::SetSize(_) | Step::Staged { .. } | Step::Restore(_) => 0,
         };
         self.steps.iter().map(get_length).sum()
+    }
+
+    /// Returns whether a replacement mark refuses the edit. A purge deletes marked files.
+    pub(crate) fn needs_live_file(&self) -> bool {
+        !self.steps.is_empty() && !self.deletes_file && !self.ignores_replacement_mark
     }
 
     pub(crate) fn is_lease_exempt(&self) -> bool {

@@ -51,6 +51,7 @@ mod range_reader;
 mod read;
 mod recoded;
 pub mod relay;
+mod replacement_mark;
 mod resolve;
 mod salvage;
 mod server_status;

@@ -90,7 +90,7 @@ impl File {
         self.get_read_key()?;
         if length <= MAX_UNPINNED_BYTES {
             match self.read_unpinned(offset, length, goal).await {
-                Ok(result) => return self.check_not_recoded(&result.0).map(|()| result),
+                Ok(result) => return self.check_not_recoded(&result.0).await.map(|()| result),
                 // A writer may have replaced the version before all of it was read.
                 Err((Error::Unavailable(_), Some(version)))
                     if self.shared.remote.get_highest_version() > version =>
@@ -181,7 +181,7 @@ impl File {
     /// Returns a reader of the latest version.
     pub async fn fetch_latest_view(&self) -> Result<VersionView> {
         let root = self.fetch_root_in_scope(CacheScope::Bytes).await?;
-        self.check_not_recoded(&root)?;
+        self.check_not_recoded(&root).await?;
         self.build_view(root)
     }
 
@@ -221,7 +221,7 @@ impl File {
         let (remote, deadline) = (&self.shared.remote, self.get_deadline());
         loop {
             let root = self.fetch_root_until(deadline).await?;
-            self.check_not_recoded(&root)?;
+            self.check_not_recoded(&root).await?;
             let view = self.build_view(root.clone())?;
             if !view.needs_pin() {
                 return Ok(view.request_pin());

@@ -79,6 +79,11 @@ impl Directories {
                 && self.get_client().get_snapshot().is_none());
         match state.find_bulk_operation() {
             Some(BulkOperation::Recode) if is_decidable => self.check_writable(file, status).await,
+            // A handle without an exemption reads the outcome of a public record.
+            Some(BulkOperation::Recode) => {
+                let file = Box::pin(self.get_client().open_file(file.get_capability())).await?;
+                Box::pin(file.fetch_latest_view()).await.map(drop)
+            }
             _ => Ok(()),
         }
     }

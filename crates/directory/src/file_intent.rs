@@ -1,7 +1,7 @@
 //! A regular file's part in a transaction: a suffix of its metadata that every writer checks.
 //!
 //! Metadata has no room for a sealed capability, so the key of the decision record derives from the
-//! file's write key and the transaction's id. A transaction with several files has a public record.
+//! file's write key and the transaction's id. A tree removal or a `recode` has a public record.
 
 use std::sync::Arc;
 
@@ -24,7 +24,12 @@ use crate::{BulkOperation, Directories};
 const MAGIC: [u8; 10] = *b"tk-intent\x02";
 /// The same for a transaction with a public record, from feature level 1 on.
 const PUBLIC_MAGIC: [u8; 10] = *b"tk-intent\x03";
+/// The same for a `recode`, whose outcome every reader of the file must learn.
+const PUBLIC_RECODE_MAGIC: [u8; 10] = *b"tk-intent\x04";
 pub(crate) const SUFFIX_BYTES: usize = size_of::<TransactionId>() + 2 + MAGIC.len();
+/// Without the mark, later writes would go to the trash.
+const NO_ROOM_REASON: &str =
+    "a file with over 100 bytes of metadata cannot be marked as replaced; remove it first";
 
 /// Whether a file counts as replaced, for each outcome of the transaction `id`. If both are equal,
 /// the state is final.
@@ -36,8 +41,8 @@ pub(crate) struct FileState {
     /// Whether a rename has ever checked the file's bytes. It is stored as a suffix in
     /// which both other flags are false.
     is_rename_source: bool,
-    /// Whether the transaction removes a whole tree, and so has a public record.
-    has_public_record: bool,
+    /// The operation, if its transaction has a public record: the removal of a whole tree, or a `recode`.
+    public_operation: Option<BulkOperation>,
 }
 
 /// Returns the last [`crate::Directory::rename_entry_if`] that has checked the file of `status`. The
@@ -94,14 +99,23 @@ impl FileState {
     pub(crate) fn split_metadata(metadata: &[u8]) -> (&[u8], Self) {
         let (body, suffix) = metadata.split_at(metadata.len().saturating_sub(SUFFIX_BYTES));
         match borsh::from_slice(suffix) {
-            Ok((id, was_replaced, is_replaced, magic @ (MAGIC | PUBLIC_MAGIC))) => {
-                let has_public_record = magic == PUBLIC_MAGIC;
+            Ok((
+                id,
+                was_replaced,
+                is_replaced,
+                magic @ (MAGIC | PUBLIC_MAGIC | PUBLIC_RECODE_MAGIC),
+            )) => {
+                let public_operation = match magic {
+                    PUBLIC_MAGIC => Some(BulkOperation::Mirror),
+                    PUBLIC_RECODE_MAGIC => Some(BulkOperation::Recode),
+                    _ => None,
+                };
                 let state = Self {
                     id,
                     was_replaced,
                     is_replaced,
                     is_rename_source: false,
-                    has_public_record,
+                    public_operation,
                 };
                 (body, Self { is_rename_source: state.is_live(), ..state })
             }
@@ -109,14 +123,16 @@ impl FileState {
         }
     }
 
-    /// Appends the state to `body`. Another application's metadata may leave no room. The new
-    /// version then stops only conditional and exclusive writers.
+    /// Appends the state to `body`. Another application's metadata may leave no room for a [`RenameId`].
     pub(crate) fn append_to(self, mut body: Vec<u8>) -> Vec<u8> {
         if (!self.is_live() || self.is_rename_source)
             && body.len() + SUFFIX_BYTES <= MAX_METADATA_BYTES
         {
-            let magic =
-                if self.has_public_record && !self.is_live() { PUBLIC_MAGIC } else { MAGIC };
+            let magic = match self.public_operation.filter(|_| !self.is_live()) {
+                Some(BulkOperation::Mirror) => PUBLIC_MAGIC,
+                Some(BulkOperation::Recode) => PUBLIC_RECODE_MAGIC,
+                None => MAGIC,
+            };
             body.extend(encode_to_vec(&(self.id, self.was_replaced, self.is_replaced, magic)));
         }
         body
@@ -134,7 +150,7 @@ impl FileState {
 
     /// Returns the operation that has displaced the file, or that is deciding to.
     pub(crate) fn find_bulk_operation(self) -> Option<BulkOperation> {
-        (self.has_public_record.then_some(BulkOperation::Mirror))
+        self.public_operation
             .or(BulkOperation::from_label((self.id >> RANDOM_BIT_COUNT) as u64))
             .filter(|_| !self.is_live())
     }
@@ -278,9 +294,10 @@ impl Directories {
         is_replaced: bool,
     ) -> Result<WriteReceipt> {
         let edit = if is_replaced { edit } else { edit.ignore_leases() };
-        let (id, has_public_record) = (decision.id, decision.has_public_record());
+        let (id, public_operation) =
+            (decision.id, self.get_bulk_operation().filter(|_| decision.has_public_record()));
         let add_intent =
-            move |state| Some(FileState { id, is_replaced, has_public_record, ..state });
+            move |state| Some(FileState { id, is_replaced, public_operation, ..state });
         let commit = |edit| self.commit_with_state(file, edit, add_intent);
         if self.get_bulk_operation().is_some() {
             return commit(edit).await;
@@ -307,7 +324,7 @@ impl Directories {
         edit: Edit,
         update_state: impl Fn(FileState) -> Option<FileState> + Clone + Send + Sync + 'static,
     ) -> Result<WriteReceipt> {
-        let edit = edit.set_default_retention(Retention::Always);
+        let edit = edit.set_default_retention(Retention::Always).ignore_replacement_mark();
         let mut outcomes = Outcomes::new();
         loop {
             let undecided_state = Arc::new(Mutex::new(None));
@@ -324,7 +341,11 @@ impl Directories {
                     let state = state.advance_state(update_state(state).ok_or(Error::Replaced)?);
                     // The caller may pass on metadata that it has read, suffix included.
                     let metadata = raise_change_time(edit.compute_metadata(body)?, correct_clock());
-                    Ok(state.append_to(FileState::split_metadata(&metadata).0.to_vec()))
+                    let body = FileState::split_metadata(&metadata).0;
+                    if !state.is_live() && body.len() + SUFFIX_BYTES > MAX_METADATA_BYTES {
+                        return Err(Error::Rejected { reason: NO_ROOM_REASON });
+                    }
+                    Ok(state.append_to(body.to_vec()))
                 }
             });
             match file.commit(attempt).await {
@@ -339,7 +360,7 @@ impl Directories {
     async fn force_file_outcome(&self, file: &File, state: FileState) -> Result<Outcome> {
         let id = state.id;
         let capability = Capability::Write(match file.get_capability().get_write_key() {
-            _ if state.has_public_record => derive_public_record_key(id),
+            _ if state.public_operation.is_some() => derive_public_record_key(id),
             Some(file_key) => derive_record_key(file_key, id),
             None => return Err(Error::PermissionDenied { required: "write" }),
         });

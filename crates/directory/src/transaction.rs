@@ -208,16 +208,21 @@ impl Transaction {
         let operation = self.home.directories.get_bulk_operation();
         let label = (self.content_check.as_ref().map(|check| check.label))
             .or(operation.filter(|_| self.file_step.is_some()).map(BulkOperation::to_label));
+        // A reader of a recoded file has no write key from which to derive the record's.
+        let is_public = self.tree_step.is_some()
+            || (label == Some(BulkOperation::Recode.to_label())
+                && self.home.directories.get_feature_level() >= 1);
+        let label = label.filter(|_| !is_public);
         let (mut ids, time_ms) = (BTreeMap::new(), self.home.fetch_time_ms().await?);
         let mut generate_key = || {
-            let commit_key = self.tree_step.as_ref().map(|_| CommitKey(entropy.generate_bytes()));
+            let commit_key = is_public.then(|| CommitKey(entropy.generate_bytes()));
             let id =
                 commit_key.map_or_else(|| entropy.generate_u128(), CommitKey::derive_public_id);
             let id = set_start_time(id, time_ms);
             let id = label.map_or(id, |label| add_rename_label(id, label));
             let key = match file_key {
+                _ if is_public => derive_public_record_key(id),
                 Some(file_key) => derive_record_key(file_key, id),
-                None if commit_key.is_some() => derive_public_record_key(id),
                 None => WriteKey::generate(entropy),
             };
             ids.insert(key.get_file_id(), (id, commit_key));

@@ -22,6 +22,7 @@ use super::upload::Records;
 use super::{VersionPrecondition, Writer, find_root};
 use crate::edit::Step;
 use crate::lease::ProtectingLease;
+use crate::replacement_mark::check_not_replaced;
 use crate::{ContentId, Edit, Error, Expiry, PendingWrite, Result, Retention, WriteReceipt};
 
 pub(super) struct QueuedEdit {
@@ -463,6 +464,12 @@ impl<'a> Batch<'a> {
         let mut remaining = std::mem::take(&mut self.edits).into_iter();
         while let Some(queued) = remaining.next() {
             let update_metadata = |size| {
+                if queued.edit.needs_live_file() {
+                    let decrypt_head = || key.decrypt_metadata(&head?.metadata).ok();
+                    check_not_replaced(
+                        &metadata.clone().or_else(decrypt_head).unwrap_or_default(),
+                    )?;
+                }
                 if let Some(update) = &queued.edit.metadata {
                     let previous = match (&metadata, head) {
                         (None, Some(root)) => key.decrypt_metadata(&root.metadata)?,

@@ -373,9 +373,8 @@ fn tree_removal_of_feature_level_zero_leaves_no_marks() {
     });
 }
 
-/// Bug 165: the mark of a `recode` that died after its decision is still an intent.
+/// The mark of a `recode` that died after its decision is still an intent.
 #[test]
-#[should_panic(expected = "the recoded file is readable")]
 fn recode_that_crashes_at_any_point_leaves_no_replaced_file_readable() {
     run_simulation(async {
         let fixture = Fixture::start(0).await;
@@ -389,7 +388,14 @@ fn recode_that_crashes_at_any_point_leaves_no_replaced_file_readable() {
             let replace = async move { parent.rename_entry(b"copy", &parent, b"scene", Any).await };
             let has_finished = run_until_crash(&fixture, &client, write_count, replace).await;
             let is_replaced = directory.find_settled_entry(b"copy").await.unwrap().is_none();
-            let is_readable = file.read(0, 1).await.is_ok();
+            let reader = fixture.grid.create_client();
+            let link = reader.open_file(&file.get_capability().to_read().unwrap()).await.unwrap();
+            let is_readable = link.read(0, 1).await.is_ok();
+            assert_eq!(file.fetch_latest_view().await.is_ok(), is_readable);
+            assert_eq!(link.pin_latest().await.is_ok(), is_readable);
+            let (status, descriptor) = (link.get_status().await.unwrap(), link.to_recode_exempt());
+            let check = fixture.root.get_directories().check_not_recoded(&descriptor, &status);
+            assert_eq!(check.await.is_ok(), is_readable);
             assert!(is_readable || is_replaced, "a file that has its name is unreadable");
             assert!(!(is_readable && is_replaced), "the recoded file is readable");
             if has_finished {
@@ -399,31 +405,41 @@ fn recode_that_crashes_at_any_point_leaves_no_replaced_file_readable() {
     });
 }
 
-async fn replace_file_and_write(metadata: Vec<u8>, uses_directories: bool) {
-    let fixture = Fixture::start(0).await;
-    let (root, file) = (&fixture.root, create_file(&fixture.root, "scene").await);
-    file.commit(Edit::new().set_metadata(metadata)).await.unwrap();
-    create_file(root, "saved").await;
-    root.rename_entry(b"saved", root, b"scene", Any).await.unwrap();
-    let edit = Edit::new().write(0, "late").retry_on_conflict();
-    let result = match uses_directories {
-        true => root.get_directories().commit_edit(&file, edit).await,
-        false => file.commit(edit).await,
-    };
-    assert!(result.is_err(), "the write went to the trash");
-    assert_error!(result, ClientError::Replaced);
+#[test]
+fn file_without_room_for_the_mark_is_not_replaced() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (root, file) = (&fixture.root, create_file(&fixture.root, "scene").await);
+        file.commit(Edit::new().set_metadata(vec![1; 101])).await.unwrap();
+        create_file(root, "saved").await;
+        let result = root.rename_entry(b"saved", root, b"scene", Any).await;
+        assert_error!(result, Error::Client(ClientError::Rejected { .. }));
+        assert_eq!(list_names(root).await, ["saved", "scene"]);
+        assert_eq!(file.get_status().await.unwrap().metadata, [1; 101]);
+
+        file.commit(Edit::new().set_metadata(vec![1; 100])).await.unwrap();
+        root.rename_entry(b"saved", root, b"scene", Any).await.unwrap();
+        let edit = Edit::new().write(0, "late").retry_on_conflict();
+        assert_error!(root.get_directories().commit_edit(&file, edit).await, ClientError::Replaced);
+    });
 }
 
 #[test]
-#[should_panic(expected = "the write went to the trash")]
-fn replaced_file_with_long_foreign_metadata_refuses_writes() {
-    run_simulation(replace_file_and_write(vec![1; 101], true));
-}
-
-#[test]
-#[should_panic(expected = "the write went to the trash")]
 fn replaced_file_refuses_a_plain_commit() {
-    run_simulation(replace_file_and_write(Vec::new(), false));
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (root, file) = (&fixture.root, create_file(&fixture.root, "scene").await);
+        let (shot, edit) =
+            (Shot::create(root, "shot").await, Edit::new().write(0, "late").retry_on_conflict());
+        create_file(root, "saved").await;
+        root.rename_entry(b"saved", root, b"scene", Any).await.unwrap();
+        assert_error!(file.commit(edit.clone()).await, ClientError::Replaced);
+        open_bulk_root(root, BulkOperation::Mirror).await.remove_tree(b"shot", Any).await.unwrap();
+        assert_error!(shot.scene.commit(edit.clone()).await, ClientError::Rejected { .. });
+
+        restore_name(root, b"shot").await;
+        shot.scene.commit(edit).await.unwrap();
+    });
 }
 
 /// Bug 255: the file of a link has another name, so no mark can refuse a lock that follows the check.
