@@ -31,5 +31,8 @@ Found by a model tester (backup and design).
 **Cost.** One write for each file of a removed tree, and another for its restore, which fails while one of those files is unavailable. A new suffix and record, so feature level 0 keeps the old behaviour.
 
 **Remains.** A directory's other files are checked once, before its first removal. A lock that follows does not stop the removal of an unrelated name beside it, though that file then refuses writes.
+Both commands therefore check again after the removals, and fail with a message that points to the trash (`lock_that_is_taken_during_the_removals_beside_it_is_reported`). That doubles those lease queries.
+Preventing it needs a condition on every other file in each removal, which costs the square of the directory's size, or their exclusive leases, which stop every writer there.
+Expected failure: `lock_stops_the_removals_beside_it_that_have_not_begun`.
 
 **Tests.** `tree_removal_fails_or_the_racing_lock_save_or_creation_is_refused`, `file_of_a_removed_directory_refuses_writes_until_it_is_restored`, `journal_is_not_removed_under_a_racing_lock_on_its_main_file`, and those for crashes and a forged commit in `crates/directory/tests/simulated/bulk.rs`.

@@ -30,3 +30,14 @@ Found by a model tester (backup).
 **Cost.** None in requests or formats. A read-only link has no write secret, so beyond the list a restore still names it as one that it cannot restore.
 
 **Tests.** `link_outlasts_a_restore_after_many_conversions`, and the slow `link_outlasts_a_restore_after_the_servers_forget_the_first_version_of_a_copy`, which runs with `--ignored`.
+
+## A false list of predecessors
+
+**Symptom.** Any file can list any predecessor. A restore moved such a file from an inbox to the path of the listed one, and wrote the snapshot's bytes into it. It also kept a link that had been redirected to one.
+
+**Fix.** A copy counts if its write secret has the original's family, which takes that write capability. A copy by release 0.3.0 has none. It counts in the original's directory, whose writers
+can write the original anyway, and for a link whose own file is recoded or deleted.
+
+**Cost.** A copy by release 0.3.0 that has since moved to another directory counts as a new file. A writer of a link's directory can still redirect a link whose file is recoded or deleted, and a restore keeps that.
+
+**Tests.** `false_predecessor_list_redirects_no_file`, `false_predecessor_list_redirects_no_link`.

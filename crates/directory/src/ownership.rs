@@ -110,6 +110,12 @@ impl Directory {
         self.scan_settled_records(KeySpace::Name, own_id, decode_entry).await
     }
 
+    /// Decides and applies the intents of all names. Applying one sets the modification time, so this
+    /// precedes a change of that time which must last.
+    pub async fn settle_entries(&self) -> Result<()> {
+        self.scan_settled_records(KeySpace::Name, None, |_, _| Ok(())).await.map(drop)
+    }
+
     async fn scan_settled_records<T>(
         &self,
         key_space: KeySpace,

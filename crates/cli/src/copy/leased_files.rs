@@ -1,6 +1,6 @@
 //! Finds a file that is in use, whose lock may protect any other entry of its directory.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use truckee_client::Error as ClientError;
 use truckee_directory::{Directory, Entry, Error, FileKind, escape_name};
 
@@ -29,4 +29,10 @@ pub async fn find_leased_file(directory: &Directory) -> Result<Option<LeasedFile
         Ok(()) => Ok(None),
         Err(error) => error.downcast().map(Some),
     }
+}
+
+/// Fails if another client has leased a file of `directory` since the check that has allowed its removals.
+pub async fn check_after_removals(directory: &Directory) -> Result<()> {
+    let context = "a file was locked during the removals; the removed entries are in the trash";
+    find_leased_file(directory).await?.map_or(Ok(()), |file| Err(file).context(context))
 }

@@ -1,16 +1,18 @@
 //! What a copy must know of a local path that is in a mount of a grid.
 
+use std::collections::HashSet;
 use std::ffi::OsStr;
 use std::fs::{File, Metadata, TryLockError};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
+use std::sync::LazyLock;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 use nix::sys::statfs::{FUSE_SUPER_MAGIC, statfs};
-use rustix::fs::OFlags;
+use rustix::fs::{OFlags, major, minor};
 use truckee_directory::list_main_names;
 
 use crate::output::escape_path;
@@ -21,6 +23,17 @@ const PLACEHOLDER_PREFIXES: [&[u8]; 2] = [b".truckee-link.", b".truckee-deleted/
 /// Returns whether the entry `path` is in a FUSE file system.
 pub fn is_in_mount(path: &Path) -> bool {
     statfs(&path.with_file_name(".")).is_ok_and(|it| it.filesystem_type() == FUSE_SUPER_MAGIC)
+}
+
+/// Returns whether the file with `metadata` is in a mount of a grid, which does not show whether it is a link.
+pub fn is_in_grid_mount(metadata: &Metadata) -> bool {
+    static DEVICES: LazyLock<HashSet<String>> = LazyLock::new(|| {
+        let table = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
+        let table = String::from_utf8_lossy(&table);
+        let lines = table.lines().filter(|line| line.contains(" - fuse.truckee "));
+        lines.filter_map(|line| Some(line.split(' ').nth(2)?.to_owned())).collect()
+    });
+    DEVICES.contains(&format!("{}:{}", major(metadata.dev()), minor(metadata.dev())))
 }
 
 /// Returns whether the entry `path` is a symbolic link that only stands for another kind of entry.

@@ -52,6 +52,13 @@ impl Predecessors {
     }
 }
 
+/// Returns whether both entries have write secrets of one family. Unlike a list of predecessors, that shows
+/// that the creator of one file had the write capability of the other.
+pub fn is_same_family(entry: &Entry, other_entry: &Entry) -> bool {
+    let lineages = find_lineage(entry).zip(find_lineage(other_entry));
+    lineages.is_some_and(|(lineage, other)| lineage.family_id == other.family_id)
+}
+
 pub fn find_lineage(entry: &Entry) -> Option<Lineage> {
     Lineage::from_capability(&entry.get_capability().ok()?)
 }

@@ -144,3 +144,20 @@ fn sync_to_a_mount_keeps_a_database_with_a_record_lock_and_its_neighbors() {
     drop(database);
     run_sync(&fixture, "--delete main:source MOUNT/copy").expect_text();
 }
+
+#[test]
+fn sync_to_a_mount_changes_no_property_of_a_linked_file() {
+    let fixture = Fixture::start();
+    fixture.run_script(
+        "mkdir source copy private; cd source; echo same | tee linked adopted > own; chmod 600 *
+        cp -p linked adopted ../private; chmod 666 linked",
+    );
+    fixture.run_lines(&["ln main:private/linked main:copy", "ln main:private/adopted main:copy"]);
+    run_sync(&fixture, "main:source MOUNT/copy").expect_failure(1, "conflict");
+    let inode_number = fixture.run_script("chmod 666 source/*; stat -c %i copy/own");
+    run_sync(&fixture, "--force main:source MOUNT/copy").expect_text();
+    let modes = fixture.run_script("stat -c %a private/* copy/* | xargs");
+    assert_eq!(modes.trim(), "600 600 666 666 666");
+    assert_eq!(fixture.run_script("stat -c %i copy/own"), inode_number);
+    assert_eq!(run_sync(&fixture, "-v main:source MOUNT/copy").expect_text(), "");
+}

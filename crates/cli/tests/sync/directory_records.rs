@@ -50,6 +50,23 @@ fn parent_of_a_destination_can_be_synced_later_unless_it_has_moved() {
 }
 
 #[test]
+fn syncs_of_a_renamed_directory_and_of_its_parent_accept_the_files_of_each_other() {
+    let grid = start_grid();
+    write_file(&grid, "tree/draft/inner/scene", "first");
+    run_lines(&grid, &["sync tree main:show", "mv main:show/draft main:show/shot"]);
+    fs::rename(grid.get_path("tree/draft"), grid.get_path("tree/shot")).unwrap();
+    write_file(&grid, "tree/shot/inner/scene", "second");
+    run_line(&grid, "sync tree main:show").expect_failure(3, "conflict");
+    for (index, path) in ["/shot", "", "/shot/inner", "/shot", ""].into_iter().enumerate() {
+        write_file(&grid, "tree/shot/inner/scene", index.to_string());
+        run_lines(&grid, &[&format!("sync tree{path} main:show{path}")]);
+    }
+    run_lines(&grid, &["mv main:show/shot main:moved"]);
+    write_file(&grid, "tree/shot/inner/scene", "last");
+    run_lines(&grid, &["sync tree/shot main:moved"]);
+}
+
+#[test]
 fn directory_first_synced_through_an_alias_or_a_link_is_updated_through_its_parent() {
     let grid = start_grid();
     let write_scenes = |data| {

@@ -2,8 +2,9 @@
 
 use truckee_client::{Client, Lease, LeaseMode};
 
-use crate::common::{Grid, generate_data};
+use crate::common::{Grid, Outcome, generate_data};
 use crate::harness::*;
+use crate::restores::run_with_pause;
 
 /// A shared lease of another client, as an open SQLite database has.
 pub struct SharedLock {
@@ -139,4 +140,26 @@ fn sync_deletes_no_directory_above_a_locked_link() {
     assert_ne!(outcome.exit_code, Some(0));
     run_lines(&grid, &["sync --delete tree main:"]);
     assert_eq!(list_names(&grid, "main:"), "library");
+}
+
+/// Runs `line`, which removes all but `main:lock`, and locks that file after the first removal.
+pub fn lock_during_removals(grid: &Grid, line: &str) -> Outcome {
+    // It exceeds the number of directories that `sync` removes at once.
+    const DIRECTORY_COUNT: usize = 40;
+    write_file(grid, "tree/lock", "lock");
+    run_lines(grid, &["sync tree main:", "snapshot create first"]);
+    for index in 0..DIRECTORY_COUNT {
+        std::fs::create_dir_all(grid.get_path(&format!("extra/{index}"))).unwrap();
+    }
+    run_lines(grid, &["sync extra main:"]);
+    let has_removal = || list_names(grid, "main:").split(' ').count() <= DIRECTORY_COUNT;
+    let mut lock = None;
+    run_with_pause(grid, line, has_removal, || lock = Some(SharedLock::acquire(grid, "main:lock")))
+}
+
+#[test]
+fn lock_that_is_taken_during_the_removals_beside_it_is_reported() {
+    for line in ["sync -v --delete tree main:", "snapshot restore first main:"] {
+        lock_during_removals(&start_grid(), line).expect_failure(1, "are in the trash");
+    }
 }

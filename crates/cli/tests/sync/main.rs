@@ -18,4 +18,5 @@ mod random_trees;
 mod removals;
 mod restores;
 mod source_moves;
+mod unfinished_moves;
 mod usage;

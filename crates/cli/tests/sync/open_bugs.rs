@@ -1,6 +1,7 @@
 //! Expected failures of `sync` and `snapshot restore`. `journal/bugs` has a file for each.
 
 use crate::harness::*;
+use crate::leases::lock_during_removals;
 
 /// Bug 314. No alias leads to the trash that has the file.
 #[test]
@@ -14,4 +15,17 @@ fn restore_by_the_alias_of_a_removed_file_fails_or_outlasts_a_purge() {
     run_lines(&grid, &["get disk: -", &format!("trash purge --all {root}")]);
     let is_readable = run_line(&grid, "get disk: -").exit_code == Some(0);
     assert!(!is_restored || is_readable, "the restore has succeeded in the trash");
+}
+
+/// Bug 155.
+#[test]
+#[should_panic(expected = "all entries beside the locked file are removed")]
+fn lock_stops_the_removals_beside_it_that_have_not_begun() {
+    let grid = start_grid();
+    let _ = lock_during_removals(&grid, "sync -v --delete tree main:");
+    assert_ne!(
+        list_names(&grid, "main:"),
+        "lock",
+        "all entries beside the locked file are removed"
+    );
 }

@@ -3,6 +3,10 @@
 use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
+use std::time::SystemTime;
+
+use truckee_client::{Capability, Edit, File};
+use truckee_directory::{Attributes, Directories, FileKind, Precondition};
 
 use crate::common::{Grid, Outcome, wait_until};
 use crate::harness::*;
@@ -412,4 +416,57 @@ fn restore_by_the_alias_of_a_removed_file_fails_until_it_has_left_the_trash() {
         run_line(&grid, line).expect_failure(1, "in the trash");
         run_lines(&grid, &[&format!("trash restore {path}"), line]);
     }
+}
+
+/// Creates `name` in `target` with the predecessor list of a copy of the file `original`.
+fn create_false_copy(grid: &Grid, (target, name): (&str, &str), original: &str) {
+    let [parent, original] = [target, original].map(|it| {
+        run_line(grid, &format!("cap {it} --write")).expect_text().parse::<Capability>().unwrap()
+    });
+    let attributes =
+        Attributes { rewrite_time: Some(SystemTime::now()), ..Attributes::new(FileKind::File) };
+    let metadata =
+        [&attributes.to_metadata(), &b"p"[..], &original.get_file_id().0.0[..8]].concat();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let directories = Directories::new(grid.connect_client(), Default::default());
+        let write_versions = async |file: &File| {
+            directories.commit_edit(file, Edit::new().set_metadata(metadata)).await?;
+            let edit = Edit::new().set_metadata(attributes.to_metadata()).write(0, "other");
+            directories.commit_edit(file, edit).await
+        };
+        let parent = directories.open_root(&parent).await.unwrap();
+        let creation = parent.store_file(
+            name.as_bytes(),
+            FileKind::File,
+            Precondition::Absent,
+            write_versions,
+        );
+        creation.await.unwrap();
+    });
+}
+
+#[test]
+fn false_predecessor_list_redirects_no_file() {
+    let grid = start_grid();
+    run_lines(
+        &grid,
+        &["mkdir -p main:show/inbox", "put - main:show/scene", "snapshot create first"],
+    );
+    let expected_id = get_status(&grid, "main:show/scene")["file_id"].clone();
+    create_false_copy(&grid, ("main:show/inbox", "copy"), "main:show/scene");
+    run_lines(&grid, &["rm main:show/scene", "snapshot restore first main:show"]);
+    assert_eq!(get_status(&grid, "main:show/scene")["file_id"], expected_id);
+}
+
+#[test]
+fn false_predecessor_list_redirects_no_link() {
+    let grid = start_grid();
+    run_lines(&grid, &["mkdir main:show", "put - main:plate", "ln main:plate main:show"]);
+    create_false_copy(&grid, ("main:", "copy"), "main:plate");
+    run_lines(
+        &grid,
+        &["snapshot create first", "rm main:show/plate", "ln main:copy main:show/plate"],
+    );
+    run_lines(&grid, &["snapshot restore first main:show"]);
+    grid.assert_contents("main:show/plate", b"input");
 }

@@ -350,6 +350,30 @@ fn restored_tree_has_a_journal_only_if_its_database_has_not_removed_it() {
     });
 }
 
+/// Bug 342.
+#[test]
+#[should_panic(expected = "the earlier database's log is restored")]
+fn restored_tree_has_no_log_of_an_earlier_database() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (_client, root) = fixture.connect_client(LONG_RETENTION).await;
+        let tree = create_directory(&root, "tree").await;
+        for names in [&["db", "db-wal"][..], &["db"]] {
+            for name in names {
+                create_file(&tree, name).await;
+            }
+            for name in names {
+                tree.remove_file(name.as_bytes(), Any).await.unwrap();
+            }
+        }
+        root.remove_directory(b"tree").await.unwrap();
+        root.restore_tree(root.list_trash().await.unwrap()[0].id, b"tree").await.unwrap();
+        let names = list_names(&tree).await;
+        assert!(names != ["db", "db-wal"], "the earlier database's log is restored");
+        assert_eq!(names, ["db"]);
+    });
+}
+
 /// No other change decides the removal before the purge.
 #[test]
 fn undecided_removal_frees_no_listed_file_and_misses_no_purge() {

@@ -215,7 +215,7 @@ impl Restorer {
         let Some(description) = self.describe_source(pair).await? else { return Ok(()) };
         let successor = match self.find_restored_entry(pair) {
             Some(_) => None,
-            None => Box::pin(self.choose_successor(source)).await?,
+            None => Box::pin(self.choose_successor(pair)).await?,
         };
         let has_successor = |entry: &&Entry| {
             !entry.is_link() && successor.as_ref().is_some_and(|it| it.file_id == entry.file_id)

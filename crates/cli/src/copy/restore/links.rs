@@ -10,7 +10,7 @@ use truckee_directory::{Directory, Entry, FileKind, NewEntry};
 use super::locations::ignore_absent_file;
 use super::trashed_files::find_trashed_files;
 use super::{LostFile, Pair, Restorer};
-use crate::copy::predecessors::fetch_predecessors;
+use crate::copy::predecessors::{fetch_predecessors, is_same_family};
 use crate::copy::{Ancestors, Node, Walk};
 use crate::exit::ignore_deleted;
 use crate::output::escape_path;
@@ -58,7 +58,15 @@ impl Restorer {
         }
         let fetch = async { fetch_predecessors(&pair.parent.open_file(entry).await?).await };
         let predecessors = ignore_deleted(Box::pin(fetch).await)?.unwrap_or_default();
-        Ok(predecessors.count_conversions_since(&pair.source).is_some())
+        let is_listed = predecessors.count_conversions_since(&pair.source).is_some();
+        if !is_listed || is_same_family(entry, &pair.source) {
+            return Ok(is_listed);
+        }
+        // Any file can list any predecessor, so that counts only if the link's own file is unusable.
+        match self.check_linked_file(pair).await {
+            Err(error) if error.is::<LostFile>() => Ok(true),
+            result => result.map(|()| false),
+        }
     }
 
     /// Fails if the file of the link `pair.source` has been deleted or recoded since the snapshot.

@@ -183,6 +183,11 @@ impl Locations {
         self.lock_location(file_id).await.is_some_and(|location| location.trash_id.is_some())
     }
 
+    pub(super) async fn is_in_directory(&self, file_id: FileId, directory: &Directory) -> bool {
+        let location = self.lock_location(file_id).await;
+        location.is_some_and(|it| it.parent.get_file_id() == directory.get_file_id())
+    }
+
     /// Moves the file `file_id`, which has a location, to `slot`.
     pub(super) async fn move_file(
         &self,

@@ -15,7 +15,7 @@ use std::ffi::OsStr;
 use std::fmt::Display;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
@@ -32,7 +32,7 @@ use self::locations::{Locations, build_displaced_name, build_displaced_prefix};
 use self::successors::Successors;
 use self::trashed_files::check_alias_trash;
 use super::directory::restrict_grid_directory;
-use super::leased_files::find_leased_file;
+use super::leased_files::{check_after_removals, find_leased_file};
 use super::node::Description;
 use super::{Ancestors, Engine, Node, Omissions};
 use crate::directories::check_live_directory;
@@ -340,6 +340,7 @@ impl Restorer {
         }
         parent.check_path(&self.list_directory_names(path)).await?;
         self.remove_new_entries((path, parent), &node, new_entries.into_values().collect()).await?;
+        Box::pin(parent.settle_entries()).await?;
         let file = (parent.get_directories(), parent.get_file().clone());
         let description = node.fetch_description().await?;
         let current = Description::fetch_latest(file.1.clone()).await?;
@@ -369,6 +370,7 @@ impl Restorer {
             return Ok(());
         }
         let leased_file = find_leased_file(parent).await?;
+        let has_removal = AtomicBool::new(false);
         let remove_entry = async |entry: Entry| {
             let path = path.join(OsStr::from_bytes(&entry.name));
             let remove = async {
@@ -376,11 +378,16 @@ impl Restorer {
                     return Ok(());
                 }
                 leased_file.clone().map_or(Ok(()), Err)?;
+                has_removal.store(true, Ordering::Relaxed);
                 self.remove_new_entry(&path, parent, &entry).await
             };
             self.report_result(&path, parent, remove.await).await
         };
-        self.engine.walk.visit_files(entries, remove_entry).await
+        self.engine.walk.visit_files(entries, remove_entry).await?;
+        match has_removal.load(Ordering::Relaxed) {
+            true => self.report_result(path, parent, check_after_removals(parent).await).await,
+            false => Ok(()),
+        }
     }
 
     async fn remove_new_entry(&self, path: &Path, parent: &Directory, entry: &Entry) -> Result<()> {

@@ -14,7 +14,9 @@ use super::{Pair, Restorer};
 use crate::copy::Node;
 use crate::copy::differences::list_differences;
 use crate::copy::node::NodeVersion;
-use crate::copy::predecessors::{Predecessors, fetch_predecessors, find_lineage, get_id_prefix};
+use crate::copy::predecessors::{
+    Predecessors, fetch_predecessors, find_lineage, get_id_prefix, is_same_family,
+};
 use crate::exit::is_outage;
 
 /// A prefix of a replaced file's identifier, or the family of a [`truckee_directory::Lineage`].
@@ -83,13 +85,20 @@ impl Successors {
 }
 
 impl Restorer {
-    /// Returns the copy that takes the place of `original`. One that the snapshot has keeps its own path.
-    pub(super) async fn choose_successor(&self, original: &Entry) -> Result<Option<Entry>> {
+    /// Returns the copy that takes the place of `pair.source`. One that the snapshot has keeps its own path.
+    pub(super) async fn choose_successor(&self, pair: &Pair<'_>) -> Result<Option<Entry>> {
+        let original = &pair.source;
         // A target that is one file has no pass over directories.
         self.successors.record_original(original);
         for (count, copy) in self.successors.list_copies(original) {
             let nearest = self.successors.originals.lock()[&copy.file_id];
-            if nearest == (count, original.file_id) && !self.is_in_snapshot(&copy).await? {
+            // A copy by release 0.3.0 has no family, but a writer of this directory could write the original.
+            let is_trusted = is_same_family(&copy, original)
+                || self.locations.is_in_directory(copy.file_id, pair.parent).await;
+            if is_trusted
+                && nearest == (count, original.file_id)
+                && !self.is_in_snapshot(&copy).await?
+            {
                 return Ok(Some(copy));
             }
         }

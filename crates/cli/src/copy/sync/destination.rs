@@ -71,7 +71,9 @@ pub struct DestinationDirectory {
     /// The digest of its own entry on a grid, without a salt.
     pub entry_digest: u32,
     /// See [`super::directory_records`].
-    salt: u32,
+    pub salt: u32,
+    /// The salt of the root. The user has named that, so its tags from before a move count too.
+    root_salt: u32,
     steps: Arc<AppliedSteps>,
     /// Whether this sync creates the directory.
     is_new: bool,
@@ -189,6 +191,7 @@ impl DestinationDirectory {
             names: Vec::new(),
             entry_digest: compute_unknown_entry_digest(),
             salt: 0,
+            root_salt: 0,
             steps,
             is_new: false,
             initial_state: None,
@@ -238,8 +241,8 @@ impl DestinationDirectory {
         for (ancestor, entry_digest) in ancestors.iter().filter(|_| !is_dry_run) {
             Box::pin(ensure_grid_record(ancestor, *entry_digest)).await?;
         }
-        // The user has named this directory, wherever it has been.
-        Ok(Self { salt: 0, ..root.open_grid(directory, source_mode).await? })
+        let root = root.open_grid(directory, source_mode).await?;
+        Ok(Self { root_salt: root.salt, ..root })
     }
 
     /// Opens the subdirectory `name`, or creates it if `existing` is `None`. With `source_mode`, it
@@ -307,10 +310,12 @@ impl DestinationDirectory {
         let view = directory.get_file().fetch_latest_view().await?;
         let state = Description::from_view(directory.get_file().clone(), view).await?;
         let mut record = find_grid_record(&state);
+        let parent_salt = (!self.path.as_os_str().is_empty()).then_some(self.salt);
         // Otherwise the source lacks the directory, and an unknown entry counts as a move.
-        let is_written = source_mode.is_some() || self.path.as_os_str().is_empty();
+        let is_written = source_mode.is_some() || parent_salt.is_none();
         if is_written && !has_legacy_tag(&state) {
-            let initial_record = build_initial_record(&state, self.entry_digest, source_mode);
+            let initial_record =
+                build_initial_record(&state, (self.entry_digest, parent_salt), source_mode);
             if record != Some(initial_record) && !self.is_dry_run {
                 Box::pin(write_grid_record(&directory, initial_record)).await?;
             }
@@ -322,7 +327,10 @@ impl DestinationDirectory {
         {
             self.steps.record_step();
         }
-        let salt = self.salt ^ record.map_or(0, |it| it.entry_digest ^ self.entry_digest);
+        let salt = match record {
+            Some(record) if is_written => record.salt,
+            _ => self.salt ^ record.map_or(0, |it| it.entry_digest ^ self.entry_digest),
+        };
         let (initial_state, directory) =
             ((!self.is_new).then_some(state), directory.to_path_bound(&self.names));
         Ok(Self { location: Location::Grid(directory), initial_state, salt, ..self })
@@ -436,7 +444,11 @@ impl DestinationDirectory {
         };
         // A killed sync may leave the empty file of its export probe, which has no tag.
         let is_probe = status.size == 0 && name.as_bytes().starts_with(TEMPORARY_PREFIX.as_bytes());
-        Ok(match fetch_grid_history(file, status, self.compute_entry_digest(name)).await? {
+        let entry_digest = self.compute_entry_digest(name);
+        Ok(match fetch_grid_history(file, status, entry_digest).await? {
+            History::Modified if self.root_salt != 0 => {
+                fetch_grid_history(file, status, entry_digest ^ self.root_salt).await?
+            }
             History::Unrecorded if is_probe => History::Unmodified(SourceFingerprint::default()),
             history => history,
         })

@@ -2,6 +2,7 @@
 //!
 //! A file's tag names only its directory, so it would survive a rename above it. Each directory therefore has a
 //! *salt* for the tags in it, which is 0 until it or one of its ancestors in the destination is moved.
+//! A directory records its last salt for the syncs whose root it is, which see no move.
 
 use anyhow::Result;
 use truckee_client::{Edit, ExtendedAttributes, Version};
@@ -13,6 +14,9 @@ use crate::copy::directory::restrict_directory_mode;
 use crate::copy::node::{Description, NodeVersion};
 use crate::transfer::mode::{OWNER_BITS, restrict_mode};
 
+/// The start of the salt in a directory's tag, after its [`RecordedProperties`].
+const SALT_OFFSET: usize = 8;
+
 /// The mode, and digests of the owner and the extended attributes, with which a sync has left a directory.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct RecordedProperties(pub SourceFingerprint);
@@ -22,8 +26,9 @@ impl RecordedProperties {
         let owner_digest = compute_digest(&(attributes.user_id, attributes.group_id));
         let fields = [
             &attributes.mode.to_le_bytes(),
-            &owner_digest[..4],
-            &compute_digest(extended_attributes)[..6],
+            &owner_digest[..3],
+            &compute_digest(extended_attributes)[..3],
+            &[0; size_of::<u32>()],
         ];
         Self(fields.concat().try_into().expect("the fields have 12 bytes"))
     }
@@ -47,11 +52,11 @@ impl RecordedProperties {
     }
 
     pub fn has_owner_of(self, other: Self) -> bool {
-        self.0[2..6] == other.0[2..6]
+        self.0[2..5] == other.0[2..5]
     }
 
     pub fn has_extended_attributes_of(self, other: Self) -> bool {
-        self.0[6..] == other.0[6..]
+        self.0[5..] == other.0[5..]
     }
 }
 
@@ -70,13 +75,16 @@ pub fn has_legacy_tag(directory: &Description) -> bool {
 pub struct GridRecord {
     /// The digest of the owning entry through which a sync first opened the directory.
     pub entry_digest: u32,
+    /// The salt with which a sync has last opened the directory for writing.
+    pub salt: u32,
     /// `None` until a sync has finished the directory.
     pub properties: Option<RecordedProperties>,
 }
 
 impl GridRecord {
     pub fn to_tag(self) -> SyncTag {
-        let fingerprint = self.properties.map(|it| it.0).unwrap_or_default();
+        let mut fingerprint = self.properties.map(|it| it.0).unwrap_or_default();
+        fingerprint[SALT_OFFSET..].copy_from_slice(&self.salt.to_le_bytes());
         SyncTag::new(Version(0), self.entry_digest, fingerprint)
     }
 }
@@ -88,24 +96,28 @@ pub fn compute_unknown_entry_digest() -> u32 {
 
 pub fn find_grid_record(directory: &Description) -> Option<GridRecord> {
     let tag = find_tag(directory).filter(|_| !has_legacy_tag(directory))?;
-    let properties =
-        (tag.source != SourceFingerprint::default()).then_some(RecordedProperties(tag.source));
-    Some(GridRecord { entry_digest: tag.get_entry_digest(), properties })
+    let mut fields = tag.source;
+    let salt = u32::from_le_bytes(std::mem::take(fields.last_chunk_mut()?));
+    let properties = (fields != SourceFingerprint::default()).then_some(RecordedProperties(fields));
+    Some(GridRecord { entry_digest: tag.get_entry_digest(), salt, properties })
 }
 
 /// Returns the record that `directory` needs before a sync writes to it through the entry `entry_digest`,
-/// because that sync may never finish it.
+/// because that sync may never finish it. The root of a sync has no `parent_salt`.
 pub fn build_initial_record(
     directory: &Description,
-    entry_digest: u32,
+    (entry_digest, parent_salt): (u32, Option<u32>),
     source_mode: Option<u16>,
 ) -> GridRecord {
     let record = find_grid_record(directory);
     let known_digest =
         record.map(|it| it.entry_digest).filter(|it| *it != compute_unknown_entry_digest());
     let properties = record.and_then(|it| it.properties);
+    let first_digest = known_digest.unwrap_or(entry_digest);
+    let salt = parent_salt.map(|salt| salt ^ first_digest ^ entry_digest);
     GridRecord {
-        entry_digest: known_digest.unwrap_or(entry_digest),
+        entry_digest: first_digest,
+        salt: salt.or(record.map(|it| it.salt)).unwrap_or(0),
         properties: properties.map(|it| source_mode.map_or(it, |mode| it.restrict_mode(mode))),
     }
 }
@@ -120,7 +132,7 @@ pub async fn ensure_grid_record(directory: &Directory, entry_digest: u32) -> Res
     if SyncTag::from_metadata(&directory.get_file().get_status().await?.metadata).is_some() {
         return Ok(());
     }
-    let record = GridRecord { entry_digest, properties: None };
+    let record = GridRecord { entry_digest, salt: 0, properties: None };
     update_tag(directory, move |tag| tag.unwrap_or(record.to_tag())).await
 }
 

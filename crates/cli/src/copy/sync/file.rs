@@ -26,7 +26,7 @@ use super::report::{Action, UnsupportedType};
 use super::{Pair, Synchronizer};
 use crate::copy::Node;
 use crate::copy::differences::list_differences;
-use crate::copy::mounts::check_not_placeholder;
+use crate::copy::mounts::{check_not_placeholder, is_in_grid_mount};
 use crate::copy::node::{Description, GridOrigin, NodeVersion};
 use crate::copy::open_file::{Data, OpenFile, skip_holes, stream_pieces};
 use crate::copy::upload::find_custom_encoding;
@@ -153,6 +153,12 @@ fn has_hard_links(file: &Description) -> bool {
 fn changes_other_names(source: &Description, existing: &Description) -> bool {
     has_hard_links(existing)
         && !Properties::from_source(source, true).matches_except_owner(existing)
+}
+
+/// Returns the recorded fingerprint of a file in a mount that had the contents of its source without a sync
+/// having created it. It may be a link, so its properties are never changed in place.
+fn compute_adopted_fingerprint(source: SourceFingerprint) -> SourceFingerprint {
+    compute_digest(&(source, "adopted"))
 }
 
 /// One attempt to sync one file.
@@ -293,12 +299,16 @@ impl Attempt<'_> {
             Box::pin(source.fetch_description()),
             synchronizer.describe_existing(parent, name, existing.as_ref())
         )?;
-        if let Some((existing, history)) = &state
-            && *history == History::Unmodified(self.compute_recorded_fingerprint(&description))
+        let fingerprint = self.compute_recorded_fingerprint(&description);
+        if let Some((existing, history @ History::Unmodified(recorded))) = &state
+            && (*recorded == fingerprint
+                || (*recorded == compute_adopted_fingerprint(fingerprint)
+                    && !Properties::from_source(&description, true).changes_local_file(existing)))
             && !self.needs_new_encoding(&description, existing)?
             && !changes_other_names(&description, existing)
         {
-            return Box::pin(self.sync_properties(&description, existing, *history)).await;
+            return Box::pin(self.sync_properties((&description, *recorded), existing, *history))
+                .await;
         }
         let open_existing = async {
             let Some((existing, _)) = &state else { return Ok(None) };
@@ -341,16 +351,15 @@ impl Attempt<'_> {
         Box::pin(directory.commit_to_entry(&self.parent.names, entry, edit)).await.map(drop)
     }
 
-    /// Updates the properties and the record of `existing`, which has the contents of `source`.
+    /// Updates the properties of `existing`, which has the contents of `source`, and records `fingerprint`.
     async fn sync_properties(
         &self,
-        source: &Description,
+        (source, fingerprint): (&Description, SourceFingerprint),
         existing: &Description,
         history: History,
     ) -> Result<Option<Action>> {
         let (Self { synchronizer, parent, .. }, name) = (self, &self.pair.name);
-        let (properties, fingerprint) =
-            (self.build_properties(source), self.compute_recorded_fingerprint(source));
+        let properties = self.build_properties(source);
         let mut is_changed = !properties.matches_description(existing);
         let reverts_change = (is_changed && history == History::Modified)
             || properties.drops_extended_attribute(existing);
@@ -456,11 +465,16 @@ impl Attempt<'_> {
             }))
             .await?;
         let is_equal = may_be_equal && ranges.is_empty();
+        let may_be_link = matches!(&old.version, NodeVersion::Local(it) if is_in_grid_mount(it));
         let is_shared = changes_other_names(new, old)
+            || (may_be_link && Properties::from_source(new, true).changes_local_file(old))
             || (has_hard_links(old) && history == History::Unmodified(LINK_FINGERPRINT));
         if is_equal && is_reusable && !is_shared {
             check_source(&pair.source, source)?;
-            return Box::pin(self.sync_properties(new, old, history)).await;
+            let fingerprint = self.compute_recorded_fingerprint(new);
+            let fingerprint =
+                if may_be_link { compute_adopted_fingerprint(fingerprint) } else { fingerprint };
+            return Box::pin(self.sync_properties((new, fingerprint), old, history)).await;
         }
         ensure!(!is_protected, ChangedDestination::default());
         if let Some(owner @ Node::Grid(..)) = &pair.existing {

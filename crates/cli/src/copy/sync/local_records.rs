@@ -59,7 +59,7 @@ enum LogEntry {
     /// The following records are of this directory, and not of another one that has had its path.
     Directory(Digest),
     File(FileRecord),
-    /// Only logs of release 0.3.0 have it.
+    /// A sync has reached the end of the directory. Without it, release 0.3.0 overwrites unrecorded files.
     Finished,
 }
 
@@ -84,6 +84,7 @@ pub struct LocalRecords {
     entry_count: usize,
     directory: Digest,
     files: FileRecords,
+    is_finished: bool,
     /// The most recent is first.
     other_directories: VecDeque<(Digest, FileRecords)>,
 }
@@ -145,7 +146,7 @@ impl LocalRecords {
         self.entry_count += 1;
         match entry {
             LogEntry::Directory(directory) => self.switch_directory(directory),
-            LogEntry::Finished => {}
+            LogEntry::Finished => self.is_finished = true,
             LogEntry::File(record) if record.is_pending => {
                 self.files.entry(record.name).or_default().push(record)
             }
@@ -160,6 +161,7 @@ impl LocalRecords {
     }
 
     fn switch_directory(&mut self, directory: Digest) {
+        self.is_finished = false;
         let others = &mut self.other_directories;
         others.push_front((self.directory, std::mem::take(&mut self.files)));
         let index = others.iter().position(|(other, _)| *other == directory);
@@ -317,13 +319,16 @@ impl LocalRecords {
     /// Closes the log of the directory, whose entries now have `names`, and compacts it if most of it is
     /// obsolete. No record may follow.
     pub fn finish_log(&mut self, names: &BTreeSet<OsString>) -> io::Result<()> {
+        if !self.is_finished {
+            self.append_entry(LogEntry::Finished)?;
+        }
         let Some(log) = self.log.take() else { return Ok(()) };
         let mut entries = Vec::new();
         for (directory, files) in self.other_directories.drain(..).rev() {
             entries.push(LogEntry::Directory(directory));
             entries.extend(files.into_values().flatten().map(LogEntry::File));
         }
-        entries.push(LogEntry::Directory(self.directory));
+        entries.extend([LogEntry::Directory(self.directory), LogEntry::Finished]);
         let names = names.iter().map(|name| name.as_bytes()).chain([DIRECTORY_NAME.as_bytes()]);
         let records = names.filter_map(|name| self.files.remove(&compute_digest(&name)));
         entries.extend(records.flatten().map(LogEntry::File));
@@ -346,6 +351,22 @@ impl LocalRecords {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn finished_log_has_the_entry_that_release_0_3_needs() {
+        // The second count causes a compaction.
+        for entry_count in [0, 100] {
+            let directory = tempfile::tempdir().unwrap();
+            let log_path = directory.path().join("log");
+            let mut records =
+                LocalRecords { log_path: log_path.clone(), entry_count, ..Default::default() };
+            records.load_log(directory.path(), false).unwrap();
+            records.append_entry(LogEntry::Directory([1; 12])).unwrap();
+            records.finish_log(&BTreeSet::new()).unwrap();
+            let expected = [LogEntry::Directory([1; 12]), LogEntry::Finished];
+            assert_eq!(fs::read(log_path).unwrap(), encode_to_vec(&expected));
+        }
+    }
 
     #[test]
     fn record_of_release_0_3_outlasts_a_new_change_time() {

@@ -9,6 +9,7 @@ use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
+use nix::unistd::{Gid, getegid, geteuid, getgroups};
 use rustix::fs::{AtFlags, CWD, OFlags, Timespec, Timestamps, utimensat};
 use truckee_client::{Edit, ExtendedAttributes};
 use truckee_directory::{Attributes, FileKind, SyncTag};
@@ -76,6 +77,16 @@ impl Properties {
     fn has_owner_of(&self, existing: &Attributes) -> bool {
         self.attributes.user_id.is_none_or(|id| Some(id) == existing.user_id)
             && self.attributes.group_id.is_none_or(|id| Some(id) == existing.group_id)
+    }
+
+    /// Returns whether this process would change the local file `existing` by applying these properties.
+    pub fn changes_local_file(&self, existing: &Description) -> bool {
+        let is_own_group = |id| getegid() == id || getgroups().is_ok_and(|ids| ids.contains(&id));
+        let new_group_id =
+            self.attributes.group_id.filter(|id| Some(*id) != existing.attributes.group_id);
+        !self.matches_except_owner(existing)
+            || (geteuid().is_root() && !self.has_owner_of(&existing.attributes))
+            || new_group_id.map(Gid::from_raw).is_some_and(is_own_group)
     }
 
     /// Returns whether `existing` has these properties, apart from the owner and the access time.
@@ -225,6 +236,9 @@ impl Synchronizer {
         let Some(node) = directory.to_node()? else { return Ok(()) };
         if let Some(grid) = directory.get_grid_directory() {
             Box::pin(grid.check_path(&directory.names)).await?;
+            if !self.options.dry_run {
+                Box::pin(grid.settle_entries()).await?;
+            }
         }
         let existing = node.fetch_description().await?;
         let mut is_changed = !properties.matches_description(&existing);
@@ -268,7 +282,9 @@ impl Synchronizer {
                     Properties::from_source(if is_changed { source } else { &existing }, false);
                 let new_record =
                     RecordedProperties::new(&expected.attributes, &expected.extended_attributes);
-                let tag = GridRecord { entry_digest, properties: Some(new_record) }.to_tag();
+                let tag =
+                    GridRecord { entry_digest, salt: directory.salt, properties: Some(new_record) }
+                        .to_tag();
                 let edit = expected.build_edit(Some(&existing), tag, false);
                 #[expect(
                     clippy::disallowed_methods,

@@ -4,6 +4,7 @@ use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -13,7 +14,7 @@ use super::destination::{DestinationDirectory, Location};
 use super::file::build_precondition;
 use super::report::Action;
 use super::{Pair, Synchronizer};
-use crate::copy::leased_files::find_leased_file;
+use crate::copy::leased_files::{check_after_removals, find_leased_file};
 use crate::copy::mounts::{check_mounted_directory, check_mounted_file, lock_mounted_file};
 use crate::copy::node::Children;
 use crate::copy::{Ancestors, Node, Walk};
@@ -162,7 +163,7 @@ impl Synchronizer {
     }
 
     /// Deletes `children`, except the scratch data that `source` omits, and reports each result. It
-    /// fails only if the command must end, or if `parent` cannot be checked for leases.
+    /// fails only if the command must end, or if `parent` cannot be checked for leases or gets one meanwhile.
     pub(super) async fn delete_children(
         &self,
         (source, parent): (&Node, &DestinationDirectory),
@@ -176,6 +177,7 @@ impl Synchronizer {
             }
             Location::Missing => None,
         };
+        let has_removal = AtomicBool::new(false);
         let delete_child = async |(name, listed): (OsString, Node)| {
             let mut path = parent.path.join(&name);
             path.extend(listed.is_directory().then_some(""));
@@ -189,6 +191,7 @@ impl Synchronizer {
                 }
                 leased_file.clone().map_or(Ok(()), Err)?;
                 let is_deleted = self.delete_entry((parent, &name, &child)).await?;
+                has_removal.fetch_or(is_deleted && !self.options.dry_run, Ordering::Relaxed);
                 if !is_deleted {
                     self.report.print_warning(&path, "is not deleted, because an entry has failed");
                 }
@@ -202,7 +205,10 @@ impl Synchronizer {
             self.engine.walk.visit_files(files, &delete_child),
             self.engine.walk.visit_directories(subdirectories, &delete_child)
         )?;
-        Ok(())
+        match parent.get_grid_directory().filter(|_| has_removal.load(Ordering::Relaxed)) {
+            Some(directory) => check_after_removals(directory).await,
+            None => Ok(()),
+        }
     }
 
     /// Removes the file or link `node`, which has the name of the directory `pair.source`.
