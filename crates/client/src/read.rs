@@ -226,7 +226,15 @@ impl File {
             if !view.needs_pin() {
                 return Ok(view.request_pin());
             }
-            match VersionPin::acquire(remote, &root, deadline).await {
+            match VersionPin::acquire_or_advance(remote, &root, deadline).await {
+                Ok(pin) if pin.get_root().version > root.version => {
+                    let root = require_version(Some(pin.get_root().clone()))?;
+                    self.check_not_recoded(&root).await?;
+                    return Ok(PinnedReader {
+                        view: self.build_view(root)?,
+                        pin: Some(Arc::new(pin)),
+                    });
+                }
                 Ok(pin) => {
                     return Ok(PinnedReader { view, pin: Some(Arc::new(pin)) });
                 }

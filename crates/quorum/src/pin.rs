@@ -121,9 +121,43 @@ impl VersionPin {
         deadline: Instant,
     ) -> Result<Self, Unavailable> {
         let pin = Self::start_renewal(file, root);
+        pin.wait_for_holders(deadline, &mut Vec::new()).await.map(|()| pin)
+    }
+
+    /// Like [`Self::acquire`], but if the shares have dropped that version, it pins the newer one that most
+    /// refusals name. Those shares keep it until the first pin is dropped.
+    pub async fn acquire_or_advance(
+        file: &RemoteFile,
+        root: &Arc<SignedRoot>,
+        deadline: Instant,
+    ) -> Result<Self, Unavailable> {
+        let (pin, mut newer_roots) = (Self::start_renewal(file, root), Vec::new());
+        let Err(error) = pin.wait_for_holders(deadline, &mut newer_roots).await else {
+            return Ok(pin);
+        };
+        let count_shares = |version| newer_roots.iter().filter(|it| it.version == version).count();
+        let newer_root = newer_roots.iter().max_by_key(|it| (count_shares(it.version), it.version));
+        let newer_pin = Self::acquire(file, newer_root.ok_or(error)?, deadline).await?;
+        // No later read may return an older version.
+        file.wait_until_confirmed(
+            &newer_pin.root,
+            Some((file.get_placement().epoch, ShareSet::default())),
+            deadline,
+        )
+        .await?;
+        Ok(newer_pin)
+    }
+
+    /// Sends the pin to all shares. It adds the valid, newer root of each refusal to `newer_roots`.
+    async fn wait_for_holders(
+        &self,
+        deadline: Instant,
+        newer_roots: &mut Vec<Arc<SignedRoot>>,
+    ) -> Result<(), Unavailable> {
+        let Self { file, root, .. } = self;
         let mut round = Round::new(file, Lane::Interactive, deadline);
         let mut placement = round.get_placement();
-        round.send_to_shares(placement.get_all_shares(), &pin.build_request());
+        round.send_to_shares(placement.get_all_shares(), &self.build_request());
         let encoding = placement.encoding;
         round.wait_for_busy_servers(encoding.needed_shares());
         let straggler_deadline = Instant::now() + file.estimate_hedge_delay(&placement);
@@ -140,7 +174,7 @@ impl VersionPin {
             if placement.quorums.is_write_quorum(holders)
                 || (has_enough && round.get_awaited_shares().is_empty())
             {
-                return Ok(pin);
+                return Ok(());
             }
             let answered_shares = placement.get_all_shares().difference(round.get_awaited_shares());
             let has_read_quorum = placement.quorums.is_read_quorum(answered_shares);
@@ -151,17 +185,20 @@ impl VersionPin {
             {
                 Event::Reply(index, _) => holders.insert(index),
                 Event::Failed(_, Failure::Refused(Refusal::ViewUnavailable(Some(root)))) => {
-                    file.authenticate_root(&root);
-                    has_refusal |= root.version > pin.root.version;
+                    let is_newer = root.version > self.root.version;
+                    has_refusal |= is_newer;
+                    if file.authenticate_root(&root) && is_newer {
+                        newer_roots.push(root);
+                    }
                 }
                 Event::Failed(..) => {}
                 Event::Moved => {
                     (round, holders) =
                         (Round::new(file, Lane::Interactive, deadline), ShareSet::default());
                     placement = round.get_placement();
-                    round.send_to_shares(placement.get_all_shares(), &pin.build_request());
+                    round.send_to_shares(placement.get_all_shares(), &self.build_request());
                 }
-                Event::Timer | Event::Ended if has_enough => return Ok(pin),
+                Event::Timer | Event::Ended if has_enough => return Ok(()),
                 Event::Timer
                     if !file.get_pool().is_past_deadline(wait_deadline)
                         && holders.union(round.get_awaited_shares()).count_shares()

@@ -91,12 +91,27 @@ impl LockedShare<'_> {
     }
 
     /// A pin is not durable when it is answered. A crash that loses it can only make a read fail.
+    ///
+    /// If the share has dropped `version`, a client's pin keeps the version that the refusal names. That
+    /// version could otherwise end within the round trip of the client's next request.
     pub(super) fn pin_version(
         &mut self,
         caller: &Caller,
         pin_id: u128,
         version: Version,
     ) -> Answered {
+        let result = self.set_pin(caller, pin_id, version);
+        if let Err(Refusal::ViewUnavailable(Some(latest))) = &result
+            && latest.version > version
+            && caller.role != Role::Server
+            && self.get_membership_state() != MembershipState::Retired
+        {
+            drop(self.set_pin(caller, pin_id, latest.version));
+        }
+        result
+    }
+
+    fn set_pin(&mut self, caller: &Caller, pin_id: u128, version: Version) -> Answered {
         let id = derive_stored_id(caller, pin_id);
         self.check_pin_quota(caller, id, version)?;
         let result = match caller.role {

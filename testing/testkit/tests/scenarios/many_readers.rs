@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use truckee_testkit::run_simulation;
+use truckee_testkit::{GridOptions, SimulatedGrid, run_simulation};
 
-use crate::support::{create_filled_file, reopen_file, start_grid};
+use crate::support::{KIB, create_filled_file, reopen_file, start_grid};
 
 #[test]
 fn thousands_of_pins_outlast_an_overwrite_and_share_one_log_entry() {
@@ -28,4 +28,43 @@ fn thousands_of_pins_outlast_an_overwrite_and_share_one_log_entry() {
         sleep(Duration::from_secs(100)).await;
         assert!(last_reader.read(0, 100).await.unwrap() == contents);
     });
+}
+
+/// Servers retain a replaced version for less than the reader's round trip, as they do under pressure.
+#[test]
+fn distant_reader_pins_a_busy_file_whose_versions_end_within_a_round_trip() {
+    for rack_count in [10, 5] {
+        run_simulation(async {
+            let mut options = GridOptions::from_rack_count(rack_count);
+            options.server.store.retention = Duration::ZERO;
+            options.server.store.checkpoint_interval = Duration::from_millis(50);
+            let grid = SimulatedGrid::start(options);
+            let (writer, contents) = create_filled_file(&grid, 64 * KIB).await;
+            let client = grid.create_client();
+            let file = client.open_file(writer.get_capability()).await.unwrap();
+            let node = client.process.get_node();
+            grid.get_network().set_extra_delay(node, Duration::from_millis(300));
+            let write_continuously = async {
+                loop {
+                    writer.write(0, "edit").await.unwrap();
+                    sleep(Duration::from_millis(10)).await;
+                }
+            };
+            let read_from_a_distance = async {
+                for _ in 0..5 {
+                    sleep(Duration::from_secs(1)).await;
+                    let min_version = writer.get_status().await.unwrap().version;
+                    let reader = file.pin_latest().await.unwrap();
+                    assert!(reader.get_status().version >= min_version);
+                    let data = reader.read(0, 64 * KIB).await.unwrap();
+                    assert!(data[..4] == *b"edit" && data[4..] == contents[4..]);
+                }
+            };
+            tokio::select! {
+                biased;
+                () = read_from_a_distance => {}
+                _ = write_continuously => {}
+            }
+        });
+    }
 }
