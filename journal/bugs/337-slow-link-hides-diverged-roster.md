@@ -8,7 +8,7 @@
 
 **Fix.** If no server answers within 1 s, the comparison waits for the whole timeout.
 
-**What remains.** Servers that are silent for all that time and answer the push directly afterwards adopt the roster unchecked, as they do from a client that has its file.
+Servers that are silent for all that time and answer the push directly afterwards [refuse the roster themselves](352-roster-lowers-the-feature-level.md).
 
 **Cost.** A command takes one timeout longer while every server is silent.
 

@@ -19,5 +19,4 @@ If two have one serial, or the newest lacks a revocation, a lost server or the f
 
 **Test:** `revocation_outlasts_another_directory_that_has_signed_the_same_serial`.
 
-**Open:** If the offline copy's serial gets ahead and a client or a manager uses its roster file, the servers adopt it before any command has compared it. The next `admin` command of the first copy still restores its revocations, unless a client has replaced that copy's roster file too.
-The expected failure is `revocation_outlasts_a_client_with_another_directorys_higher_serial`. Closing it needs a parent's hash in the roster, which servers would check.
+A client with the other copy's roster file could still deliver it, until [processes checked each successor](352-roster-lowers-the-feature-level.md).

@@ -666,9 +666,7 @@ fn comparison_of_rosters_waits_for_servers_that_answer_late() {
     grid.run(&["--config", &config, "get", &target, "-"]).expect_failure(4, "revoked");
 }
 
-/// Open: journal/bugs/new-diverged-rosters.md.
 #[test]
-#[should_panic(expected = "the revoked credential reads")]
 fn revocation_outlasts_a_client_with_another_directorys_higher_serial() {
     let grid = Grid::start_with_options(&["--no-manager"]);
     let target = grid.put_data(b"data");
@@ -677,12 +675,13 @@ fn revocation_outlasts_a_client_with_another_directorys_higher_serial() {
     run_admin(&grid, &["credential", "revoke", "ana"]).expect_text();
     change_backup_offline(&grid, 2);
     fs::copy(grid.get_path("backup/roster.toml"), grid.get_path("roster.toml")).unwrap();
-    let is_readable = || grid.run(&["--config", &config, "get", &target, "-"]).exit_code == Some(0);
-    let is_ever_readable = (0..20).any(|_| {
-        grid.assert_contents(&target, b"data");
-        is_readable()
-    });
-    assert!(!is_ever_readable, "the revoked credential reads");
+    let read_with_revoked_credential = || grid.run(&["--config", &config, "get", &target, "-"]);
+    grid.run(&["get", &target, "-"]).expect_failure(4, "have signed different rosters");
+    read_with_revoked_credential().expect_failure(4, "revoked");
+
+    run_admin(&grid, &["push"]).expect_failure(1, "have signed different rosters");
+    grid.assert_contents(&target, b"data");
+    read_with_revoked_credential().expect_failure(4, "revoked");
 }
 
 #[test]

@@ -122,6 +122,9 @@ pub enum RosterError {
         "the grid has feature level {0}, and this release supports up to {MAX_FEATURE_LEVEL}; upgrade it"
     )]
     UnsupportedFeatureLevel(u32),
+    /// The roster is newer than the current one, but [`VerifiedRoster::can_succeed`] is false.
+    #[error("the newer roster undoes a revocation, a lost or added server, or the feature level")]
+    Diverged,
     /// A list is over its limit.
     #[error("the roster has over {MAX_ROSTER_SERVERS} servers or {MAX_REVOKED_KEYS} revoked keys")]
     TooLarge,
@@ -280,6 +283,19 @@ impl VerifiedRoster {
     /// Returns whether the credential for `key` is revoked.
     pub fn is_revoked(&self, key: &PublicKey) -> bool {
         self.revoked_keys.contains(key)
+    }
+
+    /// Returns whether this roster keeps the permanent changes of `older`. Only a second copy of the
+    /// grid's directory signs a higher serial that does not.
+    pub fn can_succeed(&self, older: &Roster) -> bool {
+        let keeps_server = |entry: &ServerEntry| match self.get_server(&entry.id) {
+            Some(kept) => entry.state != ServerState::Lost || kept.state == ServerState::Lost,
+            // Release 0.3.0 removes a server without revoking its key.
+            None => older.feature_level == 0 || self.is_revoked(&entry.id.0),
+        };
+        self.feature_level >= older.feature_level
+            && older.revoked_keys.iter().all(|key| self.is_revoked(key))
+            && older.servers.iter().all(keeps_server)
     }
 
     fn is_issued(&self, credential: &SignedCredential) -> bool {

@@ -78,21 +78,27 @@ impl RosterCell {
         }
     }
 
-    /// Verifies and adopts `signed` if its serial is higher, and returns whether it did.
+    /// Verifies and adopts `signed` if its serial is higher, and returns whether it did. It fails with
+    /// [`RosterError::Diverged`] if `signed` undoes a permanent change of the current roster.
     pub fn offer_roster(&self, signed: SignedRoster) -> Result<bool, RosterError> {
         let current = self.get();
         if signed.serial <= current.serial {
             return Ok(false);
         }
         let offered = Arc::new(VerifiedRoster::new(current.get_authority(), signed)?);
+        let mut is_diverged = false;
         let is_adopted = self.0.roster.send_if_modified(|roster| {
             let is_newer = offered.serial > roster.serial;
-            if is_newer {
+            is_diverged = is_newer && !offered.can_succeed(roster);
+            if is_newer && !is_diverged {
                 self.0.serial.store(offered.serial, Ordering::Release);
                 *roster = offered;
             }
-            is_newer
+            is_newer && !is_diverged
         });
+        if is_diverged {
+            return Err(RosterError::Diverged);
+        }
         self.0.changed.notify_waiters();
         Ok(is_adopted)
     }

@@ -1,5 +1,6 @@
 //! A whole grid in one process.
 
+use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -34,6 +35,8 @@ pub struct GridOptions {
     pub rack_count: usize,
     /// The number of servers.
     pub server_count: usize,
+    /// The feature level of the first roster.
+    pub feature_level: u32,
     /// The network's delay.
     pub latency: Latency,
     /// The longest time that a disk job takes.
@@ -51,6 +54,7 @@ impl GridOptions {
             seed: 0,
             rack_count,
             server_count: 10_usize.next_multiple_of(rack_count),
+            feature_level: MAX_FEATURE_LEVEL,
             latency: Latency::default(),
             max_disk_delay: Duration::from_millis(1),
             server: ServerOptions { store: StoreOptions::build_small(), ..Default::default() },
@@ -130,7 +134,7 @@ impl SimulatedGrid {
             serial: 0,
             servers: Vec::new(),
             revoked_keys: Vec::new(),
-            feature_level: MAX_FEATURE_LEVEL,
+            feature_level: options.feature_level,
         };
         let roster = authority.sign_record(roster);
         let state = State { random, roster, machines: Vec::new(), exit_errors: Vec::new() };
@@ -208,9 +212,17 @@ impl SimulatedGrid {
 
     /// Signs the next roster. Processes that start later have it, and pass it on to the others.
     pub fn update_roster(&self, edit: impl FnOnce(&mut Roster)) -> SignedRoster {
-        let mut roster = self.get_roster().content;
-        roster.serial += 1;
+        let previous = self.get_roster().content;
+        let mut roster = Roster { serial: previous.serial + 1, ..previous.clone() };
         edit(&mut roster);
+        assert!(
+            roster.feature_level >= previous.feature_level,
+            "feature_level cannot decrease; set GridOptions::feature_level"
+        );
+        // `admin remove` revokes a server's key.
+        let ids = BTreeSet::from_iter(roster.servers.iter().map(|entry| entry.id));
+        let removed = previous.servers.iter().filter(|entry| !ids.contains(&entry.id));
+        roster.revoked_keys.extend(removed.map(|entry| entry.id.0));
         self.state.lock().roster = self.authority.sign_record(roster);
         self.get_roster()
     }

@@ -10,7 +10,7 @@ use truckee_directory::{
     Attributes, BulkOperation, Directory, Error, Precondition, TreePreconditions,
 };
 use truckee_format::WriteKey;
-use truckee_testkit::run_simulation;
+use truckee_testkit::{GridOptions, run_simulation};
 
 use crate::faults::run_until_crash;
 use crate::support::*;
@@ -363,8 +363,8 @@ fn journal_is_not_removed_under_a_racing_lock_on_its_main_file() {
 #[test]
 fn tree_removal_of_feature_level_zero_leaves_no_marks() {
     run_simulation(async {
-        let fixture = Fixture::start(0).await;
-        fixture.grid.update_roster(|roster| roster.feature_level = 0);
+        let fixture =
+            Fixture::from_options(GridOptions { feature_level: 0, ..GridOptions::default() }).await;
         let shot = Shot::create(&fixture.root, "shot").await;
         let (_client, root) = fixture.connect_client(LONG_RETENTION).await;
         let status = shot.scene.get_status().await.unwrap();

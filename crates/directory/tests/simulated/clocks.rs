@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use truckee_client::Edit;
 use truckee_directory::Precondition::Any;
 use truckee_directory::{Attributes, Directories, Directory};
-use truckee_testkit::{SimulatedClient, WallClock, run_simulation};
+use truckee_testkit::{GridOptions, SimulatedClient, WallClock, run_simulation};
 
 use crate::support::*;
 
@@ -195,8 +195,8 @@ fn restore_takes_the_last_removal_although_an_earlier_one_has_a_later_time() {
 #[test]
 fn trash_of_feature_level_zero_has_no_versions_and_is_ordered_by_time() {
     run_simulation(async {
-        let (fixture, mut file_ids) = (Fixture::start(0).await, Vec::new());
-        fixture.grid.update_roster(|roster| roster.feature_level = 0);
+        let options = GridOptions { feature_level: 0, ..GridOptions::default() };
+        let (fixture, mut file_ids) = (Fixture::from_options(options).await, Vec::new());
         for offset_seconds in [90, 0] {
             let (_remover, root) = connect_shifted_client(&fixture, offset_seconds).await;
             file_ids.push(create_file(&root, "scene").await.get_capability().get_file_id());

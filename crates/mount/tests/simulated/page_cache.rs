@@ -17,7 +17,7 @@ use tokio::time::sleep;
 use truckee_client::File;
 use truckee_directory::Directories;
 use truckee_mount::{InodeGuard, Kernel, LockKind, LockRequest, ProcessId, ThreadId, Volume};
-use truckee_testkit::run_simulation;
+use truckee_testkit::{GridOptions, run_simulation};
 
 use crate::support::{Descriptor, Fixture};
 
@@ -130,8 +130,9 @@ pub fn run_with_page_cache(test: impl AsyncFnOnce(&TwoMounts)) {
 /// Like [`run_with_page_cache`] at feature level 0, where five whole replacements cause an eviction.
 pub fn run_with_short_version_lists(test: impl AsyncFnOnce(&TwoMounts)) {
     run_simulation(async {
-        let fixture = Fixture::start().await;
-        fixture.grid.update_roster(|roster| roster.feature_level = 0);
+        let fixture =
+            Fixture::start_with_options(GridOptions { feature_level: 0, ..GridOptions::default() })
+                .await;
         run_on_fixture(fixture, test).await;
     });
 }

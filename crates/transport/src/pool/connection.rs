@@ -198,7 +198,9 @@ impl<'a> Connection<'a> {
                 Frame::Response { id, response } if id < self.next_request_id => {
                     self.deliver_response(id, response)?;
                 }
-                Frame::Roster(signed) => self.channel.receive_roster(signed)?,
+                Frame::Roster(signed) => {
+                    self.channel.receive_roster(signed)?.map_err(CallError::Rejected)?
+                }
                 Frame::RosterSerial(serial) => self.channel.receive_serial(serial),
                 Frame::Catalog(signed) => self.channel.receive_catalog(signed)?,
                 Frame::CatalogSerial(serial) => self.channel.receive_catalog_serial(serial),

@@ -71,7 +71,9 @@ async fn read_hello(
         let Frame::Roster(signed) = channel.exchange_frames(MAX_FRAME_BYTES).await? else {
             return Err(create_format_error("expected a roster frame"));
         };
-        channel.receive_roster(signed)?;
+        if let Err(rejection) = channel.receive_roster(signed)? {
+            return Ok(Err(rejection));
+        }
     }
     Ok(decide(channel))
 }
@@ -133,7 +135,10 @@ pub(super) fn check_revocation(
 
 /// Sends `rejection` and returns it as an error.
 pub(super) async fn reject_caller(channel: &mut Channel, rejection: Rejection) -> io::Error {
-    channel.writer.push_frame(Frame::Rejected(rejection));
+    // Release 0.3.0 cannot decode that reason.
+    if rejection != Rejection::DivergedRoster || channel.caller_level > 0 {
+        channel.writer.push_frame(Frame::Rejected(rejection));
+    }
     // Closing a socket with unread input resets it, which can discard the reason.
     let linger = async {
         channel.flush_frames().await?;

@@ -226,7 +226,7 @@ impl Connection {
                         self.start_request(context, received)?;
                     }
                 }
-                Frame::Roster(signed) => self.channel.receive_roster(signed)?,
+                Frame::Roster(signed) => self.channel.receive_roster(signed)??,
                 Frame::RosterSerial(serial) => self.channel.receive_serial(serial),
                 Frame::Catalog(signed) => self.channel.receive_catalog(signed)?,
                 Frame::CatalogSerial(serial) => self.channel.receive_catalog_serial(serial),

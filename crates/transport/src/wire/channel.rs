@@ -4,13 +4,13 @@ use std::future::poll_fn;
 use std::io;
 use std::task::{Context, Poll, ready};
 
-use truckee_protocol::SignedRoster;
+use truckee_protocol::{RosterError, SignedRoster};
 
 use super::catalog::CatalogSerials;
 use super::reader::FrameReader;
 use super::writer::FrameWriter;
 use super::{Frame, create_format_error};
-use crate::{RosterCell, Stream};
+use crate::{Rejection, RosterCell, Stream};
 
 pub(crate) struct Channel {
     pub(crate) stream: Box<dyn Stream>,
@@ -77,13 +77,20 @@ impl Channel {
         self.writer.push_encoded(frame);
     }
 
-    /// Offers a roster from the peer to the cell.
-    pub(crate) fn receive_roster(&mut self, signed: SignedRoster) -> io::Result<()> {
+    /// Offers a roster from the peer to the cell. After a rejection, no later frame may be processed.
+    pub(crate) fn receive_roster(
+        &mut self,
+        signed: SignedRoster,
+    ) -> io::Result<Result<(), Rejection>> {
         if self.received_serial.replace(signed.serial) >= Some(signed.serial) {
             return Err(create_format_error("the roster serial did not increase"));
         }
         self.receive_serial(signed.serial);
-        self.roster.offer_roster(signed).map(drop).map_err(create_format_error)
+        match self.roster.offer_roster(signed) {
+            Ok(_) => Ok(Ok(())),
+            Err(RosterError::Diverged) => Ok(Err(Rejection::DivergedRoster)),
+            Err(error) => Err(create_format_error(error)),
+        }
     }
 
     pub(crate) fn poll_size(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {

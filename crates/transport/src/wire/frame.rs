@@ -61,6 +61,12 @@ pub enum Rejection {
         /// The expiry of the credential that the caller presented.
         expiry_unix_seconds: u64,
     },
+    /// The newer of the two sides' rosters undoes a permanent change of the other.
+    #[error(
+        "two copies of the grid's directory have signed different rosters for the server and the caller; \
+         run `truckee admin push` in each copy, or replace the caller's roster.toml with a server's"
+    )]
+    DivergedRoster,
 }
 
 /// The first two variants keep their encoding in every wire version, so that any two releases can

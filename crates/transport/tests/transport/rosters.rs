@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use truckee_protocol::{Reply, Role, RosterError, ServerEntry, ServerState};
+use truckee_protocol::{Reply, Role, Roster, RosterError, ServerEntry, ServerState};
 use truckee_transport::*;
 
 use crate::support::*;
@@ -155,4 +155,35 @@ async fn lost_server_is_disconnected() {
     assert_eq!(response.await, Err(CallError::RevokedServer));
     assert_eq!(pool.probe(server).await, Err(CallError::RevokedServer));
     assert_eq!(pool.estimate_latency(server), None);
+}
+
+/// The side with `serial` 2 has a permanent change that the other side's roster 3 lacks.
+#[tokio::test(start_paused = true)]
+async fn connection_fails_if_the_newer_roster_undoes_a_permanent_change() {
+    let add_server = |roster: &mut Roster| roster.servers.push(create_entry(OTHER, "memory:2"));
+    let finalize = |roster: &mut Roster| roster.feature_level = 1;
+    type RosterEdit<'a> = &'a dyn Fn(&mut Roster);
+    let cases: [(RosterEdit, RosterEdit); 4] = [
+        (&finalize, &|_| {}),
+        (&|roster| roster.revoked_keys.push(create_key(OTHER).get_public_key()), &|_| {}),
+        (
+            &|roster| (add_server(roster), roster.servers[1].state = ServerState::Lost).0,
+            &add_server,
+        ),
+        (&|roster| (add_server(roster), finalize(roster)).0, &finalize),
+    ];
+    for (index, (edit_older, edit_newer)) in cases.into_iter().enumerate() {
+        for is_server_older in [true, false] {
+            let grid = Grid::new(echo_request);
+            let pool = grid.create_pool();
+            let mut cells = [pool.get_roster_cell(), grid.roster.clone()];
+            cells.rotate_left(is_server_older.into());
+            cells[0].offer_roster(sign_roster(2, edit_older)).unwrap();
+            cells[1].offer_roster(sign_roster(3, edit_newer)).unwrap();
+            let message = pool.probe(get_server_id()).await.expect_err("diverged").to_string();
+            assert!(message.contains("two copies of the grid's directory"), "{index}: {message}");
+            assert_eq!(cells.each_ref().map(RosterCell::get_serial), [2, 3]);
+            assert!(!is_server_older || grid.handler.calls.lock().is_empty());
+        }
+    }
 }

@@ -7,23 +7,23 @@ use tokio::time::sleep;
 use truckee_client::{Error, File};
 use truckee_format::{Signature, Signed, Version};
 use truckee_protocol::{FileRequest, FinalVersion, Finality, Reply, Request};
-use truckee_testkit::{PowerLoss, SimulatedGrid, run_simulation};
+use truckee_testkit::{GridOptions, PowerLoss, SimulatedGrid, run_simulation};
 use truckee_transport::{Caller, Handler, Lane, Outcome};
 
 use crate::old_disks::{FIRST, create_current_file, kill_servers, start_servers};
 use crate::open_bugs::run_dying_writer;
-use crate::support::{
-    KIB, assert_contents, create_filled_file, drop_requests, reopen_file, start_grid,
-};
+use crate::support::{KIB, assert_contents, create_filled_file, drop_requests, reopen_file};
 
 /// The time in which every share has asked its peers about a root without a statement.
 const INSPECTION_DURATION: Duration = Duration::from_secs(4);
 
 /// Starts a grid at feature level 0, whose writers create classic proposals below ten racks.
 pub fn start_classic_grid(rack_count: usize, seed: u64) -> SimulatedGrid {
-    let grid = start_grid(rack_count, seed);
-    grid.update_roster(|roster| roster.feature_level = 0);
-    grid
+    SimulatedGrid::start(GridOptions {
+        seed,
+        feature_level: 0,
+        ..GridOptions::from_rack_count(rack_count)
+    })
 }
 
 pub fn is_second_commit(request: &FileRequest) -> bool {

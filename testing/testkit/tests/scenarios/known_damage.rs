@@ -197,8 +197,8 @@ fn read_error_during_a_checkpoint_leaves_no_zeros() {
 fn nearly_full_share_catches_up_at_every_feature_level() {
     for feature_level in [1, 0] {
         run_simulation(async {
-            let grid = start_grid(10, 0);
-            grid.update_roster(|roster| roster.feature_level = feature_level);
+            let grid =
+                SimulatedGrid::start(GridOptions { feature_level, ..GridOptions::default() });
             let (file, mut expected) = create_filled_file(&grid, 24 * MIB).await;
             sleep(SETTLING_TIME).await;
             grid.kill_server(0);

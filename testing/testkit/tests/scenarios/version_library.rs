@@ -12,7 +12,7 @@ use truckee_client::{
 };
 use truckee_format::View;
 use truckee_protocol::{FileRequest, Reply, Request, Role};
-use truckee_testkit::{Lie, SimulatedGrid, Strategy, WallClock, run_simulation};
+use truckee_testkit::{GridOptions, Lie, SimulatedGrid, Strategy, WallClock, run_simulation};
 use truckee_transport::{Caller, Handler};
 
 use crate::liars::install_liars;
@@ -430,9 +430,7 @@ fn cached_reads_and_edits_follow_random_restores() {
 
 /// Starts a grid at feature level 0, where five whole replacements cause an eviction.
 fn start_grid_with_short_lists() -> SimulatedGrid {
-    let grid = start_grid(10, 0);
-    grid.update_roster(|roster| roster.feature_level = 0);
-    grid
+    SimulatedGrid::start(GridOptions { feature_level: 0, ..GridOptions::default() })
 }
 
 #[test]

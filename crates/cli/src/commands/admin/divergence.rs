@@ -1,6 +1,6 @@
 //! Detects and merges the rosters that two copies of a grid's directory have signed independently.
 //!
-//! Connections compare only serials, so one of those rosters would otherwise undo the other's revocations.
+//! A connection fails if the higher serial undoes a permanent change, and does not compare equal serials.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -94,7 +94,7 @@ impl AdminSession {
         let mut merged = Roster::clone(&base);
         for (other, _) in &copies {
             // An older roster may list a server that release 0.3.0 has removed without a revocation.
-            if base_server_count == 0 || other.serial == base.serial {
+            if base_server_count == 0 || other.serial == base.serial || other.feature_level > 0 {
                 add_missing_servers(&mut merged, other);
             }
         }

@@ -65,7 +65,10 @@ impl Fixture {
     }
 
     async fn start_with_encoding(encoding: Encoding, rack_count: usize, seed: u64) -> Self {
-        let grid = start_grid(rack_count, seed);
+        Self::from_grid(start_grid(rack_count, seed), encoding).await
+    }
+
+    async fn from_grid(grid: SimulatedGrid, encoding: Encoding) -> Self {
         let contents = grid.fork_generator().generate_bytes(12 * KIB as usize);
         let rival = grid.create_client().allocate_file(encoding).await.unwrap();
         rival.write(0, contents.clone()).await.unwrap();

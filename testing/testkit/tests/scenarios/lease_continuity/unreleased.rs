@@ -5,8 +5,9 @@ use std::sync::Arc;
 use tokio::time::sleep;
 use truckee_client::LeaseMode::{Exclusive, Shared};
 use truckee_client::{Edit, Error, Expiry, File, Lease, Result, WriteReceipt};
+use truckee_format::Encoding;
 use truckee_protocol::FileRequest;
-use truckee_testkit::run_simulation;
+use truckee_testkit::{GridOptions, SimulatedGrid, run_simulation};
 
 use super::{Fixture, SECOND, TABLE_LOSSES};
 use crate::support::{RawManager, drop_requests, wait_until_current};
@@ -71,10 +72,9 @@ fn lease_with_an_undecided_change_is_not_released() {
 #[test]
 fn shares_store_no_count_at_feature_level_0() {
     run_simulation(async {
-        let mut fixture = Fixture::start(4).await;
-        fixture.grid.update_roster(|roster| roster.feature_level = 0);
-        fixture.client = fixture.grid.create_client();
-        fixture.holder = fixture.client.open_file(fixture.rival.get_capability()).await.unwrap();
+        let options = GridOptions { seed: 4, feature_level: 0, ..GridOptions::from_rack_count(20) };
+        let fixture =
+            Fixture::from_grid(SimulatedGrid::start(options), Encoding::THREE_OF_TEN).await;
         let (lease, file) = fixture.lock_for_other_file().await;
         commit_under_lease(&file, &lease).await.unwrap();
         fixture.client.process.kill_process();
