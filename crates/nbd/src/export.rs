@@ -4,6 +4,7 @@
 //! acknowledged it. Flush and FUA therefore have nothing left to do.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
@@ -64,6 +65,9 @@ pub struct Export {
     source: ReadSource,
     /// It is `None` for a read-only export.
     lease: Option<ExportLease>,
+    /// Whether a write has retained its parent. All later changes are the export's own, although
+    /// the client takes a resolved write for another client's.
+    has_retained_version: AtomicBool,
     info: ExportInfo,
     read_outage: OutageClock,
     write_outage: OutageClock,
@@ -155,6 +159,7 @@ impl Export {
             source: ReadSource::Latest(file.clone()),
             file,
             lease,
+            has_retained_version: AtomicBool::new(false),
             info: ExportInfo {
                 size: status.size,
                 is_read_only,
@@ -400,7 +405,11 @@ impl Export {
                 lease.ensure_held(&self.file).await?;
                 let edit =
                     build_edit().await?.update_metadata(|metadata| Ok(touch_metadata(metadata)));
-                let edit = edit.retain_parent(Retention::AfterOtherClient);
+                let edit =
+                    edit.retain_parent(match self.has_retained_version.load(Ordering::Relaxed) {
+                        true => Retention::Never,
+                        false => Retention::AfterOtherClient,
+                    });
                 self.directories.commit_edit(&self.file, edit).await
             };
             let error = match commit.await {
@@ -410,7 +419,11 @@ impl Export {
                     Box::pin(lease.end_lease(error.clone())).await;
                     error
                 }
-                Ok(_) => break,
+                Ok(receipt) => {
+                    self.has_retained_version
+                        .fetch_or(receipt.retained_version.is_some(), Ordering::Relaxed);
+                    break;
+                }
                 Err(Error::Indeterminate { pending, cause }) => {
                     let error = Error::Unavailable(cause);
                     attempts.record_failure(error.clone());

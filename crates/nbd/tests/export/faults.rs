@@ -64,6 +64,31 @@ fn write_outlasts_a_partition_at_any_moment() {
 }
 
 #[test]
+fn writes_with_unknown_outcomes_retain_no_further_version() {
+    run_simulation(async {
+        let fixture = Fixture::start(8192).await;
+        let (mut client, network) =
+            (fixture.connect_client(true).await, fixture.grid.get_network());
+        network.set_extra_delay(fixture.export_node, Duration::from_millis(4));
+        client.write_range(0, &[1; 4096]).await.unwrap();
+        for delay_ms in 0..12 {
+            client.send_write(0, &[2; 4096]).await;
+            sleep(Duration::from_millis(delay_ms)).await;
+            network.isolate_nodes(&[fixture.export_node]);
+            let early_reply = timeout(Duration::from_secs(20), client.receive_reply(0)).await;
+            network.heal_partitions();
+            if early_reply.is_err() {
+                client.receive_reply(0).await.1.unwrap();
+            }
+            sleep(Duration::from_secs(10)).await;
+            client.write_range(0, &[3; 4096]).await.unwrap();
+        }
+        let versions = fixture.file.list_versions().await.unwrap();
+        assert_eq!(Vec::from_iter(versions.iter().map(|it| it.version)), [EXPORT_VERSION]);
+    });
+}
+
+#[test]
 fn long_outage_fails_requests_and_the_export_recovers() {
     run_simulation(async {
         let fixture = Fixture::start(8192).await;
