@@ -51,6 +51,19 @@ def test_steps_of_one_object_displace_only_three_saves(path: truckee.Path) -> No
     assert len(saves - {entry.version for entry in file.list_versions()}) <= 3
 
 
+def test_save_of_another_client_is_no_step(path: truckee.Path, rival_path: truckee.Path) -> None:
+    file = path.open_file()
+    file.write(0, b"1")
+    saves = set()
+    for _ in range(5):
+        saves.add(rival_path.open_file().write(0, b"2"))
+        file.write(0, b"1", retry=True)
+    other_file = path.open_file()
+    for _ in range(16):
+        other_file.write(0, b"3")
+    assert saves <= {entry.version for entry in file.list_versions()}
+
+
 def test_named_version_lasts_until_deleted(path: truckee.Path) -> None:
     file = path.open_file()
     version = file.keep_version("approved")

@@ -25,10 +25,13 @@ pub(super) struct Authorship {
 }
 
 impl Authorship {
+    fn has_written_contents(&self, head: &SignedRoot) -> bool {
+        self.content_id == Some(ContentId::from_root(head))
+    }
+
     /// Returns whether `head` holds another client's change that this client has not retained.
     fn has_foreign_change(&self, head: &SignedRoot) -> bool {
-        head.size > 0
-            && (self.has_unretained_change || self.content_id != Some(ContentId::from_root(head)))
+        head.size > 0 && (self.has_unretained_change || !self.has_written_contents(head))
     }
 
     /// Records that this client's `body`, which changes the contents of `head`, has become `root`.
@@ -127,7 +130,9 @@ impl Driver {
             // At level 0 only protected versions exceed 4, and a copy lacks the original's protections.
             is_whole_replacement: plan.count_replaced_bytes() == head.size
                 || (edit.counts_as_whole_replacement && feature_level > 0),
-            may_be_partial: edit.continues_save || head.written_size.is_some(),
+            may_be_partial: (edit.continues_save
+                && self.host.authorship.has_written_contents(head))
+                || head.written_size.is_some(),
         };
         let has_own_name = |entry: &RetainedEntry| {
             let name = entry
