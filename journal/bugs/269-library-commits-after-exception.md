@@ -11,8 +11,11 @@
 **Options.** Testing `sys.exc_info()` alone would discard the report that an exception handler writes. Comparing it with the exception at the `open` still mistakes a `ZipFile` that a handler opens on an earlier stream.
 Accepting any `__exit__` would discard a log that a program's own context manager flushes. Discarding at the library's `flush` would make its remaining writes raise, and hide the first exception.
 
-**What remains.** An object that is never closed commits, as a local file does, and mode `a` commits at 64 MiB. Another library's `__exit__` commits if it flushes.
+**Mode `a`** committed whenever its buffer reached 64 MiB. It now moves the buffer to a temporary file, and uploads that as one version at the commit. The upload is encrypted for its offset, so a steady appender would defeat every retry.
+After a lost race the commit therefore appends parts of whole writes, as before, and a failure after the first part is indeterminate. It costs space in `$TMPDIR`, and a second upload after a lost race.
+
+**What remains.** An object that is never closed commits, as a local file does. Another library's `__exit__` commits if it flushes.
 
 **Cost.** A log that is written through `fsspec.open` loses its unflushed lines at an exception, as one from `Path.open` does.
 
-**Tests.** The tests about exceptions in `test_commit_points.py`.
+**Tests.** The tests about exceptions and large appends in `test_commit_points.py`.

@@ -3,6 +3,7 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods))]
 
+mod append_buffer;
 mod client;
 mod commit;
 mod draft;
@@ -20,7 +21,8 @@ mod unsettled;
 mod native {
     #[pymodule_export]
     use crate::{
-        client::Client, draft::Draft, file::File, location::Location, lock::Lock, reader::Reader,
+        append_buffer::AppendBuffer, client::Client, draft::Draft, file::File, location::Location,
+        lock::Lock, reader::Reader,
     };
 
     #[pymodule_export]

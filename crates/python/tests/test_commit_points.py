@@ -59,6 +59,66 @@ def test_exit_fails_if_it_discards_changes(path: truckee.Path, context: str) -> 
     assert "has discarded the uncommitted changes" in result.stderr
 
 
+def test_exit_of_a_thread_prints_its_discarded_changes(path: truckee.Path) -> None:
+    program = """
+        def write_result():
+            with path.open("w") as stream:
+                stream.write("result")
+                sys.exit(0)
+        (thread := __import__("threading").Thread(target=write_result)).start()
+        thread.join()
+    """
+    assert "has discarded the uncommitted changes" in run_program(path, program).stderr
+    assert path.read_bytes() == b"take one"
+
+
+LARGE_RECORDS = [bytes([index]) * (23 << 20) for index in range(1, 4)]
+
+
+def test_exception_discards_a_large_append(path: truckee.Path) -> None:
+    with pytest.raises(KeyError), path.open("ab") as stream:
+        stream.writelines(LARGE_RECORDS)
+        raise KeyError
+    assert path.stat().size == len(b"take one")
+
+
+def test_large_append_is_one_version_at_the_current_end(
+    path: truckee.Path, rival_path: truckee.Path
+) -> None:
+    with path.open("ab") as stream:
+        stream.writelines(LARGE_RECORDS)
+        version = rival_path.open_file().append(b"rival")
+        expected = b"".join([b"take onerival", *LARGE_RECORDS])
+        assert stream.tell() == len(expected)
+        stream.flush()
+        # The check of the directory entry adds no version to the file.
+        assert path.stat().version == version + 1
+        stream.write(b"end")
+    is_equal = path.read_bytes() == expected + b"end"
+    assert is_equal
+
+
+def test_large_append_that_loses_its_race_keeps_each_write_whole(
+    path: truckee.Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def raise_conflict(*arguments: object) -> None:
+        path.open_file().append(b"rival")
+        raise truckee.ConflictError("conflict")
+
+    monkeypatch.setattr(truckee._native.AppendBuffer, "append_to_file", raise_conflict)
+    with path.open("ab") as stream:
+        stream.writelines(LARGE_RECORDS)
+    is_equal = path.read_bytes() == b"".join([b"take onerival", *LARGE_RECORDS])
+    assert is_equal
+
+
+def test_large_append_is_refused_after_a_rotation(path: truckee.Path) -> None:
+    with pytest.raises(truckee.ConflictError), path.open("ab") as stream:
+        stream.writelines(LARGE_RECORDS)
+        rotated_path = path.rename(path.parent / "rotated")
+    assert rotated_path.stat().size == len(b"take one")
+
+
 def test_exit_succeeds_after_a_flush(path: truckee.Path) -> None:
     program = "with path.open('w') as stream:\n print('result', file=stream, flush=True)\n exit()"
     result = run_program(path, program)
@@ -84,7 +144,7 @@ def test_unclosed_file_commits_or_prints_its_error(path: truckee.Path) -> None:
     del cycle, stream
     gc.collect()
     assert path.read_bytes() == b"take two"
-    result = run_program(path, "stream = path.open('wb')\npath.write_bytes(b'rival')")
+    result = run_program(path, "(stream := path.open('wb')).write(b'1')\npath.write_text('rival')")
     assert "ConflictError" in result.stderr
 
 

@@ -2,7 +2,16 @@ from datetime import timedelta
 from os import PathLike
 from typing import Any, TypeAlias, final
 
-__all__ = ["MAX_EDIT_BYTES", "Client", "Draft", "File", "Location", "Lock", "Reader"]
+__all__ = [
+    "MAX_EDIT_BYTES",
+    "AppendBuffer",
+    "Client",
+    "Draft",
+    "File",
+    "Location",
+    "Lock",
+    "Reader",
+]
 
 MAX_EDIT_BYTES: int
 
@@ -64,6 +73,13 @@ class Lock:
 class Reader:
     def get_size(self) -> int: ...
     def read_range(self, offset: int, length: int) -> bytes: ...
+
+@final
+class AppendBuffer:
+    def __new__(cls) -> AppendBuffer: ...
+    def replace_tail(self, offset: int, data: bytes) -> None: ...
+    def read_range(self, start: int, end: int) -> bytes: ...
+    def append_to_file(self, file: File) -> None: ...
 
 @final
 class Draft:

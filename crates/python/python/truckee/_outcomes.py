@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import threading
 from collections.abc import Callable, Sequence
 
 from truckee.errors import IndeterminateError, TruckeeError
@@ -30,6 +31,9 @@ def report_discarded_changes(exception: BaseException, path: object) -> None:
     """Raises an error if `exception`, which has discarded changes of `path`, means success."""
     message = f"{exception!r} inside a with block has discarded the uncommitted changes of '{path}'"
     if isinstance(exception, SystemExit) and exception.code in (None, 0):
+        # `threading` ignores every `SystemExit`, and prints other exceptions.
+        if threading.current_thread() is not threading.main_thread():
+            raise TruckeeError(message) from exception
         raise SystemExit(f"error: {message}") from exception
     if isinstance(exception, GeneratorExit):
         raise TruckeeError(message) from exception

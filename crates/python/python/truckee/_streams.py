@@ -6,6 +6,7 @@ import contextlib
 import copy
 import dis
 import errno
+import functools
 import io
 import itertools
 import operator
@@ -14,15 +15,15 @@ import sys
 import threading
 from collections.abc import Iterator
 from traceback import walk_stack
-from typing import TYPE_CHECKING, Generic, TypeVar
+from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from truckee import _native
 from truckee._arguments import check_non_negative, convert_to_bytes
-from truckee._outcomes import report_discarded_changes
+from truckee._outcomes import report_discarded_changes, run_steps
 from truckee.errors import ConflictError, ForkError, IndeterminateError, TruckeeError
 
 if TYPE_CHECKING:
-    from typing_extensions import Buffer
+    from typing_extensions import Buffer, Self
 
     from truckee._path import Path
 
@@ -72,8 +73,31 @@ def find_library_exception() -> BaseException | None:
     return None
 
 
+class LateFinalizer:
+    """Closes a stream once it is deallocated, which follows the finalizers of all its wrappers.
+
+    The cycle collector finalizes a stream before the wrappers that still buffer its data.
+    """
+
+    def __init__(self, stream: Stream[Any]) -> None:
+        # A reference to `stream` itself would resurrect it.
+        self._stream_type, self._attributes = type(stream), vars(stream)
+
+    def __del__(self) -> None:
+        stream = self._stream_type.__new__(self._stream_type)
+        vars(stream).update(self._attributes)
+        stream._outermost_id = id(stream)
+        stream._finalize_wrapper(stream)
+
+
 class Stream(io.RawIOBase, Generic[Source]):
     """Owns a native object until it is closed, or until a commit fails."""
+
+    __slots__ = ("_late_finalizer",)
+
+    # The `id` of the outermost wrapper, which may have buffered data. Only its finalizer
+    # commits, since the cycle collector runs the inner ones first.
+    _outermost_id: int | None = None
 
     def __init__(self, path: Path, source: Source, mode: str) -> None:
         self.mode = mode
@@ -87,8 +111,10 @@ class Stream(io.RawIOBase, Generic[Source]):
         self._defers_commits = False
         # The exception for which a library has ended its `with` block, until a further change.
         self._library_exception: BaseException | None = None
-        # The `id` of the outermost wrapper, which may have buffered data. Only its finalizer
-        # commits, since the cycle collector runs the inner ones first.
+        # Whether a `with` block owns the object, so that its finalizer follows a failed `__exit__`.
+        self._is_entered = False
+        self._is_finalizing = False
+        self._has_written = False
         self._outermost_id = id(self)
 
     def _is_inherited(self) -> bool:
@@ -151,6 +177,12 @@ class Stream(io.RawIOBase, Generic[Source]):
             return
         with self._lock_source() as source:
             try:
+                # A signal handler's exception can drop an object between `open` and `with`.
+                if self._is_finalizing and not self._has_written and self._has_changes(source):
+                    raise TruckeeError(
+                        f"the file object of '{self._path}' was neither written nor closed, so "
+                        "its truncation or creation is discarded"
+                    )
                 self._commit_changes(source, is_final)
             except BaseException as error:
                 self._source = None
@@ -200,6 +232,11 @@ class Stream(io.RawIOBase, Generic[Source]):
         """Closes the file object without committing the changes since the last `flush`."""
         self._release_source()
 
+    def __enter__(self) -> Self:
+        super().__enter__()
+        self._is_entered = True
+        return self
+
     def __exit__(
         self, exception_type: object, exception: BaseException | None, traceback: object
     ) -> None:
@@ -220,13 +257,25 @@ class Stream(io.RawIOBase, Generic[Source]):
         """Closes `wrapper`, and lets the interpreter print an error that no call has raised."""
         if id(wrapper) != self._outermost_id:
             return
-        if self._source is None or self._library_exception is not None or self._is_inherited():
-            self._release_source()
-        else:
+        if self._should_finalizer_commit():
+            self._is_finalizing = True
             wrapper.close()
+        else:
+            self._release_source()
+
+    def _should_finalizer_commit(self) -> bool:
+        has_failed = self._source is None or self._library_exception is not None
+        return not (has_failed or self._is_entered or self._is_inherited())
+
+    def _dealloc_warn(self, wrapper: object) -> None:
+        """The finalizers of the wrappers in `io` call it before they flush and close the stream."""
+        self._is_finalizing = True
 
     def __del__(self) -> None:
-        self._finalize_wrapper(self)
+        if self._outermost_id == id(self) and self.writable() and self._should_finalizer_commit():
+            self._late_finalizer = LateFinalizer(self)
+        else:
+            self._finalize_wrapper(self)
 
 
 class ReadStream(Stream[ReadableSource]):
@@ -338,6 +387,7 @@ class WriteStream(ReadStream[_native.Draft]):
         return size
 
     def _record_change(self) -> None:
+        self._has_written = True
         if self._library_exception is not None:
             self._library_exception = find_library_exception()
 
@@ -356,6 +406,9 @@ class AppendStream(Stream[_native.File]):
     def __init__(self, path: Path, source: _native.File, mode: str) -> None:
         super().__init__(path, source, mode)
         self._buffer = bytearray()
+        # The bytes before `_buffer`, and the boundaries of their parts. Each part fits one edit.
+        self._spill_file: _native.AppendBuffer | None = None
+        self._part_offsets = [0]
 
     def writable(self) -> bool:
         return True
@@ -367,24 +420,46 @@ class AppendStream(Stream[_native.File]):
     def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
         """Returns the end of the file, which is the only position."""
         with self._lock_source() as source:
-            return int(source.get_status()["size"]) + len(self._buffer)
+            return int(source.get_status()["size"]) + self._part_offsets[-1] + len(self._buffer)
 
     def write(self, buffer: Buffer) -> int:
         data = convert_to_bytes(buffer)
         if len(data) > _native.MAX_EDIT_BYTES:
             message = f"an append has {len(data)} bytes, over the limit of {_native.MAX_EDIT_BYTES}"
             raise OSError(errno.EFBIG, message)
-        with self._lock_stream():
+        with self._lock_source():
             if len(self._buffer) + len(data) > _native.MAX_EDIT_BYTES:
-                self._run_commit(is_final=False)
-            with self._lock_source():
-                self._buffer += data
+                self._spill_buffer()
+            self._has_written = True
+            self._buffer += data
         return len(data)
 
+    def _spill_buffer(self) -> _native.AppendBuffer:
+        self._spill_file = self._spill_file or _native.AppendBuffer()
+        if self._buffer:
+            self._spill_file.replace_tail(self._part_offsets[-1], bytes(self._buffer))
+            offsets = [*self._part_offsets, self._part_offsets[-1] + len(self._buffer)]
+            self._part_offsets, self._buffer = offsets, bytearray()
+        return self._spill_file
+
     def _has_changes(self, source: _native.File) -> bool:
-        return bool(self._buffer)
+        return bool(self._buffer or self._part_offsets[-1])
 
     def _commit_changes(self, source: _native.File, is_final: bool) -> None:
-        if self._buffer:
+        if self._part_offsets[-1]:
+            self._commit_spill_file(source, self._spill_buffer())
+            self._spill_file, self._part_offsets = None, [0]
+        elif self._buffer:
             source.append_data(bytes(self._buffer), (None, True))
             self._buffer.clear()
+
+    def _commit_spill_file(self, source: _native.File, spill_file: _native.AppendBuffer) -> None:
+        def append_part(start: int, end: int) -> None:
+            source.append_data(spill_file.read_range(start, end), (None, True))
+
+        try:
+            spill_file.append_to_file(source)
+        except ConflictError:
+            # An upload is encrypted for its offset, so a steady appender would defeat every retry.
+            parts = itertools.pairwise(self._part_offsets)
+            run_steps([functools.partial(append_part, *part) for part in parts])

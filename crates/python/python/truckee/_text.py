@@ -4,10 +4,13 @@ from __future__ import annotations
 
 import contextlib
 import io
-from typing import Any, BinaryIO, cast
+from typing import TYPE_CHECKING, Any, BinaryIO, cast
 
 from truckee._streams import Stream
 from truckee.errors import TruckeeError
+
+if TYPE_CHECKING:
+    from typing_extensions import Self
 
 
 class TextWrapper(io.TextIOWrapper):
@@ -62,6 +65,12 @@ class TextWrapper(io.TextIOWrapper):
     def __del__(self) -> None:
         if self._stream is not None:
             self._stream._finalize_wrapper(self)
+
+    def __enter__(self) -> Self:
+        super().__enter__()
+        if self._stream is not None:
+            self._stream._is_entered = True
+        return self
 
     def __exit__(
         self, exception_type: object, exception: BaseException | None, traceback: object

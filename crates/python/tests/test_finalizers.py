@@ -1,0 +1,125 @@
+"""What an interrupted or unclosed file object commits."""
+
+import bz2
+import contextlib
+import gc
+import io
+import itertools
+import sys
+from collections.abc import Callable
+from types import FrameType
+from typing import Any
+
+import fsspec
+import pytest
+
+import truckee
+from test_commit_points import run_program
+
+
+def run_with_interrupt(save: Callable[[], object], event_index: int) -> bool:
+    """Raises `KeyboardInterrupt` at the profiler event `event_index`. Returns whether it exists.
+
+    Signal handlers run at the same points: at the entry of a function, and after a C call.
+    """
+    indexes = itertools.count()
+
+    def raise_interrupt(frame: FrameType, event: str, argument: object) -> None:
+        if event in ("call", "c_return") and next(indexes) == event_index:
+            raise KeyboardInterrupt
+
+    # A stream whose call was interrupted in `contextlib` can report a reentrant call instead.
+    with contextlib.suppress(KeyboardInterrupt, RuntimeError):
+        try:
+            sys.setprofile(raise_interrupt)
+            save()
+        finally:
+            sys.setprofile(None)
+    return next(indexes) > event_index
+
+
+def write_in_block(manager: Any, is_text: bool) -> None:
+    with manager as stream:
+        for part in ["take", " two"]:
+            stream.write(part if is_text else part.encode())
+
+
+@pytest.mark.parametrize("method", ["write_bytes", "write_text", "wb", "w", "pipe_file"])
+def test_interrupt_at_any_call_leaves_the_old_or_the_new_contents(
+    path: truckee.Path, monkeypatch: pytest.MonkeyPatch, method: str
+) -> None:
+    monkeypatch.setattr(sys, "unraisablehook", lambda _: None)
+    file_system = fsspec.filesystem("truckee")
+    saves: dict[str, Callable[[], object]] = {
+        "write_bytes": lambda: path.write_bytes(b"take two"),
+        "write_text": lambda: path.write_text("take two"),
+        "wb": lambda: write_in_block(path.open("wb"), is_text=False),
+        "w": lambda: write_in_block(path.open("w"), is_text=True),
+        "pipe_file": lambda: file_system.pipe_file(str(path), b"take two"),
+    }
+    # A read through the writing client first decides its interrupted change.
+    path = file_system.get_path(str(path))
+    gc.freeze()
+    try:
+        for event_index in itertools.count():
+            is_interrupted = run_with_interrupt(saves[method], event_index)
+            gc.collect()
+            if (contents := path.read_bytes()) != b"take one":
+                assert contents == b"take two", f"{event_index=}"
+                if not is_interrupted:
+                    break
+                path.write_bytes(b"take one")
+            assert is_interrupted
+    finally:
+        gc.unfreeze()
+
+
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_unclosed_file_without_a_write_prints_an_error(path: truckee.Path, mode: str) -> None:
+    result = run_program(path, f"path.open({mode!r})")
+    assert path.read_bytes() == b"take one"
+    assert "is discarded" in result.stderr
+
+
+@pytest.mark.parametrize("compression", [None, "bz2"])
+def test_wrapper_in_a_garbage_cycle_commits_its_buffer(
+    path: truckee.Path, compression: str | None
+) -> None:
+    gc.collect()
+    stream: Any = path.open("wb")
+    wrapper = bz2.BZ2File(stream, "w") if compression else io.BufferedWriter(stream)
+    wrapper.write(b"take two")
+    cycle: list[object] = [wrapper]
+    cycle.append(cycle)
+    del cycle, stream, wrapper
+    gc.collect()
+    contents = path.read_bytes()
+    assert (bz2.decompress(contents) if compression else contents) == b"take two"
+
+
+@pytest.mark.parametrize(
+    "wrapper", ["stream", "io.BufferedWriter(stream)", "io.TextIOWrapper(stream)"]
+)
+def test_unclosed_global_commits_at_the_exit(path: truckee.Path, wrapper: str) -> None:
+    program = f"""
+        import io
+        def write_data():
+            wrapper.write("take two" if isinstance(wrapper, io.TextIOBase) else b"take two")
+        stream = path.open("wb")
+        wrapper = {wrapper}
+        write_data()
+    """
+    result = run_program(path, program)
+    assert (result.stderr, path.read_bytes()) == ("", b"take two")
+
+
+def test_text_that_the_collector_drops_leaves_the_old_contents(path: truckee.Path) -> None:
+    """The collector may close the `BufferedWriter` before the text wrapper has flushed."""
+    stream: Any = path.open("wb")
+    wrapper = io.TextIOWrapper(io.BufferedWriter(stream))
+    wrapper.write("take two")
+    cycle: list[object] = [wrapper]
+    cycle.append(cycle)
+    del cycle, stream, wrapper
+    gc.collect()
+    assert path.read_bytes() in (b"take one", b"take two")
