@@ -23,6 +23,7 @@ refusal of [bug 118](118-stopped-clock-grants-held-lock.md), and computes its ch
 
 **Left.** A remover that is paused for the whole period between its last read and its commit loses the period, if it dies or another client purges in the two round trips after that commit:
 `remover_that_is_paused_during_a_removal_and_then_dies_shortens_no_retention` is an expected failure. An expiry on the proposal was designed, and not built. It would only narrow this, because a takeover must repeat a proposal
-that reached servers before the pause. A complete fix needs a second write for each removal, before which no purge takes the entry.
+that reached servers before the pause. The expiry that directories already have would not even narrow it: that counts by the boot clock, and a ballot after the pause reads offsets which hide it.
+A purge cannot tell a late entry from an old one either, since only a clock that was read after the commit bounds its time. So a complete fix needs a second write for each removal, before which no purge takes the entry.
 
 **Tests.** `write_to_a_removed_file_after_a_stop_of_the_clocks_gets_a_whole_period`, `pause_at_any_step_of_a_removal_shortens_no_retention`, `save_after_a_pause_that_stopped_the_clients_clocks_retains_its_parent` and `wrong_clock_of_a_removed_files_writer_shortens_no_retention`.

@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use truckee_format::{Change, MAX_FILE_BYTES, MAX_METADATA_BYTES, SignedRoot, Version};
+use truckee_format::{Change, Hash, MAX_FILE_BYTES, MAX_METADATA_BYTES, SignedRoot, Version};
 use truckee_protocol::Priority;
 
 use crate::extended_attributes::ExtendedAttributeUpdate;
@@ -109,6 +109,8 @@ pub struct Edit {
     pub(crate) list_change: Option<ListChange>,
     pub(crate) priority: Priority,
     pub(crate) staged: Option<Arc<StagedBlocks>>,
+    /// The [`truckee_format::ProposalBody::withdrawn_digest`] of an edit that changes nothing.
+    pub(crate) withdrawn_digest: Option<Hash>,
 }
 
 /// An acknowledged write.
@@ -329,6 +331,7 @@ impl Edit {
         self.base_version.is_some()
             || self.list_change.is_some()
             || self.staged.is_some()
+            || self.withdrawn_digest.is_some()
             || self.extended_attributes.is_some()
     }
 

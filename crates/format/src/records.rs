@@ -73,7 +73,8 @@ pub struct ProposalBody {
     pub changes: Vec<Change>,
     /// The rules that decide it.
     pub kind: ProposalKind,
-    /// The digest of its writer's own proposal that this empty version replaces.
+    /// The digest of its writer's own proposal that this empty version replaces. In a lock's fence, it instead
+    /// identifies the unreleased leases whose proposals that version ends.
     pub withdrawn_digest: Option<Hash>,
     /// The highest snapshot serial that its writer has seen.
     pub stamp: Stamp,

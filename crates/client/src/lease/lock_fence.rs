@@ -4,9 +4,10 @@
 //! empty version that a later holder commits is at least v + 1, and decides that proposal. The later holder
 //! needs this *fence* only if the lock file's shares count a protecting lease that was never released, or
 //! if the earlier holder has used the same lease.
-//! If it cannot commit, it takes a version fence instead.
+//! If it cannot commit, it takes a version fence instead. An empty version has a digest of the counts that it
+//! follows, so another holder that finds the same counts needs none of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
@@ -14,7 +15,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
-use truckee_format::{ShareIndex, Version};
+use truckee_format::{Hash, ShareIndex, Version, hash_record};
 use truckee_protocol::machine::Timer;
 use truckee_protocol::{
     Epoch, FileRequest, LeaseMode, MembershipState, Reply, ShareReport, SignedPlacement,
@@ -31,14 +32,24 @@ use crate::{Edit, Error, File, Lease, Result};
 /// The feature level from which shares count the protecting leases that were never released.
 const FENCE_FEATURE_LEVEL: u32 = 1;
 
+type ShareCounts = BTreeMap<(Epoch, ShareIndex), u64>;
+
+/// What a lock requires of a file before a read.
+#[derive(Clone, Copy, Default)]
+struct FenceRequirement {
+    /// The generation for which the file needs a fence, or 0.
+    generation: u64,
+    /// Identifies the lock file and the counts of at least R shares. Any client's fence with it suffices.
+    digest: Option<Hash>,
+}
+
 /// A lease that stands for a lock.
 pub(super) struct HeldLock {
     driver: Arc<SessionDriver>,
     mode: LeaseMode,
     /// Whether a fence for this lock may commit a version.
     allows_commits: bool,
-    /// The generation for which each other file needs a fence, or 0.
-    required_generation: OnceCell<u64>,
+    requirement: OnceCell<FenceRequirement>,
 }
 
 /// The locks of one client.
@@ -59,9 +70,9 @@ impl LockRegistry {
 /// What a lock file's shares last reported.
 #[derive(Default)]
 struct UnreleasedCounts {
-    counts: BTreeMap<(Epoch, ShareIndex), u64>,
-    /// The generation that followed their last change, or 0.
-    generation: u64,
+    counts: ShareCounts,
+    /// It dates from their last change.
+    requirement: FenceRequirement,
 }
 
 /// The state of one file, as a lock file and as a protected one.
@@ -147,8 +158,8 @@ pub(super) fn supports_lock_fences(shared: &SharedFile) -> bool {
 
 impl HeldLock {
     /// Returns whether R shares report the counts in `known`, which it updates. An honest one of so many has
-    /// recorded each earlier protecting lease.
-    async fn confirm_counts(&self, known: &mut BTreeMap<(Epoch, ShareIndex), u64>) -> bool {
+    /// recorded each earlier protecting lease. `reported` gets the counts of this round alone.
+    async fn confirm_counts(&self, known: &mut ShareCounts, reported: &mut ShareCounts) -> bool {
         let shared @ SharedFile { remote, identity, timeout, .. } = self.driver.get_shared_file();
         let deadline = Instant::now() + *timeout;
         'placement: loop {
@@ -156,6 +167,7 @@ impl HeldLock {
             let placement = inspection.get_placement();
             let read_quorum = usize::from(placement.quorums.read);
             known.retain(|(epoch, _), _| *epoch == placement.epoch);
+            reported.clear();
             let (mut is_unchanged, mut timer) = (BTreeMap::new(), None);
             while is_unchanged.values().filter(|it| **it).count() < read_quorum {
                 if is_unchanged.len() == placement.members.len() {
@@ -174,6 +186,7 @@ impl HeldLock {
                 let known_count = known.entry((placement.epoch, index)).or_default();
                 is_unchanged.entry(index).or_insert(count == Some(*known_count));
                 *known_count = count.unwrap_or(*known_count);
+                reported.extend(count.map(|count| ((placement.epoch, index), count)));
             }
             return true;
         }
@@ -185,20 +198,46 @@ impl HeldLock {
         self.driver.access_protected_versions(|it| it.get_required_generation(file_id))
     }
 
-    async fn fetch_required_generation(&self, file: &File) -> u64 {
-        let fetch_generation = || async {
-            let state = &self.driver.get_shared_file().lock_fence;
+    async fn fetch_requirement(&self, file: &File) -> FenceRequirement {
+        let inspect_counts = || async {
+            let SharedFile { remote, lock_fence: state, .. } = self.driver.get_shared_file();
             let mut unreleased = state.unreleased.lock().await;
             // A cancelled call must not keep new counts without a new generation.
-            let mut counts = unreleased.counts.clone();
-            if !self.confirm_counts(&mut counts).await {
+            let (mut counts, mut reported) = (unreleased.counts.clone(), ShareCounts::new());
+            if !self.confirm_counts(&mut counts, &mut reported).await {
+                let placement = remote.get_placement();
+                reported.retain(|(epoch, _), _| *epoch == placement.epoch);
+                let digest = (reported.len() >= placement.quorums.read.into())
+                    .then(|| hash_record("unreleased-counts", &(remote.get_file_id(), reported)));
                 let generation = state.registry.allocate_generation();
-                *unreleased = UnreleasedCounts { counts, generation };
+                *unreleased = UnreleasedCounts {
+                    counts,
+                    requirement: FenceRequirement { generation, digest },
+                };
             }
-            unreleased.generation
+            unreleased.requirement
         };
-        let generation = *self.required_generation.get_or_init(fetch_generation).await;
-        generation.max(self.get_failure_generation(file))
+        let requirement = *self.requirement.get_or_init(inspect_counts).await;
+        match self.get_failure_generation(file) {
+            0 => requirement,
+            generation => FenceRequirement {
+                generation: generation.max(requirement.generation),
+                digest: None,
+            },
+        }
+    }
+}
+
+/// Returns what one fence must meet for those of `requirements` that follow `fenced_generation`.
+fn combine_requirements(
+    mut requirements: Vec<FenceRequirement>,
+    fenced_generation: u64,
+) -> FenceRequirement {
+    requirements.retain(|it| it.generation > fenced_generation);
+    let digests: Option<BTreeSet<Hash>> = requirements.iter().map(|it| it.digest).collect();
+    FenceRequirement {
+        generation: requirements.iter().map(|it| it.generation).max().unwrap_or(0),
+        digest: digests.map(|digests| hash_record("lock-fence", &digests)),
     }
 }
 
@@ -207,7 +246,7 @@ impl Lease {
     /// reads first fence every change that an earlier holder has left unfinished.
     ///
     /// That takes one round trip beside the first such read. If an earlier holder has changed another file
-    /// and has not released its lease, each file also gets an empty version, once. Without its write capability
+    /// and has not released its lease, each file also gets an empty version, unless its latest is such a fence. Without its write capability
     /// or a write quorum, the client instead holds a lease on it that excludes no other client.
     ///
     /// Call it for each new holder of the lock, which also fences the client's own failed writes under the lease.
@@ -228,12 +267,12 @@ impl Lease {
                 it.require_fences(|| registry.allocate_generation())
             });
             self.held_lock.get_or_init(|| {
-                let (mode, required_generation) = (self.get_mode(), OnceCell::new());
+                let (mode, requirement) = (self.get_mode(), OnceCell::new());
                 let lock = Arc::new(HeldLock {
                     driver: driver.clone(),
                     mode,
                     allows_commits,
-                    required_generation,
+                    requirement,
                 });
                 let mut locks = registry.locks.lock();
                 locks.retain(|other| other.strong_count() > 0);
@@ -248,7 +287,7 @@ impl File {
     /// Returns the locks on other files for which this one may need a fence after `fenced_generation`.
     fn list_unfenced_locks(&self, fenced_generation: u64) -> Vec<Arc<HeldLock>> {
         let is_unfenced = |lock: &Arc<HeldLock>| {
-            (lock.required_generation.get().is_none_or(|it| *it > fenced_generation)
+            (lock.requirement.get().is_none_or(|it| it.generation > fenced_generation)
                 || lock.get_failure_generation(self) > fenced_generation)
                 && !std::ptr::eq(lock.driver.get_shared_file(), &*self.shared)
                 && !lock.driver.is_lost()
@@ -273,20 +312,25 @@ impl File {
         if locks.is_empty() {
             return Ok(read().await?);
         }
-        let generations =
-            join_all(locks.iter().map(|lock| Box::pin(lock.fetch_required_generation(self))));
-        let (latest, generations) = futures::future::join(Box::pin(read()), generations).await;
-        let (latest, generation) = (latest?, generations.into_iter().max().unwrap_or(0));
+        let requirements =
+            join_all(locks.iter().map(|lock| Box::pin(lock.fetch_requirement(self))));
+        let (latest, requirements) = futures::future::join(Box::pin(read()), requirements).await;
+        let (latest, requirement) =
+            (latest?, combine_requirements(requirements, fenced_generation));
         // A fence must not become the first version of a file, and no version follows a deletion.
         let Some(root) =
-            latest.root.as_ref().filter(|it| generation > fenced_generation && !it.deleted)
+            latest.root.as_ref().filter(|it| requirement.generation > 0 && !it.deleted)
         else {
             return Ok(latest);
         };
+        // This is not recorded, because it says nothing about the client's other lock files.
+        if requirement.digest.is_some_and(|digest| root.withdrawn_digest == Some(digest)) {
+            return Ok(latest);
+        }
         let allows_commits = locks.iter().any(|lock| lock.allows_commits);
         // The task outlives a cancelled read, whose successor would otherwise commit a second version.
         join_task(self.spawn_task(self.clone().set_fence(
-            generation,
+            requirement,
             root.version,
             allows_commits,
         )))
@@ -294,16 +338,16 @@ impl File {
         Ok(Box::pin(read()).await?)
     }
 
-    /// `read_version` is the result of a read that began after the locks of `required_generation` were acquired.
+    /// `read_version` is the result of a read that began after the locks of `requirement` were acquired.
     async fn set_fence(
         self,
-        required_generation: u64,
+        requirement: FenceRequirement,
         read_version: Version,
         allows_commits: bool,
     ) -> Result<()> {
         let (state, remote) = (&self.shared.lock_fence, &self.shared.remote);
         let _fence_guard = state.fence_mutex.lock().await;
-        if state.get_fenced_generation() >= required_generation {
+        if state.get_fenced_generation() >= requirement.generation {
             return Ok(());
         }
         let placement = remote.get_placement();
@@ -313,12 +357,13 @@ impl File {
         {
             let generation = state.registry.generation.load(Ordering::SeqCst);
             let edit = Edit::new().ignore_leases().use_reserve().retry_on_conflict();
+            let edit = Edit { withdrawn_digest: requirement.digest, ..edit };
             if let Ok(_) | Err(Error::Deleted) = writer.commit_edit(edit, None).await {
                 state.record_fence(generation);
                 return Ok(());
             }
         }
-        match self.acquire_version_fence(read_version, required_generation).await {
+        match self.acquire_version_fence(read_version, requirement.generation).await {
             Err(Error::Deleted) => Ok(()),
             result => result,
         }

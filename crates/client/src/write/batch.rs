@@ -539,6 +539,7 @@ impl<'a> Batch<'a> {
         let mut body = self.context.build_empty_body(head);
         (body.size, body.changes, body.deleted) = (plan.get_size(), changes, first.deletes_file);
         body.written_size = plan.get_written_size();
+        body.withdrawn_digest = first.withdrawn_digest;
         if head.is_none() && self.context.creates_scratch_file.load(Ordering::Relaxed) {
             body.stamp = Stamp::SCRATCH;
         }

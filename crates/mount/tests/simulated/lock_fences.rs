@@ -316,6 +316,53 @@ fn read_only_mount_commits_nothing_after_a_holder_has_died() {
     });
 }
 
+/// Returns the number of versions that a new mount adds to `file` by reading it under a lock on `lock_name`.
+async fn count_fences_of_new_mount(scenario: &Scenario, lock_name: &str) -> u64 {
+    let (volume, version) =
+        (scenario.fixture.start_volume().await, scenario.fetch_file_version().await);
+    let lock = Descriptor::open_file(&volume, lock_name, O_RDWR).await;
+    lock.set_lock(1, Write).await.unwrap();
+    Process::new(&volume, 1).read_file("file").await;
+    lock.set_lock(1, Unlock).await.unwrap();
+    scenario.fetch_file_version().await.0 - version.0
+}
+
+#[test]
+fn new_mounts_share_one_fence_for_each_dead_holder() {
+    run_simulation(async {
+        let scenario = Scenario::start(10).await;
+        Descriptor::create_file(&scenario.second, "other", O_RDWR).await.release_file().await;
+        // The first two deaths leave equal counts on different lock files.
+        for lock_name in ["lock", "other", "other"] {
+            let (holder, client) = scenario.fixture.start_observed_volume().await;
+            let lock = Descriptor::open_file(&holder, lock_name, O_RDWR).await;
+            lock.set_lock(1, Write).await.unwrap();
+            // This change leaves the last fence as the latest version of `file`.
+            let name = format!("directory-{}", scenario.fetch_file_version().await);
+            Process::new(&holder, 1).create_directory(&name).await.unwrap();
+            scenario.fixture.grid.get_network().isolate_nodes(&[client.process.get_node()]);
+            sleep(30 * SECOND).await;
+            for expected_count in [1, 0, 0] {
+                assert_eq!(count_fences_of_new_mount(&scenario, lock_name).await, expected_count);
+            }
+        }
+    });
+}
+
+/// Bug 249: only a file's latest version shows a fence.
+#[test]
+#[should_panic(expected = "a new mount has fenced the file again")]
+fn new_mount_commits_no_fence_after_a_write_that_follows_one() {
+    run_simulation(async {
+        let scenario = Scenario::start(10).await;
+        kill_idle_holder(&scenario).await;
+        assert_eq!(count_fences_of_new_mount(&scenario, "lock").await, 1);
+        scenario.open_with_library("file").await.append("!").await.unwrap();
+        let fence_count = count_fences_of_new_mount(&scenario, "lock").await;
+        assert_eq!(fence_count, 0, "a new mount has fenced the file again");
+    });
+}
+
 #[test]
 fn unfinished_creation_does_not_apply_under_the_next_holder() {
     for call in ["create", "mkdir"] {

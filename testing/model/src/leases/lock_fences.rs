@@ -37,6 +37,8 @@ pub enum FenceMutation {
     LocalHolderSkipsFence,
     /// R - 1 unchanged counts spare a holder its fence.
     SmallerCountQuorum,
+    /// Another client's fence suffices, whatever counts it has followed.
+    SharedFenceIgnoresCounts,
     /// A restarted share forgets its count.
     RestartForgetsCount,
     /// A holder fences only if a share of its read holds a proposal.
@@ -79,6 +81,9 @@ impl Share {
     }
 }
 
+/// The count of each honest share that has reported one.
+type ReportedCounts = [Option<u64>; 10];
+
 #[derive(Default)]
 struct Client {
     /// Its lease of the lock file.
@@ -91,6 +96,8 @@ struct Client {
     proposed_version: Version,
     known_counts: [u64; 10],
     needs_fence: bool,
+    /// What the round that last changed `known_counts` has reported, if R shares had a count.
+    reported_counts: Option<ReportedCounts>,
     /// The number of other holders' changes at its first read under the lease.
     read_change_count: Option<usize>,
 }
@@ -116,6 +123,8 @@ struct Run {
     decided_version: Version,
     /// What a read returns. A decided version has no root until it is published or has a successor.
     visible_version: Version,
+    /// The last empty version that is a fence, and the counts that it has followed.
+    last_fence: Option<(Version, ReportedCounts)>,
 }
 
 fn build_claim(
@@ -297,16 +306,23 @@ impl Run {
         let needed_count =
             self.quorums.read - u8::from(self.has_mutation(FenceMutation::SmallerCountQuorum));
         let (mut counts, now) = (self.clients[client].known_counts, self.now);
+        let mut reported = ReportedCounts::default();
         let is_confirmed = self.run_round(needed_count, |index, share| {
             let report =
                 share.lock_table.build_record(FILE_ID, now).into_report(&share.lock_record);
             let count = report.find_unreleased_count(claim.client_id, claim.mode);
+            reported[index] = count;
             let is_unchanged = count == Some(counts[index]);
             counts[index] = count.unwrap_or(counts[index]);
             is_unchanged
         });
         if !is_confirmed {
             (self.clients[client].known_counts, self.clients[client].needs_fence) = (counts, true);
+            // Every liar reports the count that the last fence has followed.
+            let report_count =
+                reported.iter().flatten().count() + self.share_count - self.shares.len();
+            self.clients[client].reported_counts =
+                Some(reported).filter(|_| report_count >= self.quorums.read.into());
         }
     }
 
@@ -342,10 +358,18 @@ impl Run {
         let version = self.visible_version;
         let skips_fence = self.has_mutation(FenceMutation::FenceOnlyForSeenProposal)
             && self.run_round(self.quorums.read, |_, share| share.accepted_version <= version);
-        if self.clients[client].needs_fence && !skips_fence {
+        let Client { reported_counts, proposed_version, .. } = self.clients[client];
+        let has_shared_fence = self.last_fence.is_some_and(|(fence_version, counts)| {
+            fence_version == version
+                && proposed_version <= version
+                && (reported_counts == Some(counts)
+                    || self.has_mutation(FenceMutation::SharedFenceIgnoresCounts))
+        });
+        if self.clients[client].needs_fence && !skips_fence && !has_shared_fence {
             if claim.mode == LeaseMode::Exclusive {
                 self.decide_version();
                 self.visible_version = self.decided_version;
+                self.last_fence = reported_counts.map(|counts| (self.visible_version, counts));
                 self.clients[client].needs_fence = false;
             } else if !self.acquire_version_fence() {
                 return false;
@@ -417,6 +441,7 @@ pub fn check_lock_fences(seed: u64, mutation: Option<FenceMutation>) -> LeaseRun
         decided_changes: Vec::new(),
         decided_version: Version(1),
         visible_version: Version(1),
+        last_fence: None,
     };
     let mut read_count = 0;
     for _ in 0..STEP_COUNT {
