@@ -2,25 +2,17 @@
 //!
 //! Those include the stores into mappings, which Linux has not sent yet. A write lock may protect any file
 //! of its holder, so its end also commits those. It ends no rewrite of another file, which may be half written.
-//! The lock's lease waits a short time for the end of such a rewrite instead.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
 
 use fuser::{Errno, FileHandle, INodeNo};
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
-use truckee_client::Lease;
 
 use super::state::State;
 use super::{FlushScope, Session};
 use crate::errno::Result;
 use crate::kernel::list_ancestor_pids;
-
-/// How long the lease of a lock outlasts its unlock, for the end of a rewrite that was written under it.
-const MAX_REWRITE_WAIT: Duration = Duration::from_secs(2);
-const REWRITE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 impl State {
     /// Returns the inodes whose pages may be dirty.
@@ -86,25 +78,6 @@ impl Session {
         }
     }
 
-    /// Keeps `lease`, that of a lock on another file, until the rewrite is committed. A further write or
-    /// [`MAX_REWRITE_WAIT`] ends that wait, and the rewrite then delays no later lock.
-    fn retain_lease_for_rewrite(self: &Arc<Self>, lease: Arc<Lease>) {
-        let (session, epoch) = (self.clone(), self.write_back.barriers.get_epoch());
-        tokio::spawn(async move {
-            let (_lease, deadline) = (lease, Instant::now() + MAX_REWRITE_WAIT);
-            while session.inspect_state(State::has_rewrite) {
-                if session.has_write_after(epoch) || Instant::now() >= deadline {
-                    let batches = &mut session.state.lock().queue.batches;
-                    let rewrites = batches.iter_mut().filter_map(|batch| batch.rewrite.as_mut());
-                    return rewrites.for_each(|rewrite| rewrite.has_outlasted_unlock = true);
-                }
-                sleep(REWRITE_POLL_INTERVAL).await;
-            }
-            // The call that has ended the rewrite gets the result.
-            _ = session.flush_changes(FlushScope::Ready).await;
-        });
-    }
-
     /// Precedes the end of the write locks of `holders`, each the descriptor and the PID of a lock. Commits the
     /// other files that those processes or their descendants have changed, or that their ancestors have written.
     pub(super) async fn publish_protected_files(
@@ -135,16 +108,6 @@ impl Session {
         let sessions = self.write_back.list_sessions();
         let others = sessions.iter().filter(|other| !Arc::ptr_eq(other, self));
         let protected = Vec::from_iter(others.filter(|other| is_protected(other)));
-        let may_end =
-            |it: &State| it.find_rewrite_state().is_some_and(|it| !it.has_outlasted_unlock);
-        for other in &protected {
-            if other.inspect_state(may_end)
-                && other.has_write_after(self.get_lock_epoch())
-                && let Some(lease) = self.inspect_state(|state| state.exclusive_lease.clone())
-            {
-                other.retain_lease_for_rewrite(lease);
-            }
-        }
         let commits = protected.iter().map(|other| other.flush_for_unlock(&holder_pids));
         let results = join_all(Vec::from_iter(commits)).await;
         for other in sessions.iter().filter(|other| !Arc::ptr_eq(other, self)) {

@@ -27,8 +27,6 @@ pub(super) struct RewriteState {
     readers: BTreeSet<FileHandle>,
     /// Whether it was begun or changed under a write lock on its file.
     pub(super) is_under_lock: bool,
-    /// Whether it has continued long after an unlock of another file, whose lease had waited for its end.
-    pub(super) has_outlasted_unlock: bool,
 }
 
 impl Batch {
@@ -39,7 +37,6 @@ impl Batch {
             is_from_open,
             readers: BTreeSet::new(),
             is_under_lock: false,
-            has_outlasted_unlock: false,
         });
         rewrite.is_from_open = is_from_open || (rewrite.is_from_open && rewrite.handle == handle);
         (rewrite.handle, self.kind) = (handle, BatchKind::Replacement);

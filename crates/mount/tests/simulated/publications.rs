@@ -213,34 +213,27 @@ async fn lock_after_rewrite(
     tokio::join!(read_under_lock, continue_later).0
 }
 
+/// Bug 132: at the unlock, the mount cannot know that the `close` follows.
 #[test]
+#[should_panic(expected = "the next holder reads the old contents")]
 fn next_holder_reads_a_rewrite_that_is_closed_just_after_the_unlock() {
     run_with_page_cache(async |mounts| {
         let lock_file = open_lock_file(mounts).await;
         let file = mounts.open_file("file", O_RDWR | O_TRUNC).await;
         let (contents, _) =
             lock_after_rewrite(mounts, (&lock_file, &file), file.close_file()).await;
-        assert_eq!(contents, "new");
+        assert_eq!(contents, "new", "the next holder reads the old contents");
     });
 }
 
 #[test]
-fn rewrite_that_stays_open_delays_only_one_holder() {
-    for has_later_write in [false, true] {
-        run_with_page_cache(async |mounts| {
-            let lock_file = open_lock_file(mounts).await;
-            let file = mounts.open_file("file", O_RDWR | O_TRUNC).await;
-            for max_wait in [if has_later_write { SECOND } else { 3 * SECOND }, SECOND / 4] {
-                let write = async {
-                    if has_later_write {
-                        file.write_bytes(3, "er").await.unwrap();
-                    }
-                };
-                let (contents, wait) = lock_after_rewrite(mounts, (&lock_file, &file), write).await;
-                assert!(contents == "old" && wait < max_wait, "{contents:?} after {wait:?}");
-            }
-        });
-    }
+fn rewrite_that_stays_open_delays_no_holder() {
+    run_with_page_cache(async |mounts| {
+        let lock_file = open_lock_file(mounts).await;
+        let file = mounts.open_file("file", O_RDWR | O_TRUNC).await;
+        let (contents, wait) = lock_after_rewrite(mounts, (&lock_file, &file), async {}).await;
+        assert!(contents == "old" && wait < SECOND / 4, "{contents:?} after {wait:?}");
+    });
 }
 
 #[test]
