@@ -12,4 +12,4 @@
 
 **Cost.** No round trip under the directory's cache lease, and otherwise one in parallel. The first `fstat` after another machine's rename reads the whole trash. `fstat` now fails if the directory is unavailable.
 
-**Test.** `link_counts.rs`.
+**Test.** `link_counts.rs`. Expected failure: `link_count_is_0_after_a_removal_from_another_directory`.

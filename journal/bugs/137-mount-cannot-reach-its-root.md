@@ -12,4 +12,4 @@
 
 **Cost.** After a lazy unmount or a later `chmod` of the root, a lock can still fail, and a call whose thread stalls for over 1 s can still be committed in parts.
 
-**Test.** `lock_has_the_current_size_after_a_rename_above_the_mount_point`, `shared_mount_refuses_a_root_that_it_may_not_search` and `large_write_stays_whole_if_the_mount_cannot_take_the_lock_of_its_inode`.
+**Test.** `lock_has_the_current_size_after_a_rename_above_the_mount_point`, `shared_mount_refuses_a_root_that_it_may_not_search` and `large_write_stays_whole_if_the_mount_cannot_take_the_lock_of_its_inode`. Expected failure: `stalled_write_stays_whole_if_the_mount_cannot_take_the_lock_of_its_inode`. Without that lock nothing shows the end of a call, and waiting for the `close` would withhold a finished write for good.

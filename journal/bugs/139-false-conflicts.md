@@ -14,6 +14,7 @@ That fixed only the appends: 18 of 360 saves still failed, because a read of the
 
 **What remains.** 2 of 1,440 saves still got `ESTALE` beside the appender, for an unknown reason, so that has no test. One guess was an append by a session that starts after the rename has paused the target's commits.
 With such an `open` waiting for the rename, 1 of 2,880 failed. That was not kept.
+In the simulation, two savers and an appender on one mount made 480 saves at staggered delays with no failure, so there is no expected failure yet. They fail at once without Linux's lock of the directory, because a rename moves the bases only after its reply.
 
 **Cost.** One base for each of the last 4,096 removals.
 

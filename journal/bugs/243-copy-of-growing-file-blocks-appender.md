@@ -13,6 +13,7 @@ If another client has changed it too, the read gives up after 50 ms for a readah
 **Options.** A wrong guess was that the probes differed in their modification time. Their replies were identical. A probe that only reads the size does not help, since it waits for the pages as well.
 The shorter wait for a readahead was meant to speed up the case below, and did not.
 
-**What remains.** A copy of a file that a local and a remote process both append to without pauses needs a probe, which Linux rarely adopts. In 15 s, two copiers made 43 copies, of which two failed with `ESTALE`. Calls took up to 4 s, and the local appender made 78 appends. 60109dce hung in that case too. It has no test.
+**What remains.** A copy of a file that a local and a remote process both append to without pauses needs a probe, which Linux rarely adopts. In 15 s, two copiers made 43 copies, of which two failed with `ESTALE`. Calls took up to 4 s, and the local appender made 78 appends. 60109dce hung in that case too.
+Two fixes were weighed, and neither was built. A notification raises the size during a write, but it stores a byte into whichever page is cached by then, which can be another version's without a lease. Holding the inode's lock from the failed readahead to the repeated read would let a probe through, but the mount cannot know that a read follows. The error is no wrong answer; [318](318-copy-of-shared-log-ends-in-a-record.md) was one.
 
-**Test.** `copy_of_a_file_that_a_local_process_resizes_needs_no_probe`, on a real mount.
+**Test.** `copy_of_a_file_that_a_local_process_resizes_needs_no_probe`, on a real mount. Expected failure: `page_read_succeeds_during_an_append_to_a_log_that_another_machine_has_extended`.

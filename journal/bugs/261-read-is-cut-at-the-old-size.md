@@ -9,11 +9,13 @@
 **Fix.** Each descriptor remembers the sizes that it was shown (`open_file/shown_sizes.rs`). A pass or `copy_file_range` fails with `ESTALE` at a request that ends at such a size, if the file has since been rewritten with a larger one. A copy is checked again at its first page read.
 
 **Options.** Serving the version of the `fstat` would make reads stale: Python and stdio call `fstat` at each `open`, and may read much later. Failing each first read after a rewrite would fail those programs.
-The first attempt still cut 3 of 200 Samba transfers. `strace` showed that `smbd` takes the size from an `O_PATH` descriptor, before it reopens that. So a reopened descriptor inherits that size.
-The second attempt failed `cat` and `cp` on a file of exactly 2 MiB, in `each_way_to_copy_a_file_gives_one_version`. A pass of large requests now starts in the version of such a size, if its `fstat` is under a second old.
+The first attempt still cut 3 of 200 Samba transfers. `strace` showed that `smbd` takes the size from an `O_PATH` descriptor, before it reopens that. So a reopened descriptor inherits the sizes that its thread was shown since its last lookup of the file.
+That is no guess. No name is cached, so each `open` by path starts with a lookup and inherits nothing. The rule compares a request only with sizes that the mount has itself returned, and its only effect is an error.
+`cat` and `cp` fail too if the old size is a multiple of their buffer. For a time a pass of large requests got the old version instead, if its `fstat` was under a second old. That guessed from time and sizes, and returned a version from before an acknowledged save, so it is deleted.
+A short count just before the old size would tell the two kinds of reader apart, but programs that take one for the end of the file would be cut.
 
 **What remains.** A program that requests more than the size and discards the excess sends the same requests as one that reads a header of the latest version. A `stat` by path precedes the `open`, which must get the latest version.
 
-**Cost.** That pass lacks a save that was acknowledged after its `fstat`. Any other reader that would have continued fails too, if one of its requests happens to end at the old size. So does a `cp` within the mount if a larger save falls between its `fstat` and its first page, because Linux cuts its request at the old size.
+**Cost.** Any reader that would have continued fails too, if one of its requests happens to end at the old size. So does a `cp` within the mount if a larger save falls between its `fstat` and its first page, because Linux cuts its request at the old size.
 
-**Tests.** `simulated/shown_sizes.rs`; in `mount/samba.rs`, `copy_of_the_shown_size_does_not_cut_a_larger_version` and `reopened_descriptor_does_not_cut_a_larger_version`. Expected failure: `buffered_read_of_the_shown_size_has_one_version`.
+**Tests.** `simulated/shown_sizes.rs`; in `mount/samba.rs`, `copy_of_the_shown_size_does_not_cut_a_larger_version`, `reopened_descriptor_does_not_cut_a_larger_version` and `reopened_descriptor_inherits_each_size_that_its_thread_was_shown`. Expected failure: `buffered_read_of_the_shown_size_has_one_version`.

@@ -1,9 +1,10 @@
 //! The offsets of writes through an `O_APPEND` descriptor, which Linux takes from its cached size.
 
 use std::fs::{self, File};
-use std::io::{IoSlice, Seek, Write};
+use std::io::{IoSlice, Seek, Write, read_to_string};
+use std::time::Duration;
 
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{Mode, OFlags, sendfile};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 
 use crate::harness::{Mount, start_grid};
@@ -53,4 +54,31 @@ fn positional_write_is_not_appended_after_a_truncating_open() {
     assert_eq!(result, Err(Errno::OPNOTSUPP));
     log.write_all(b"record").unwrap();
     assert_eq!(fs::read(&path).unwrap(), b"count=0;record");
+}
+
+/// Linux raises its size by the length of a local append, wherever that has landed.
+#[test]
+fn copy_includes_an_append_that_has_landed_past_the_cached_size() {
+    let (grid, root) = start_grid();
+    let local = Mount::start_with_long_busy_timeout(&grid, &root);
+    let remote = Mount::start(&grid, &root, &[]);
+    let mut log = open_log(&local);
+    log.write_all(b"first;").unwrap();
+    let (input, mut output) =
+        (File::open(local.get_path("log")).unwrap(), tempfile::tempfile().unwrap());
+    let copy_rest = || while sendfile(&output, &input, None, 1 << 20).unwrap() > 0 {};
+    let mut remote_log = open_log(&remote);
+    remote_log.lock().unwrap();
+    remote_log.write_all(b"remote;").and_then(|()| remote_log.sync_all()).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| log.write_all(b"locals;").unwrap());
+        // The first page read must find the append in progress. The test also passes if it does not.
+        std::thread::sleep(Duration::from_secs(1));
+        copy_rest();
+        remote_log.unlock().unwrap();
+    });
+    log.write_all(b"end;").unwrap();
+    copy_rest();
+    output.rewind().unwrap();
+    assert_eq!(read_to_string(output).unwrap(), "first;remote;locals;end;");
 }

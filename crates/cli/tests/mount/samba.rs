@@ -290,6 +290,25 @@ fn reopened_descriptor_does_not_cut_a_larger_version() {
 }
 
 #[test]
+fn reopened_descriptor_inherits_each_size_that_its_thread_was_shown() {
+    let (grid, root) = start_grid();
+    let (mount, target) = (Mount::start_in_shared_namespace(&grid, &root), format!("{root}/scene"));
+    grid.run_with_input(&["put", "-", &target], b"old").expect_text();
+    let mut options = fs::File::options();
+    let path_file =
+        options.read(true).custom_flags(libc::O_PATH).open(mount.get_path("scene")).unwrap();
+    for (size, next_contents) in [(3, "newer"), (5, "largest")] {
+        assert_eq!(path_file.metadata().unwrap().len(), size);
+        grid.run_with_input(&["put", "-", &target], next_contents.as_bytes()).expect_text();
+    }
+    let file = fs::File::open(format!("/proc/self/fd/{}", path_file.as_raw_fd())).unwrap();
+    for length in [3, 5] {
+        assert_errno(file.read_at(&mut vec![0; length], 0), rustix::io::Errno::STALE);
+    }
+    assert_eq!(file.read_at(&mut [0; 7], 0).unwrap(), 7);
+}
+
+#[test]
 fn copy_continues_after_the_commit_of_its_own_rewrite() {
     let (grid, root) = start_grid();
     let mount = Mount::start(&grid, &root, &[]);

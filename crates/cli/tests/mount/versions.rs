@@ -12,17 +12,20 @@ use memmap2::{Advice, Mmap, MmapMut};
 use rustix::io::Errno;
 use rustix::process::Signal;
 
-use crate::common::{Grid, wait_until};
+use crate::common::{Grid, Outcome, wait_until};
 use crate::harness::{
     Mount, assert_errno, measure_duration, open_read_write, read_range, start_grid,
 };
-use crate::shell::run_script;
+use crate::shell::build_script;
 
 const MIB: usize = 1 << 20;
 /// After this gap between two requests, a large read no longer continues in a replaced version.
 const MAX_REQUEST_GAP: Duration = Duration::from_secs(1);
 /// For this long after an `open`, its thread's first `fstat` does not fail.
 const MAX_FIRST_STATUS_DELAY: Duration = Duration::from_secs(5);
+
+/// The refusals beside 15 copies. Only a copy whose `fstat` has shown the smallest of three sizes can be refused.
+const MAX_REFUSAL_COUNT: usize = 45;
 
 /// Each version has one byte value, which also determines its size.
 fn build_version(value: u8) -> Vec<u8> {
@@ -46,16 +49,27 @@ fn each_way_to_copy_a_file_gives_one_version() {
         let output_path = grid.get_path(method);
         let (input, output) = (path.display(), output_path.display());
         match method {
-            "read" => return read_range(&File::open(&path).unwrap(), 0, 4 * MIB).unwrap(),
+            "read" => return Some(read_range(&File::open(&path).unwrap(), 0, 4 * MIB).unwrap()),
             "sendfile" => {
                 let (input, output) =
                     (File::open(&path).unwrap(), File::create(&output_path).unwrap());
                 while rustix::fs::sendfile(&output, &input, None, 4 * MIB).unwrap() > 0 {}
             }
-            "cp" => _ = run_script(grid.get_directory(), &format!("cp {input} {output}")),
-            _ => _ = run_script(grid.get_directory(), &format!("cat {input} | cat > {output}")),
+            _ => {
+                let script = match method {
+                    "cp" => format!("cp {input} {output}"),
+                    _ => format!("set -o pipefail; cat {input} | cat > {output}"),
+                };
+                let child = build_script("bash", grid.get_directory(), &script).spawn().unwrap();
+                let outcome = Outcome::wait_for_child(child);
+                // A request ends at 2 MiB, as for a program that reads only the size from its `fstat`.
+                if outcome.exit_code == Some(1) && outcome.stderr.contains("Stale file handle") {
+                    return None;
+                }
+                outcome.expect_text();
+            }
         }
-        fs::read(output_path).unwrap()
+        Some(fs::read(output_path).unwrap())
     };
     std::thread::scope(|scope| {
         scope.spawn(|| {
@@ -65,9 +79,18 @@ fn each_way_to_copy_a_file_gives_one_version() {
         });
         let readers = ["read", "sendfile", "cp", "cat"].map(|method| {
             scope.spawn(move || {
+                let mut refusal_count = 0;
                 for _ in 0..15 {
                     wait_until(&format!("{method} copies exactly one version"), || {
                         let (data, duration) = measure_duration(|| copy_file(method));
+                        let Some(data) = data else {
+                            refusal_count += 1;
+                            assert!(
+                                refusal_count <= MAX_REFUSAL_COUNT,
+                                "{method} is refused too often"
+                            );
+                            return false;
+                        };
                         let is_exact = data == build_version(data[0]);
                         let is_interrupted = method == "read"
                             && duration >= MAX_REQUEST_GAP

@@ -87,10 +87,20 @@ impl Volume {
             open_file.check_unmapped_caller(None).await?;
         }
         let result = session.write_data((handle, caller), request).await;
-        session.add_write_barrier(caller);
+        // A synchronous write or an append may stay buffered after `EBUSY`.
+        let is_refused = result.is_err_and(|failure| {
+            failure.0 == Errno::ESTALE
+                || (failure.0 == Errno::EBUSY && !(is_append || is_synchronous))
+        });
+        if !is_refused {
+            session.add_write_barrier(caller);
+        }
         session.invalidate_overwrites().await;
         if result.is_ok() {
             session.refresh_pages(node.number).await;
+            if is_append {
+                session.check_appended_size(node.number, offset..end).await;
+            }
             session.refresh_writer_pages(handle, caller).await;
         }
         result

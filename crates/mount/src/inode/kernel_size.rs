@@ -115,7 +115,7 @@ impl KernelSize {
     /// Returns whether the kernel has `size`, or gets it from a write in progress.
     pub(crate) fn is_set_by_writes(&self, size: u64) -> bool {
         self.find_exact_size()
-            .is_some_and(|it| (it..=it.max(self.get_max_write_end())).contains(&size))
+            .is_some_and(|it| it == size || (it < size && self.write_ends.contains(&size)))
     }
 
     /// Returns whether another size than `size` has reached a program's thread since the last successful probe.

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, INodeNo, OpenAccMode, Owner, SetAttr, TimeOrNow,
 };
-use truckee_client::{Expiry, File, Version, VersionView};
+use truckee_client::{Expiry, File, Version};
 use truckee_directory::{Attributes, FileKind};
 
 use crate::errno::Result;
@@ -16,12 +16,15 @@ use crate::inode::{EntryState, Node};
 use crate::kernel::ThreadId;
 use crate::namespace::permissions::ROOT_USER_ID;
 use crate::open_file::OpenFile;
-use crate::open_file::shown_sizes::{PREFERRED_IO_BYTES, ShownSize};
+use crate::open_file::shown_sizes::ShownSize;
 use crate::session::kernel_cache::MAX_PROBE_WAIT;
 use crate::session::{Change, FlushScope, Session, SizeRequest};
 use crate::volume::Volume;
 use crate::write::attribute_change::{AttributeChange, SET_GROUP_ID, TimeChange, store_group};
 use crate::write::changes::check_file_size;
+
+/// `st_blksize`, by which programs size their buffers. Each read request costs a round trip.
+const PREFERRED_IO_BYTES: u32 = 1 << 20;
 
 pub(crate) fn to_file_type(kind: FileKind) -> FileType {
     match kind {
@@ -42,23 +45,13 @@ impl Volume {
         &self,
         file: &File,
     ) -> truckee_client::Result<InodeAttributes> {
-        Ok(self.fetch_attributes_and_view(file).await?.0)
-    }
-
-    /// Like [`Self::fetch_attributes`], and also returns the version if `file` is open.
-    async fn fetch_attributes_and_view(
-        &self,
-        file: &File,
-    ) -> truckee_client::Result<(InodeAttributes, Option<VersionView>)> {
         let result = match self.write_back.find_session(file.get_capability().get_file_id()) {
-            Some(session) => {
-                Box::pin(session.fetch_attributes_and_view(file)).await.map(|it| (it.0, Some(it.1)))
-            }
-            None => file.get_status().await.map(|status| (InodeAttributes::from(&status), None)),
+            Some(session) => Box::pin(session.fetch_attributes(file)).await,
+            None => file.get_status().await.map(|status| InodeAttributes::from(&status)),
         };
         match result {
             Err(truckee_client::Error::Deleted) => {
-                Ok((InodeAttributes { is_deleted: true, ..InodeAttributes::default() }, None))
+                Ok(InodeAttributes { is_deleted: true, ..InodeAttributes::default() })
             }
             result => result,
         }
@@ -166,10 +159,10 @@ impl Volume {
         }
         let fetch_snapshot = async {
             if let Some(pin) = node.get_pin() {
-                return Ok((pin.get_status().into(), None));
+                return Ok(pin.get_status().into());
             }
             let file = node.file.to_cached();
-            tokio::join!(biased; self.fetch_attributes_and_view(&file), self.renew_path(caller, &node, None))
+            tokio::join!(biased; self.fetch_attributes(&file), self.renew_path(caller, &node, None))
                 .0
         };
         let check_entry = async {
@@ -184,7 +177,7 @@ impl Volume {
             }
         };
         let (snapshot, entry_result) = tokio::join!(biased; fetch_snapshot, check_entry);
-        let (mut snapshot, mut shown_view): (InodeAttributes, _) = snapshot?;
+        let mut snapshot: InodeAttributes = snapshot?;
         entry_result?;
         let session = self.write_back.find_session(node.get_file_id());
         let build_request = |size, version| SizeRequest {
@@ -201,7 +194,7 @@ impl Volume {
             && session.wait_for_page_users(build_request(snapshot.size, snapshot.version)).await
         {
             has_waited = true;
-            (snapshot, shown_view) = Box::pin(self.fetch_attributes_and_view(&node.file)).await?;
+            snapshot = Box::pin(self.fetch_attributes(&node.file)).await?;
         }
         // The kernel would adopt the size 0, and `sendfile` would report the end of the file.
         if snapshot.is_deleted && node.kind != FileKind::Directory {
@@ -252,7 +245,7 @@ impl Volume {
             session.record_known_size(request, handle);
             session.record_shown_size(request);
             for open_file in self.list_status_users(&node, request, handle) {
-                open_file.record_shown_size(shown_size, shown_view.as_ref(), !follows_lookup);
+                open_file.record_shown_size(shown_size, !follows_lookup);
             }
             if !(request.is_seek || had_pages) {
                 self.protect_pass_size(&node, size)?;
@@ -267,8 +260,8 @@ impl Volume {
     /// Follows the `open` of `handle` by `caller`, which may rely on the size of an `O_PATH` descriptor.
     pub(crate) fn inherit_shown_size(&self, handle: FileHandle, caller: ThreadId) {
         let Ok(open_file) = self.open_files.get_handle(handle) else { return };
-        let size = self.recent_paths.lock().take_reopened_size(caller, open_file.node.number);
-        size.into_iter().for_each(|size| open_file.record_reopened_size(size));
+        let sizes = self.recent_paths.lock().take_reopened_sizes(caller, open_file.node.number);
+        sizes.into_iter().for_each(|size| open_file.record_reopened_size(size));
     }
 
     /// Returns the readable descriptors of `node` whose user gets the reply to `request`. An `fstat` names

@@ -267,17 +267,37 @@ impl OpenFile {
         Err(Errno::ESTALE.into())
     }
 
-    /// Fails `pass` if it would continue in another local process's rewrite, unless a lock orders the two.
-    fn check_local_rewrite(&self, pass: &Pass, reader: Option<ThreadId>) -> Result<()> {
+    /// Returns whether another local process has rewritten the file since the last request of `pass`, or has written
+    /// another client's rewrite. A lock that orders the two exempts it.
+    fn has_local_rewrite(&self, pass: &Pass, reader: Option<ThreadId>) -> bool {
         let (session, pid) = (&self.session, self.base.process.pid);
         let is_ordered = || match pass.is_partial_copy() {
             true => session.has_own_lock_after(pass.epoch, pid),
             false => self.write_back.barriers.has_lock_after(pass.epoch, pid),
         };
-        match pass.has_remainder && session.has_other_rewrite(pass.epoch, pid) && !is_ordered() {
+        let has_written_rewrite = || {
+            session.has_write_after(pass.epoch)
+                && self.is_rewritten(&pass.view)
+                && session.has_bystander_write(pass.epoch, (pid, reader))
+        };
+        (session.has_other_rewrite(pass.epoch, pid) || has_written_rewrite()) && !is_ordered()
+    }
+
+    /// Fails `pass` if it is unfinished, and would continue in such a rewrite.
+    fn check_local_rewrite(&self, pass: &Pass, reader: Option<ThreadId>) -> Result<()> {
+        match pass.has_remainder && self.has_local_rewrite(pass, reader) {
             true => self.fail_pass(pass, reader),
             false => Ok(()),
         }
+    }
+
+    /// Returns whether the latest contents are known to start with the bytes that `pass` has returned.
+    async fn has_same_start(&self, pass: &Pass) -> Result<bool> {
+        if pass.end > MAX_HASHED_BYTES {
+            return Ok(false);
+        }
+        let (_, data, _) = self.session.read_range(&self.reader, 0..pass.end).await?;
+        Ok(blake3::hash(&data) == pass.hasher.finalize())
     }
 
     /// Follows a reply to `caller` with the attributes of `version`. `is_own` is whether the descriptor's
@@ -395,27 +415,6 @@ impl OpenFile {
         }
     }
 
-    /// Returns a pass of `reader` in `view`, which an `fstat` has just described, if `latest` is a larger
-    /// rewrite. That version is whole for a program that stops at its size, and for one that reads on.
-    fn begin_pass_at_status(
-        &self,
-        (view, time, epoch): (VersionView, Instant, Epoch),
-        latest: &VersionView,
-        reader: ThreadId,
-    ) -> Option<Pass> {
-        let (session, user) = (&self.session, (self.base.process.pid, Some(reader)));
-        let is_needed = time.elapsed() < MAX_START_DELAY
-            && view.get_status().size < latest.get_status().size
-            && get_rewrite_time(&view) != get_rewrite_time(latest)
-            && !session.is_current(view.get_status())
-            && session.find_barrier(epoch, user, None).is_none();
-        is_needed.then(|| Pass {
-            pin: Some(session.pass_pins.share_pin(&view, || None)),
-            depends_on_extents: true,
-            ..Self::begin_pass(&view, epoch)
-        })
-    }
-
     /// Moves `pass` to `latest`, unless that is another client's rewrite.
     async fn follow_version(&self, pass: &mut Pass, latest: &VersionView) -> Result<()> {
         pass.is_superseded = !self.session.is_current(pass.view.get_status())
@@ -466,8 +465,31 @@ impl OpenFile {
             Some(pass).filter(|it| it.empty_read_count < MAX_EMPTY_READ_COUNT);
     }
 
-    /// Serves the request of `thread` for `bytes`.
+    /// Serves the request of `thread` for `bytes`. A pass that has reached the end of its version gets no tail of a
+    /// local rewrite. Like a superseded one it returns nothing, since an error would stop a program that follows a log.
     pub(crate) async fn read_in_pass(
+        &self,
+        thread: ThreadId,
+        bytes: Range<u64>,
+    ) -> Result<(VersionView, Bytes)> {
+        let is_at_end = |it: &&Pass| it.has_data && !it.has_remainder && it.end == bytes.start;
+        let finished_pass =
+            self.passes.current.lock().as_ref().filter(is_at_end).cloned().map(Box::new);
+        let result = self.continue_pass(thread, bytes).await?;
+        if let Some(mut pass) = finished_pass
+            && self.has_local_rewrite(&pass, Some(thread))
+            && !Box::pin(self.has_same_start(&pass)).await?
+        {
+            let view = pass.view.clone();
+            pass.add_bytes(&[]);
+            self.store_pass(*pass);
+            return Ok((view, Bytes::new()));
+        }
+        Ok(result)
+    }
+
+    /// Reads `bytes` for `thread`, in the pass that they continue or begin.
+    async fn continue_pass(
         &self,
         thread: ThreadId,
         bytes: Range<u64>,
@@ -482,10 +504,6 @@ impl OpenFile {
                     let (user, request) = ((self.base.process.pid, thread), (bytes.clone(), epoch));
                     let (view, data) = runs.read_range(session, reader, user, request).await?;
                     self.passes.observe_version(view.get_status().version);
-                    let status = self.passes.shown_sizes.aligned_version.lock().take();
-                    if pass.is_none() && bytes.start == 0 && is_maximal_request(length) {
-                        pass = status.and_then(|it| self.begin_pass_at_status(it, &view, thread));
-                    }
                     self.advance_pass(&mut pass, &view, Some(thread)).await?;
                     match pass {
                         Some(pass) => (pass, data),

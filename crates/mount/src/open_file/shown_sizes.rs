@@ -8,7 +8,6 @@ use std::time::SystemTime;
 
 use fuser::Errno;
 use parking_lot::Mutex;
-use tokio::time::Instant;
 use truckee_client::{Version, VersionView};
 
 use crate::errno::Result;
@@ -17,10 +16,8 @@ use crate::open_file::OpenFile;
 use crate::session::barriers::Epoch;
 use crate::session::page_rebase::get_rewrite_time;
 
-/// `st_blksize`, by which programs size their buffers. Each read request costs a round trip.
-pub(crate) const PREFERRED_IO_BYTES: u32 = 1 << 20;
 /// The different sizes that one descriptor remembers.
-const MAX_SIZE_COUNT: usize = 16;
+pub(crate) const MAX_SIZE_COUNT: usize = 16;
 
 /// The reply to an `fstat` or `SEEK_END` that has arrived at `epoch`.
 #[derive(Clone, Copy)]
@@ -43,11 +40,8 @@ impl ShownSize {
 pub(super) struct ShownSizes {
     /// The sizes that one descriptor was shown and has not read up to, the oldest first.
     sizes: Mutex<VecDeque<ShownSize>>,
-    /// Whether the first has preceded its `open`.
+    /// Whether some have preceded its `open`.
     is_reopened: AtomicBool,
-    /// The version of the last size, with the time and epoch of its reply, if the size is a multiple of
-    /// [`PREFERRED_IO_BYTES`]. A program that reads to the end of the file has a request that ends there too.
-    pub(super) aligned_version: Mutex<Option<(VersionView, Instant, Epoch)>>,
 }
 
 impl ShownSizes {
@@ -78,17 +72,12 @@ impl OpenFile {
     /// Follows an `open` through `/proc/self/fd`, of a descriptor whose `fstat` has given `shown`.
     pub(crate) fn record_reopened_size(&self, shown: ShownSize) {
         self.passes.shown_sizes.is_reopened.store(true, Ordering::Relaxed);
-        self.record_shown_size(shown, None, true);
+        self.record_shown_size(shown, true);
     }
 
-    /// Follows the reply `shown`, from `view`, to the descriptor's user. Unless it `is_through_descriptor`, it only
+    /// Follows the reply `shown` to the descriptor's user. Unless it `is_through_descriptor`, it only
     /// replaces an earlier one.
-    pub(crate) fn record_shown_size(
-        &self,
-        shown: ShownSize,
-        view: Option<&VersionView>,
-        is_through_descriptor: bool,
-    ) {
+    pub(crate) fn record_shown_size(&self, shown: ShownSize, is_through_descriptor: bool) {
         self.finish_range_check();
         let sizes = &mut *self.passes.shown_sizes.sizes.lock();
         if is_through_descriptor || !sizes.is_empty() {
@@ -97,10 +86,6 @@ impl OpenFile {
                 sizes.remove(1);
             }
             sizes.push_back(shown);
-            let is_aligned = shown.size > 0 && shown.size.is_multiple_of(PREFERRED_IO_BYTES.into());
-            let view = view.filter(|it| is_aligned && it.get_status().size == shown.size);
-            *self.passes.shown_sizes.aligned_version.lock() =
-                view.map(|view| (view.clone(), Instant::now(), shown.epoch));
         }
     }
 

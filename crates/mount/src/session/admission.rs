@@ -123,7 +123,7 @@ impl State {
             && let Some(mut waiting) = self.waiting_changes.remove(index)
         {
             let admission = match &waiting.change {
-                Change::Pages { offset, data, merge } => {
+                Change::Pages { offset, data, merge, .. } => {
                     self.admit_pages(&waiting, (*offset, data), *merge)
                 }
                 _ => self.admit_change(&waiting),
@@ -140,7 +140,9 @@ impl State {
                     let result = self.buffer_change(&mut waiting);
                     waiting.reply.send(result.map(|()| ChangeOutcome::Buffered));
                 }
-                Ok(Admission::MergePages) => waiting.reply.send(Ok(ChangeOutcome::Stale)),
+                Ok(Admission::MergePages) => {
+                    waiting.reply.send(Ok(ChangeOutcome::Stale(waiting.lease_error)))
+                }
                 Ok(Admission::CommitAppend) => match self.buffer_change(&mut waiting) {
                     Ok(()) => self.start_append(waiting),
                     Err(failure) => waiting.reply.send(Err(failure)),
@@ -344,7 +346,7 @@ impl State {
         }
         let inode = writer.inode;
         let mut page_ranges = Vec::new();
-        if let Change::Pages { offset, data, merge } = change {
+        if let Change::Pages { offset, data, merge, .. } = change {
             // No store extends a file, and Linux may not know of these truncations yet.
             let may_be_truncated = self.has_rewrite() || *merge != PageMerge::Pending;
             let limit = if may_be_truncated { size } else { u64::MAX };

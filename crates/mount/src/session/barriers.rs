@@ -182,6 +182,24 @@ impl Session {
         self.barriers.lock().last_write > epoch
     }
 
+    /// Returns whether the file was written after `epoch`, and only by processes that cannot have a descriptor which
+    /// process `opener_pid` has opened and `reader` uses.
+    pub(crate) fn has_bystander_write(
+        &self,
+        epoch: Epoch,
+        (opener_pid, reader): (u32, Option<ThreadId>),
+    ) -> bool {
+        let kernel = &*self.write_back.kernel;
+        let is_bystander = |thread: ThreadId| {
+            Some(thread) != reader
+                && list_ancestor_pids(kernel, kernel.get_process_id(thread).pid)
+                    .all(|it| it != opener_pid)
+        };
+        let thread_ids = self.barriers.lock().writing_threads.list_later_ids(epoch, |()| true);
+        thread_ids
+            .is_none_or(|ids| !ids.is_empty() && ids.into_iter().map(ThreadId).all(is_bystander))
+    }
+
     /// Returns whether a barrier by `thread` itself shows that its read call of `epoch` has returned.
     pub(crate) fn has_call_ended(&self, thread: ThreadId, epoch: Epoch) -> bool {
         let is_later = |table: &EpochTable| table.0.peek(&thread.0).is_some_and(|it| it.0 > epoch);

@@ -54,6 +54,8 @@ pub(crate) enum Change {
         offset: u64,
         data: Bytes,
         merge: PageMerge,
+        /// The version that they were read from, or last compared with.
+        view: Option<Box<VersionView>>,
     },
     /// Sets the size. A size of 0 starts a rewrite unless the file is empty.
     Truncate(u64),
@@ -72,8 +74,8 @@ pub(super) enum ChangeOutcome {
     Committed,
     /// Such an append has changed nothing.
     Refused(Error),
-    /// The pages must first be merged with another client's change.
-    Stale,
+    /// The pages must first be merged with another client's change. It has the reason why they have no lease.
+    Stale(Option<Error>),
 }
 
 /// Which of the buffered changes a flush covers.

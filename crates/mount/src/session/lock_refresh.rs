@@ -34,13 +34,11 @@ impl Descriptor {
 }
 
 impl State {
-    /// Follows the open of `descriptor`. A kernel that has been told only the current size has it, and so has
-    /// one that gets it from this mount's writes.
+    /// Follows the open of `descriptor`. Records whether the kernel has the current size, or gets it from this
+    /// mount's writes.
     pub(super) fn record_opened_size(&mut self, descriptor: &Descriptor) {
         let (node_state, size) = (descriptor.node.state.lock(), self.get_size());
-        let is_only_size = node_state.extended_size <= size
-            && node_state.recent_sizes.iter().all(|it| *it == size);
-        if is_only_size || node_state.kernel_size.is_set_by_writes(size) {
+        if node_state.kernel_size.is_set_by_writes(size) {
             self.size_versions.entry(descriptor.inode).or_insert(self.last_foreign_change.version);
         }
     }

@@ -98,7 +98,7 @@ impl State {
     /// Returns whether a write-back in the state `merge` may lack another client's change.
     pub(super) fn needs_merge(&self, merge: PageMerge) -> bool {
         let is_stale = |it: &Descriptor| it.mapped_base.is_some_and(|base| !self.is_current(base));
-        merge != PageMerge::Complete(self.last_foreign_change.version)
+        !matches!(merge, PageMerge::Complete(version) if version >= self.last_foreign_change.version)
             && self.descriptors.values().any(|it| it.is_closed_mapping() && is_stale(it))
     }
 
@@ -133,7 +133,7 @@ impl State {
     }
 
     /// Makes the write-back of `data` at `offset` the origin of each page that has an older one.
-    fn finish_merge(&mut self, inode: INodeNo, offset: u64, data: Bytes) {
+    pub(super) fn finish_merge(&mut self, inode: INodeNo, offset: u64, data: Bytes) {
         let bytes = offset..offset + data.len() as u64;
         let source = Arc::new(OriginSource::WriteBack { offset, data });
         let Some(origins) = self.page_origins.get_mut(&inode) else { return };
@@ -161,27 +161,52 @@ impl Session {
         offset: u64,
         data: &Bytes,
     ) -> Option<Change> {
-        let (stale_ranges, version) = self.update_pages(|state| {
-            let stale_ranges = state.begin_merge(inode, offset..offset + data.len() as u64)?;
+        let bytes = offset..offset + data.len() as u64;
+        let (stale_ranges, mut version) = self.update_pages(|state| {
+            let stale_ranges = state.begin_merge(inode, bytes.clone())?;
             Some((stale_ranges, state.last_foreign_change.version))
         })?;
-        let latest_reader =
-            Prefetcher::new(ReadSource::Latest(self.get_file()), self.get_prefetch_budget());
+        let mut origins = Vec::new();
         for (bytes, origin) in stale_ranges {
-            let to_indexes =
-                |start: u64| (bytes.start - start) as usize..(bytes.end - start) as usize;
-            let origin = match &*origin.source {
+            let data = match &*origin.source {
                 OriginSource::Version(_, reader) => {
                     reader.as_ref()?.read_range(bytes.clone()).await.ok()?.1
                 }
-                OriginSource::WriteBack { offset, data } => data.slice(to_indexes(*offset)),
+                OriginSource::WriteBack { offset, data } => {
+                    data.slice((bytes.start - offset) as usize..(bytes.end - offset) as usize)
+                }
             };
-            let (_, latest, _) = self.read_range(&latest_reader, bytes.clone()).await.ok()?;
-            if !has_equal_bytes(&origin, &latest) {
-                return None;
-            }
+            origins.push(((bytes.start - offset) as usize..(bytes.end - offset) as usize, data));
         }
-        Some(Change::Pages { offset, data: data.clone(), merge: PageMerge::Complete(version) })
+        let mut view = None;
+        if !origins.is_empty() {
+            // A rebase compares all buffered pages with any later version, and would overtake a read of the latest.
+            let source = match self.inspect_state(State::find_page_base) {
+                Some(base) => ReadSource::Pinned(Arc::new(base.request_pin())),
+                None => ReadSource::Latest(self.get_file()),
+            };
+            let reader = Prefetcher::new(source, self.get_prefetch_budget());
+            let (latest_view, latest, _) = self.read_range(&reader, bytes).await.ok()?;
+            let is_unchanged = origins.iter().all(|(Range { start, end }, origin)| {
+                has_equal_bytes(origin, &latest[latest.len().min(*start)..latest.len().min(*end)])
+            });
+            if !is_unchanged {
+                // A pinned base lacks the pages that this mount has committed since, so the merge starts again.
+                let is_replaced = latest_view.get_status().version < self.get_base().version;
+                let (data, merge) = (data.clone(), PageMerge::Pending);
+                return is_replaced.then_some(Change::Pages { offset, data, merge, view: None });
+            }
+            if origins.iter().map(|(indexes, _)| indexes.len()).sum::<usize>() == data.len() {
+                version = latest_view.get_status().version;
+            }
+            view = Some(Box::new(latest_view));
+        }
+        Some(Change::Pages {
+            offset,
+            data: data.clone(),
+            merge: PageMerge::Complete(version),
+            view,
+        })
     }
 
     /// Buffers the dirty pages `data` at `offset`, which Linux writes back through `handle`.
@@ -193,19 +218,22 @@ impl Session {
     ) -> Result<()> {
         let inode = self.inspect_state(|state| state.get_descriptor(handle).map(|it| it.inode))?;
         let _write_back = self.write_backs.read().await;
-        let build_change = |merge| Change::Pages { offset, data: data.clone(), merge };
-        let (mut change, mut merge_count) = (build_change(PageMerge::Pending), 0);
-        while let ChangeOutcome::Stale = self.submit_pages((handle, caller), change).await? {
+        let view = self.inspect_state(|state| state.find_page_view(inode)).map(Box::new);
+        let build_change = |merge, view| Change::Pages { offset, data: data.clone(), merge, view };
+        let mut change = build_change(PageMerge::Pending, view);
+        let (mut merge_count, mut lease_error) = (0, None);
+        while let ChangeOutcome::Stale(error) =
+            self.submit_pages((handle, caller), change, lease_error).await?
+        {
+            lease_error = error;
             merge_count += 1;
             let merged = match merge_count <= MAX_MERGE_COUNT {
                 true => Box::pin(self.merge_pages(inode, offset, &data)).await,
                 false => None,
             };
-            change = merged.unwrap_or_else(|| build_change(PageMerge::Failed));
+            change = merged.unwrap_or_else(|| build_change(PageMerge::Failed, None));
         }
-        if merge_count > 0 {
-            self.state.lock().finish_merge(inode, offset, data);
-        }
+        self.state.lock().finish_merge(inode, offset, data);
         Ok(())
     }
 }

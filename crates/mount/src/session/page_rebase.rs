@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use tokio::time::sleep;
-use truckee_client::{Result, VersionView};
+use truckee_client::{PinnedReader, Result, VersionView};
 use truckee_directory::Attributes;
 
 use super::Session;
@@ -29,11 +29,30 @@ pub(crate) fn get_rewrite_time(view: &VersionView) -> Option<SystemTime> {
 impl State {
     /// Precedes the buffering of `change`. Pins the base for as long as the queue has only pages without a lease.
     pub(super) fn update_page_base(&mut self, change: &Change) {
-        if !matches!(change, Change::Pages { .. }) || self.exclusive_lease.is_some() {
-            self.page_base.take_if(|_| !matches!(change, Change::Attributes(_)));
-        } else if self.queue.is_empty() {
-            let is_base = |it: &VersionView| it.get_status().content_id == self.base.content_id;
-            self.page_base = self.file.get_newest_view().filter(is_base).map(|it| it.request_pin());
+        match change {
+            Change::Pages { view, .. } if self.exclusive_lease.is_none() => {
+                if self.queue.is_empty() {
+                    self.page_base = self.pin_base(view.as_deref().cloned());
+                }
+            }
+            Change::Attributes(_) => {}
+            _ => self.page_base = None,
+        }
+    }
+
+    /// Pins the base through `view` or the newest view, if either has its contents.
+    fn pin_base(&self, view: Option<VersionView>) -> Option<PinnedReader> {
+        let mut views = view.into_iter().chain(self.file.get_newest_view());
+        Some(views.find(|it| it.get_status().content_id == self.base.content_id)?.request_pin())
+    }
+
+    /// Moves that pin past this mount's commit of some of the pages, and ends it with the last.
+    pub(super) fn advance_page_base(&mut self) {
+        let is_replaced = |pin: &PinnedReader| pin.get_status().content_id != self.base.content_id;
+        if self.queue.is_empty() {
+            self.page_base = None;
+        } else if self.page_base.as_ref().is_some_and(is_replaced) {
+            self.page_base = self.pin_base(None);
         }
     }
 
@@ -64,7 +83,7 @@ impl State {
 
     /// Moves the base to `latest`, which has not changed the ranges of `compared`. Returns `false` if the queue
     /// no longer has those changes, or a commit of them is running.
-    fn rebase_pages(&mut self, compared: &[Arc<ChangeSet>], latest: &VersionView) -> bool {
+    fn rebase_pages(&mut self, compared: &[Arc<ChangeSet>], latest: PinnedReader) -> bool {
         let changes = self.queue.batches.iter().map(|batch| Arc::as_ptr(&batch.changes));
         if self.commits.is_running
             || self.find_page_base().is_none()
@@ -78,10 +97,16 @@ impl State {
             batch.edit_changes().rebase_writes(self.base.size);
             batch.retention = ParentRetention::Always;
         }
-        (self.queue.batches, self.page_base) = (batches, Some(latest.request_pin()));
+        (self.queue.batches, self.page_base) = (batches, Some(latest));
         // A later page read from the old version would lack the stores.
         for inode in self.list_mapped_inodes() {
             self.drop_pages_in_background(inode);
+            // The latest contents have the buffered pages, which are no other client's change.
+            for chunk in compared.iter().flat_map(|changes| changes.list_chunks()) {
+                if let Ok(Some(data)) = chunk.load_data() {
+                    self.finish_merge(inode, chunk.range.start, data);
+                }
+            }
         }
         true
     }
@@ -96,7 +121,9 @@ impl Session {
                 (state.find_page_base(), Vec::from_iter(changes))
             });
             let Some(base) = base else { return Ok(true) };
-            let latest = self.get_file().fetch_latest_view().await?;
+            // Servers may free an unpinned version during the comparison.
+            let pin = self.get_file().pin_latest().await?;
+            let latest = pin.to_view();
             if get_rewrite_time(&base) != get_rewrite_time(&latest) {
                 return Ok(false);
             }
@@ -110,7 +137,7 @@ impl Session {
             while self.inspect_state(|state| state.commits.is_running) {
                 sleep(COMMIT_POLL_INTERVAL).await;
             }
-            if self.update_pages(|state| state.rebase_pages(&changes, &latest)) {
+            if self.update_pages(|state| state.rebase_pages(&changes, pin)) {
                 return Ok(true);
             }
         }

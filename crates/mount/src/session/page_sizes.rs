@@ -167,8 +167,10 @@ impl Session {
         let size = get_size();
         let (is_only_size, is_last_size) = {
             let state = node.state.lock();
-            let is_only_size =
-                state.extended_size <= size && state.recent_sizes.iter().all(|it| *it == size);
+            // Linux adopts no reply during a write.
+            let is_only_size = state.extended_size <= size
+                && state.recent_sizes.iter().all(|it| *it == size)
+                && state.kernel_size.find_exact_size() == Some(size);
             (is_only_size, state.recent_sizes.front() == Some(&size))
         };
         if is_only_size {
@@ -190,6 +192,18 @@ impl Session {
     /// Makes the next page read or lock of `inode` verify the kernel's size.
     pub(crate) fn reset_size_verification(&self, inode: INodeNo) {
         self.state.lock().reset_size_verification(inode);
+    }
+
+    /// Precedes the reply to an append through `inode`, for which Linux has chosen `bytes`. Linux then raises its size
+    /// to their end, which is no version's size if the append has landed elsewhere. So a copy must read the last page
+    /// again, and that read verifies the size.
+    pub(crate) async fn check_appended_size(&self, inode: INodeNo, bytes: Range<u64>) {
+        if bytes.end != self.get_size() {
+            self.reset_size_verification(inode);
+            if self.has_pages(inode) {
+                Box::pin(self.invalidate_range(inode, Some((bytes, 0)))).await;
+            }
+        }
     }
 
     /// Returns the size that reads in progress need a probe to give the kernel for `inode`, if any.

@@ -376,15 +376,16 @@ impl State {
     }
 
     /// Pins the version of the pages that were read or advanced during this mount's changes, before
-    /// the lease is released.
+    /// the lease is released, or at once if those are pages without a lease.
     pub(super) fn pin_pages(&mut self) {
         let needs_pin = |(_, pages): &(&INodeNo, &CachedPages)| pages.pinned_reader.is_none();
-        if self.is_changing() {
+        let base_view = self.page_base.as_ref().map(|pin| pin.to_view());
+        if self.is_changing() && base_view.is_none() {
             return;
         }
         for inode in Vec::from_iter(self.pages.iter().filter(needs_pin).map(|(inode, _)| *inode)) {
             let content_id = self.pages[&inode].revision.content_id;
-            let view = self.file.get_newest_view();
+            let view = base_view.clone().or_else(|| self.file.get_newest_view());
             let view = view.filter(|view| view.get_status().content_id == content_id);
             let pinned_reader = view.map(|view| self.pin_view(&view));
             self.pages.entry(inode).and_modify(|pages| pages.pinned_reader = pinned_reader);

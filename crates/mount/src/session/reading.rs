@@ -136,14 +136,6 @@ impl Session {
 
     /// Returns the size and attributes of the latest version of `file`, with the buffered changes.
     pub(crate) async fn fetch_attributes(self: &Arc<Self>, file: &File) -> Result<InodeAttributes> {
-        Ok(self.fetch_attributes_and_view(file).await?.0)
-    }
-
-    /// Like [`Self::fetch_attributes`], and also returns that version.
-    pub(crate) async fn fetch_attributes_and_view(
-        self: &Arc<Self>,
-        file: &File,
-    ) -> Result<(InodeAttributes, VersionView)> {
         let fetch_view = || async { Ok((file.fetch_latest_view().await?, ())) };
         let show_batch = |state: &State, batch: &Batch| {
             batch.commit_time.mark_shown();
@@ -153,7 +145,7 @@ impl Session {
         self.extend_pages(&view).await;
         let mut snapshot = view.get_status().into();
         changes.iter().for_each(|add_change| add_change(&mut snapshot));
-        Ok((snapshot, view))
+        Ok(snapshot)
     }
 
     /// Returns the buffered size, and `attributes` with the buffered changes. It asks no server.

@@ -155,8 +155,8 @@ impl State {
         self.start_commit(self.commits.is_in_doubt() && !self.deferred_events.is_empty());
         self.limit_large_append();
         self.upload_next_batch();
+        self.advance_page_base();
         self.pin_pages();
-        self.page_base.take_if(|_| self.queue.is_empty());
         self.invalidate_dropped_pages();
         if self.queue.batches.iter().all(Batch::is_incomplete) {
             self.commits.retained_locks.clear();

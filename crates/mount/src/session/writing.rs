@@ -100,6 +100,7 @@ impl Session {
         (handle, caller): (FileHandle, ThreadId),
         change: Change,
         (arrival, is_starved): (Arrival, bool),
+        lease_error: Option<Error>,
     ) -> Result<ChangeOutcome> {
         let write_back = &self.write_back;
         let memory = match &change {
@@ -137,7 +138,7 @@ impl Session {
                 memory,
                 arrival,
                 is_starved,
-                lease_error: None,
+                lease_error,
                 reply,
             })
         })
@@ -161,14 +162,16 @@ impl Session {
         result
     }
 
-    /// Submits the write-back `pages`. No program gets its error, so a drop stays unreported.
+    /// Submits the write-back `pages`. No program gets its error, so a drop stays unreported. After a
+    /// `lease_error` they do not wait for the lease again, since another change would then outdate their merge.
     pub(super) async fn submit_pages(
         self: &Arc<Self>,
         (handle, caller): (FileHandle, ThreadId),
         pages: Change,
+        lease_error: Option<Error>,
     ) -> Result<ChangeOutcome> {
         let timing = (Arrival::from_current_request(), false);
-        let result = self.submit_change((handle, caller), pages, timing).await;
+        let result = self.submit_change((handle, caller), pages, timing, lease_error).await;
         if let Err(failure) = result {
             self.abandon_rewrite(handle, failure).await;
         }
@@ -187,10 +190,10 @@ impl Session {
         loop {
             let is_starved = is_refused && arrival.time.elapsed() > MAX_APPEND_POLL_DURATION;
             let timing = (arrival.clone(), is_starved);
-            match self.submit_change((handle, caller), change.clone(), timing).await? {
+            match self.submit_change((handle, caller), change.clone(), timing, None).await? {
                 ChangeOutcome::Buffered => return Ok(false),
                 ChangeOutcome::Committed => return Ok(true),
-                ChangeOutcome::Stale => return Err(Errno::ESTALE.into()),
+                ChangeOutcome::Stale(_) => return Err(Errno::ESTALE.into()),
                 ChangeOutcome::Refused(Error::Leased { .. }) if arrival.is_interrupted() => {
                     return Err(Errno::EINTR.into());
                 }

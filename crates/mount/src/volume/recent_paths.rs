@@ -7,7 +7,7 @@ use lru::LruCache;
 use truckee_client::FileId;
 
 use crate::kernel::ThreadId;
-use crate::open_file::shown_sizes::ShownSize;
+use crate::open_file::shown_sizes::{MAX_SIZE_COUNT, ShownSize};
 
 pub(crate) const MAX_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 const MAX_PATH_DEPTH: usize = 64;
@@ -17,8 +17,8 @@ pub(crate) struct RecentPaths {
     paths: LruCache<u32, Vec<INodeNo>>,
     /// The result of each thread's last lookup, until the thread asks for its attributes.
     last_lookups: LruCache<u32, INodeNo>,
-    /// The first size that a thread was shown after its lookup of a file, and whether it has asked again.
-    first_sizes: LruCache<(u32, INodeNo), (ShownSize, bool)>,
+    /// The sizes that a thread was shown since its last lookup of a file, the oldest first.
+    shown_sizes: LruCache<(u32, INodeNo), Vec<ShownSize>>,
 }
 
 impl RecentPaths {
@@ -26,7 +26,7 @@ impl RecentPaths {
         Self {
             paths: LruCache::new(MAX_THREAD_COUNT),
             last_lookups: LruCache::new(MAX_THREAD_COUNT),
-            first_sizes: LruCache::new(MAX_THREAD_COUNT),
+            shown_sizes: LruCache::new(MAX_THREAD_COUNT),
         }
     }
 
@@ -52,22 +52,26 @@ impl RecentPaths {
         size: ShownSize,
         follows_lookup: bool,
     ) {
+        let sizes = self.shown_sizes.get_or_insert_mut((caller.0, number), Vec::new);
         if follows_lookup {
-            self.first_sizes.put((caller.0, number), (size, false));
-        } else if let Some((_, has_later_request)) = self.first_sizes.get_mut(&(caller.0, number)) {
-            *has_later_request = true;
+            sizes.clear();
+        } else if sizes.len() > MAX_SIZE_COUNT {
+            sizes.remove(1);
         }
+        sizes.push(size);
     }
 
-    /// Follows an `open` of `number` by `caller`. If its check of the permissions has followed no lookup,
-    /// it reopens a descriptor, and this returns the size from the `fstat` of that.
-    pub(crate) fn take_reopened_size(
+    /// Follows an `open` of `number` by `caller`, whose last request for the size has checked the permissions. Returns
+    /// the sizes before that. An `open` by path has none, since it starts with a lookup.
+    pub(crate) fn take_reopened_sizes(
         &mut self,
         caller: ThreadId,
         number: INodeNo,
-    ) -> Option<ShownSize> {
-        let (size, has_later_request) = self.first_sizes.pop(&(caller.0, number))?;
-        (has_later_request && caller != ThreadId::UNMAPPED).then_some(size)
+    ) -> Vec<ShownSize> {
+        let sizes = self.shown_sizes.pop(&(caller.0, number));
+        let mut sizes = sizes.filter(|_| caller != ThreadId::UNMAPPED).unwrap_or_default();
+        sizes.pop();
+        sizes
     }
 
     /// Records a lookup. The rest of the path stays for as long as the walk follows it.

@@ -1,5 +1,8 @@
 //! Stores into a mapping whose descriptor is closed, so that no call could report their refusal.
 
+use std::cell::Cell;
+use std::sync::atomic::Ordering;
+
 use fuser::{LockType, OpenFlags, WriteFlags};
 use libc::{O_APPEND, O_RDONLY, O_RDWR, O_WRONLY};
 use tokio::time::sleep;
@@ -187,6 +190,84 @@ fn buffered_store_follows_only_remote_edits_of_other_pages() {
             let expected_count = usize::from(change != "other page");
             assert_eq!(mounts.list_recovery_directories().len(), expected_count, "{change}");
         });
+    }
+}
+
+/// Increments the first byte of `file` each second through a closed mapping, `store_count` times. Linux reads the page
+/// again only after an invalidation, and writes it back after each `write_back_interval` stores.
+async fn increment_mapped_counter(mounts: &TwoMounts, store_count: u8, write_back_interval: u8) {
+    let (file, pages) = (mounts.open_file("file", O_RDWR).await, &mounts.pages);
+    file.close_file().await;
+    let get_epoch = || Some(pages.invalidation_count.load(Ordering::Relaxed));
+    let mut cached_epoch = None;
+    for value in 0..store_count {
+        pages.wait_for_invalidations().await;
+        if cached_epoch != get_epoch() {
+            let page = mounts.local.read_pages(file.handle, 0, 4096, ThreadId(1)).await;
+            assert_eq!(page.unwrap()[0], value, "the mapping has lost a store");
+            cached_epoch = get_epoch();
+        }
+        let mut page = vec![0; 4096];
+        page[0] = value + 1;
+        pages.store_cached_bytes(&file, 0, page.into());
+        sleep(SECOND).await;
+        if (value + 1) % write_back_interval == 0 {
+            pages.write_dirty_pages(&mounts.local).await;
+        }
+    }
+    pages.write_dirty_pages(&mounts.local).await;
+    pages.wait_for_invalidations().await;
+    unmap_file(mounts, file).await;
+}
+
+#[test]
+fn repeated_stores_are_committed_beside_a_remote_writer_of_another_page() {
+    // The writer keeps its lease, or takes one for each commit.
+    for keeps_lease in [true, false] {
+        for (commit_interval_ms, write_back_interval) in
+            [0, 300, 2500, 7000].into_iter().flat_map(|it| [(it, 1), (it, 3)])
+        {
+            run_with_page_cache(async |mounts| {
+                let case = format!("{keeps_lease}, {commit_interval_ms}, {write_back_interval}");
+                let writer = Descriptor::open_file(&mounts.remote, "file", O_RDWR).await;
+                writer.write_bytes(0, vec![0; 8192]).await.unwrap();
+                writer.close_file().await;
+                writer.set_lock(1, LockType::Write).await.unwrap();
+                let is_unmapped = Cell::new(false);
+
+                let store_values = async {
+                    increment_mapped_counter(mounts, 12, write_back_interval).await;
+                    is_unmapped.set(true);
+                };
+                let write_other_page = async {
+                    while !is_unmapped.get() {
+                        sleep(commit_interval_ms * SECOND / 1000).await;
+                        writer.write_bytes(4096, "R").await.unwrap();
+                        writer.sync_file().await.unwrap();
+                        if !keeps_lease {
+                            writer.set_lock(1, LockType::Unlock).await.unwrap();
+                            sleep(SECOND / 10).await;
+                            writer.set_lock(1, LockType::Write).await.unwrap();
+                        }
+                    }
+                };
+                // Each lookup shows the mount the latest version.
+                let poll_attributes = async {
+                    while !is_unmapped.get() {
+                        sleep(3 * SECOND / 2).await;
+                        let lookup =
+                            mounts.local.look_up_entry(fuser::INodeNo::ROOT, b"file", ThreadId(3));
+                        lookup.await.unwrap();
+                    }
+                };
+                tokio::join!(store_values, write_other_page, poll_attributes);
+                writer.release_file().await;
+                sleep(5 * SECOND).await;
+                assert_eq!(mounts.read_remotely("file").await[0], 12, "{case}");
+                assert_eq!(read_second_page(mounts).await[0], b'R', "{case}");
+                assert!(mounts.list_recovery_directories().is_empty(), "{case}");
+            });
+        }
     }
 }
 

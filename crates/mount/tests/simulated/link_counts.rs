@@ -1,5 +1,6 @@
 //! `fstat` shows whether another client has removed an open file.
 
+use fuser::{INodeNo, RenameFlags};
 use libc::{O_CREAT, O_RDWR};
 
 use crate::process::{File, Process, run_on_two_mounts};
@@ -59,5 +60,22 @@ fn lock_shows_the_removal_of_a_file_whose_creation_has_lost_a_race() {
         remote.remove_file("lock").await.unwrap();
         file.lock_file().await;
         assert_eq!(get_link_count(local, &file).await, 0);
+    });
+}
+
+/// Bug 130: the first directory does not record where an entry went.
+#[test]
+#[should_panic(expected = "the removed file has a link")]
+fn link_count_is_0_after_a_removal_from_another_directory() {
+    run_on_two_mounts(async |local, remote| {
+        let file = local.open_file("lock", O_RDWR | O_CREAT).await.unwrap();
+        remote.create_directory("other").await.unwrap();
+        let Process { volume, caller } = remote;
+        let parent = volume.look_up_entry(INodeNo::ROOT, b"other", caller).await.unwrap().ino;
+        let [source, target] = [INodeNo::ROOT, parent].map(|it| (it, &b"lock"[..]));
+        Box::pin(volume.rename_entry(source, target, RenameFlags::empty(), caller)).await.unwrap();
+        Box::pin(volume.remove_entry(parent, b"lock", false, caller)).await.unwrap();
+        file.lock_file().await;
+        assert_eq!(get_link_count(local, &file).await, 0, "the removed file has a link");
     });
 }

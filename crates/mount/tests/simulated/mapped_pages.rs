@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use fuser::{Errno, OpenFlags, Whence, WriteFlags};
 use libc::{O_APPEND, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
+use truckee_mount::ThreadId;
 
 use crate::page_cache::{SECOND, TwoMounts, run_with_page_cache};
 use crate::process::{File, Process};
@@ -243,5 +244,22 @@ fn concurrent_fstat_calls_follow_a_file_that_only_grows() {
             _ = futures::future::join_all((1..=4).map(|pid| Box::pin(follow_file(pid)))) => {}
             () = append_bytes => {}
         }
+    });
+}
+
+/// Bug 243: the next append waits for the pages of the read, which waits for a probe.
+#[test]
+#[should_panic(expected = "the page read has failed")]
+fn page_read_succeeds_during_an_append_to_a_log_that_another_machine_has_extended() {
+    run_with_page_cache(async |mounts| {
+        let reader = mounts.open_file("file", O_RDONLY).await;
+        let log = mounts.open_file("file", O_WRONLY | O_APPEND).await;
+        mounts.write_remotely("file", 3, "remote").await;
+        log.write_bytes(3, "local").await.unwrap();
+        *mounts.pages.fixed_size.lock() = Some(8);
+        let result = mounts.local.read_pages(reader.handle, 0, 4096, ThreadId(1)).await;
+        let result = result.map_err(|failure| failure.0);
+        assert_ne!(result, Err(Errno::ESTALE), "the page read has failed");
+        assert_eq!(result.unwrap(), "oldremotelocal");
     });
 }

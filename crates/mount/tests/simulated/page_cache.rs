@@ -42,8 +42,18 @@ pub struct PageCache {
     pub inode_lock: Arc<tokio::sync::Mutex<()>>,
     /// Whether `lock_inode` fails as if it could not start its thread.
     pub is_at_thread_limit: AtomicBool,
+    /// The size that the kernel keeps during a write, in which it adopts no probe.
+    pub fixed_size: Mutex<Option<u64>>,
     /// The parent of each process that has one.
     pub parent_pids: Mutex<BTreeMap<u32, u32>>,
+}
+
+async fn send_pages(volume: &Volume, dirty_bytes: BTreeMap<u64, (FileHandle, Bytes)>) {
+    for (offset, (handle, data)) in dirty_bytes {
+        let flags = (OpenFlags(0), WriteFlags::FUSE_WRITE_CACHE);
+        // Linux does not pass the error of a write-back on to an invalidation or a store.
+        _ = volume.write_file(handle, offset, data, flags, ThreadId::UNMAPPED).await;
+    }
 }
 
 impl PageCache {
@@ -51,6 +61,24 @@ impl PageCache {
     pub async fn store_bytes(&self, file: &Descriptor<'_>, offset: u64, data: &'static str) {
         file.volume.read_pages(file.handle, 0, 4096, ThreadId(1)).await.unwrap();
         self.dirty_bytes.lock().insert(offset, (file.handle, data.into()));
+    }
+
+    /// Dirties the bytes at `offset` of a cached page.
+    pub fn store_cached_bytes(&self, file: &Descriptor<'_>, offset: u64, data: Bytes) {
+        self.dirty_bytes.lock().insert(offset, (file.handle, data));
+    }
+
+    /// Writes the dirty pages back and keeps them cached, as the kernel does periodically.
+    pub async fn write_dirty_pages(&self, volume: &Volume) {
+        let dirty_bytes = std::mem::take(&mut *self.dirty_bytes.lock());
+        send_pages(volume, dirty_bytes).await;
+    }
+
+    /// Linux makes a store and the last `munmap` wait for the write-back of their pages.
+    pub async fn wait_for_invalidations(&self) {
+        while Arc::strong_count(&self.running_invalidations) > 1 {
+            sleep(INVALIDATION_DURATION).await;
+        }
     }
 
     pub async fn write_back(&self) {
@@ -64,7 +92,7 @@ impl Kernel for PageCache {
     }
 
     fn refresh_size(&self, _: INodeNo) -> BoxFuture<'static, io::Result<Option<u64>>> {
-        ready(Ok(None)).boxed()
+        ready(Ok(*self.fixed_size.lock())).boxed()
     }
 
     fn lock_inode(&self, _: INodeNo) -> BoxFuture<'static, io::Result<InodeGuard>> {
@@ -87,11 +115,7 @@ impl Kernel for PageCache {
         let invalidation_lock = self.invalidation_lock.clone();
         Box::pin(async move {
             let _invalidation = invalidation;
-            for (offset, (handle, data)) in dirty_bytes {
-                let flags = (OpenFlags(0), WriteFlags::FUSE_WRITE_CACHE);
-                // Linux does not pass the error of a write-back on to the invalidation.
-                _ = volume.write_file(handle, offset, data, flags, ThreadId::UNMAPPED).await;
-            }
+            send_pages(&volume, dirty_bytes).await;
             sleep(INVALIDATION_DURATION).await;
             drop(invalidation_lock.lock().await);
             Ok(())

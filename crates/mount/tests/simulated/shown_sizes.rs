@@ -1,7 +1,7 @@
 //! A program that reads as many bytes as its `fstat` has shown gets one version, or an error.
 
 use fuser::Errno;
-use libc::{O_APPEND, O_RDONLY, O_RDWR, O_WRONLY};
+use libc::{O_APPEND, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
 
 use crate::process::{File, Process, run_on_two_mounts};
 use crate::support::THREAD_ID_OFFSET;
@@ -67,13 +67,13 @@ fn shown_size_does_not_fail_a_follower_a_reload_or_a_read_to_the_end() {
 
 /// `cat` and `cp` have a request that ends at a multiple of 1 MiB, like a program that stops there.
 #[test]
-fn large_reads_that_directly_follow_the_fstat_of_an_aligned_size_get_its_version() {
+fn large_read_that_ends_at_the_shown_size_returns_no_replaced_version() {
     run_on_two_mounts(async |local, remote| {
         remote.write_file("f", &"a".repeat(1 << 20)).await.unwrap();
         let file = open_with_status(local).await;
         remote.write_file("f", &"b".repeat(3 << 19)).await.unwrap();
-        assert!(file.read_bytes(0, MIB as u32).await.unwrap() == "a".repeat(1 << 20));
-        assert_eq!(file.read_bytes(MIB, MIB as u32).await.unwrap(), "");
+        assert_eq!(file.read_bytes(0, MIB as u32).await.err(), Some(Errno::ESTALE));
+        assert_eq!(file.get_size().await, Ok(3 << 19));
         assert_eq!(file.read_bytes(0, MIB as u32).await.unwrap()[0], b'b');
     });
 }
@@ -95,9 +95,67 @@ fn rewrite_by_another_local_process_fails_an_unfinished_pass() {
         locker.lock_file().await;
         assert_eq!(download.read_bytes(2, 1).await, Err(Errno::ESTALE));
         assert_eq!(download.read_bytes(0, 100).await.unwrap(), "bbbbbb");
-        assert_eq!(follower.read_bytes(4, 100).await.unwrap(), "bb");
+        for expected in ["", "", "bb"] {
+            assert_eq!(follower.read_bytes(4, 100).await.unwrap(), expected);
+        }
         assert_eq!(locker.read_bytes(2, 2).await.unwrap(), "bb");
     });
+}
+
+#[test]
+fn pass_at_its_end_continues_only_in_a_local_rewrite_that_keeps_its_bytes() {
+    for (contents, expected) in [("bbbbcc", ""), ("aaaacc", "cc")] {
+        for has_read_during_rewrite in [false, true] {
+            run_on_two_mounts(async |local, _| {
+                let saver = Process::new(local.volume, STRANGER);
+                saver.write_file("f", "aaaa").await.unwrap();
+                let file = open_with_status(local).await;
+                assert_eq!(file.read_bytes(0, 100).await.unwrap(), "aaaa");
+                let output = saver.open_file("f", O_WRONLY | O_TRUNC).await.unwrap();
+                if has_read_during_rewrite {
+                    assert_eq!(file.read_bytes(4, 100).await.unwrap(), "");
+                }
+                output.write_bytes(0, contents).await.and(output.close_file().await).unwrap();
+                assert_eq!(file.read_bytes(4, 100).await.unwrap(), expected, "{contents}");
+            });
+        }
+    }
+}
+
+#[test]
+fn refused_write_of_another_process_leaves_a_pass_in_its_version() {
+    for is_superseded in [false, true] {
+        run_on_two_mounts(async |local, remote| {
+            remote.write_file("f", "aaaa").await.unwrap();
+            let editor = Process::new(local.volume, STRANGER).open_file("f", O_RDWR).await.unwrap();
+            editor.read_bytes(0, 4).await.unwrap();
+            let file = open_with_status(local).await;
+            file.read_bytes(0, 1).await.and(file.read_bytes(1, 1).await).unwrap();
+            remote.write_file("f", "bbbb").await.unwrap();
+            let offset = 2 + u64::from(is_superseded);
+            if is_superseded {
+                assert_eq!(file.read_bytes(2, 1).await.unwrap(), "a");
+            }
+            assert_eq!(editor.write_bytes(0, "e").await, Err(Errno::ESTALE));
+            assert_eq!(file.read_bytes(offset, 1).await, Ok("a".into()));
+        });
+    }
+}
+
+#[test]
+fn append_of_another_process_moves_no_pass_into_a_remote_rewrite() {
+    for (length, expected) in [(2, Err(Errno::ESTALE)), (4, Ok("".into()))] {
+        run_on_two_mounts(async |local, remote| {
+            remote.write_file("f", "aaaa").await.unwrap();
+            let file = open_with_status(local).await;
+            file.read_bytes(0, length).await.unwrap();
+            remote.write_file("f", "bbbb").await.unwrap();
+            let appender = Process::new(local.volume, STRANGER);
+            appender.write_at("f", O_WRONLY | O_APPEND, 4, "c").await.unwrap();
+            assert_eq!(file.read_bytes(length.into(), 100).await, expected);
+            assert_eq!(file.read_bytes(0, 100).await.unwrap(), "bbbbc");
+        });
+    }
 }
 
 /// Linux replaces the error of a call's later request with a short count.

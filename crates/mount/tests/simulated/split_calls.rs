@@ -125,3 +125,17 @@ fn large_write_stays_whole_if_the_mount_cannot_take_the_lock_of_its_inode() {
         assert_eq!(mounts.read_remotely("file").await[0], 1);
     });
 }
+
+/// Bug 137: only the inode's lock shows the end of a call.
+#[test]
+#[should_panic(expected = "part of the call is committed")]
+fn stalled_write_stays_whole_if_the_mount_cannot_take_the_lock_of_its_inode() {
+    run_with_page_cache(async |mounts| {
+        mounts.pages.is_unreachable.store(true, Ordering::Relaxed);
+        let writer = mounts.open_file("file", O_WRONLY).await;
+        let _call = mounts.pages.inode_lock.lock().await;
+        writer.write_bytes(0, vec![1; MAX_REQUEST_BYTES]).await.unwrap();
+        sleep(Duration::from_secs(20)).await;
+        assert!(mounts.read_remotely("file").await == "old", "part of the call is committed");
+    });
+}
