@@ -97,10 +97,10 @@ impl Volume {
         }
         session.invalidate_overwrites().await;
         if result.is_ok() {
-            session.refresh_pages(node.number).await;
             if is_append {
                 session.check_appended_size(node.number, offset..end).await;
             }
+            session.refresh_pages(node.number).await;
             session.refresh_writer_pages(handle, caller).await;
         }
         result

@@ -200,7 +200,8 @@ impl Session {
     pub(crate) async fn check_appended_size(&self, inode: INodeNo, bytes: Range<u64>) {
         if bytes.end != self.get_size() {
             self.reset_size_verification(inode);
-            if self.has_pages(inode) {
+            // The caller drops all stale pages next.
+            if self.has_pages(inode) && !self.inspect_state(|state| state.has_stale_pages(inode)) {
                 Box::pin(self.invalidate_range(inode, Some((bytes, 0)))).await;
             }
         }
