@@ -115,6 +115,13 @@ impl Unavailable {
         !self.has_tombstone() && self.failures.iter().any(|(_, failure)| failure.is_transient())
     }
 
+    /// Returns whether some server has answered that it does not hold the requested version.
+    pub fn has_missing_version(&self) -> bool {
+        self.failures
+            .iter()
+            .any(|(_, it)| matches!(it, Failure::Refused(Refusal::ViewUnavailable(_))))
+    }
+
     /// Returns whether some server has proved that the grid authority deleted the file.
     pub fn has_tombstone(&self) -> bool {
         self.failures.iter().any(|(_, failure)| failure.get_tombstone().is_some())

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use fuser::Errno;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use truckee_client::{PinnedReader, Prefetcher, ReadSource, VersionView};
+use truckee_client::{Error as ClientError, PinnedReader, Prefetcher, ReadSource, VersionView};
 
 use crate::errno::Result;
 use crate::kernel::{ThreadId, is_maximal_request};
@@ -55,21 +55,33 @@ struct Run {
 #[derive(Default)]
 pub(crate) struct RunTracker(Mutex<Vec<Run>>);
 
+/// Returns `None` if the servers have dropped the version of a run, which had no pin or has lost it.
+fn ignore_dropped_version<T>(result: Result<T, ClientError>) -> Result<Option<T>> {
+    match result {
+        Err(ClientError::Unavailable(cause)) if cause.has_missing_version() => Ok(None),
+        result => Ok(Some(result?)),
+    }
+}
+
 impl Run {
     async fn can_advance(&self, newer: &VersionView) -> Result<bool> {
         let Range { start, end } = self.returned;
         Ok(match &self.evidence {
             Evidence::Digest(hash) => blake3::hash(&newer.read(start, end - start).await?) == *hash,
-            _ => self.view.has_same_range(newer, start..end).await?,
+            _ => {
+                ignore_dropped_version(self.view.has_same_range(newer, start..end).await)?
+                    == Some(true)
+            }
         })
     }
 
     async fn read_own_version(&self, bytes: Range<u64>) -> Result<Bytes> {
-        match &self.evidence {
-            Evidence::Pinned(reader) => Ok(reader.read_range(bytes).await?.1),
-            Evidence::Leased => Ok(self.view.read(bytes.start, bytes.end - bytes.start).await?),
+        let result = match &self.evidence {
+            Evidence::Pinned(reader) => reader.read_range(bytes).await.map(|(_, data)| data),
+            Evidence::Leased => self.view.read(bytes.start, bytes.end - bytes.start).await,
             Evidence::Digest(_) => Ok(Bytes::new()),
-        }
+        };
+        Ok(ignore_dropped_version(result)?.ok_or(Errno::EINTR)?)
     }
 }
 

@@ -76,6 +76,32 @@ fn only_a_request_after_a_maximal_one_continues_its_version() {
     });
 }
 
+/// A read under the mount's lease pins no version.
+#[test]
+fn read_continues_after_its_unpinned_version_is_dropped() {
+    let gap = Duration::from_secs(30);
+    for edited_index in [0, 1] {
+        run_simulation(async {
+            let fixture = Fixture::start().await;
+            let (local, remote) = (fixture.start_volume().await, fixture.start_volume().await);
+            let holder = Descriptor::create_file(&local, "file", O_WRONLY | O_SYNC).await;
+            let reader = Descriptor::open_file(&local, "file", O_RDONLY).await.to_inherited(2);
+            write_markers(&holder, 1).await;
+            assert_eq!(read_marker(&reader, 0).await, Ok(1));
+            holder.close_file().await;
+            holder.release_file().await;
+            let writer = Descriptor::open_file(&remote, "file", O_WRONLY | O_SYNC).await;
+            writer.write_bytes(edited_index * MIB, vec![2]).await.unwrap();
+            sleep(gap).await;
+            let mut result = read_marker(&reader, 1).await;
+            if result == Err(Errno::EINTR) {
+                result = read_marker(&reader, 1).await;
+            }
+            assert_eq!(result, Ok(1 + edited_index as u8));
+        });
+    }
+}
+
 #[test]
 fn threads_outside_the_pid_namespace_never_continue_in_each_others_version() {
     run_simulation(async {
