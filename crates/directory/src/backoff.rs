@@ -46,9 +46,10 @@ impl Backoff {
             && Instant::now() + CONTENTION_TIMEOUT >= self.deadline + STARVATION_DURATION
     }
 
-    /// Returns the shortest duration of the lost attempts, or zero before the second.
+    /// Returns the time to reserve for the next attempt, or zero before the second. It grows with each
+    /// lost attempt, because the shortest one may have ended early.
     pub(crate) fn get_attempt_duration(&self) -> Duration {
-        if self.attempt_count > 1 { self.shortest_attempt } else { Duration::ZERO }
+        self.shortest_attempt * self.attempt_count.saturating_sub(1)
     }
 
     /// Sleeps after a lost attempt, or fails with [`Error::Contended`] after the deadline.

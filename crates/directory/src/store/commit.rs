@@ -131,6 +131,7 @@ impl PageStore {
     /// error, those that remain in `batch` have no result yet and are not applied.
     async fn commit_batch(self: &Arc<Self>, batch: &mut Vec<QueuedChange>) -> Result<()> {
         let (mut backoff, mut max_weight) = (Backoff::new(&self.entropy), MAX_BATCH_CHANGES);
+        let mut has_lost = false;
         // The conditional edit or the committer validates the cached version, so the first attempt reads nothing.
         let mut cached = self.snapshot.lock().clone().filter(|snapshot| {
             snapshot.get_version() == self.get_newest_version() && !self.relay.is_outdated(snapshot)
@@ -196,8 +197,11 @@ impl PageStore {
             if is_fresh {
                 let submitted = batch.extract_if(.., |change| change.kind.is_submitted());
                 send_errors(submitted, &Error::Contended { attempt_count: 1 });
-                // The first conflict makes the next attempt forward the batch.
-                if self.relay.record_conflict() && !batch.is_empty() {
+                // The first conflict makes the next attempt forward the batch, unless its reads outlast
+                // the committer's term.
+                let has_known_rival = self.relay.record_conflict();
+                if (std::mem::replace(&mut has_lost, true) || has_known_rival) && !batch.is_empty()
+                {
                     self.wait_for_turn(&mut backoff).await?;
                 }
             }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use truckee_client::Edit;
+use truckee_directory::Precondition;
 use truckee_testkit::run_simulation;
 
 use crate::support::{Fixture, LONG_RETENTION, create_directory, create_file};
@@ -81,4 +82,36 @@ fn busy_rival_does_not_starve_a_distant_change_of_a_directory() {
             () = change_continuously => {}
         }
     });
+}
+
+#[test]
+fn steady_rival_does_not_starve_a_change_whose_reads_take_over_a_second() {
+    for delay_ms in [250, 550] {
+        run_simulation(async {
+            let fixture = Fixture::start(1).await;
+            let (_near_client, near_root) = fixture.connect_client(LONG_RETENTION).await;
+            for index in 0..40 {
+                create_file(&near_root, &format!("shot-{index}")).await;
+            }
+            let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+            let network = fixture.grid.get_network();
+            network.set_extra_delay(client.process.get_node(), Duration::from_millis(delay_ms));
+            let change_continuously = async {
+                loop {
+                    create_file(&near_root, "near").await;
+                    near_root.remove_file(b"near", Precondition::Any).await.unwrap();
+                    sleep(Duration::from_millis(100)).await;
+                }
+            };
+            let change = timeout(Duration::from_millis(400 * delay_ms), async {
+                create_directory(&root, "far").await;
+                root.remove_file(b"shot-1", Precondition::Any).await.unwrap();
+            });
+            tokio::select! {
+                biased;
+                result = change => assert!(result.is_ok(), "a delay of {delay_ms} ms starves"),
+                () = change_continuously => {}
+            }
+        });
+    }
 }
