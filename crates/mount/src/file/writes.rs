@@ -98,7 +98,7 @@ impl Volume {
         session.invalidate_overwrites().await;
         if result.is_ok() {
             if is_append {
-                session.check_appended_size(node.number, offset..end).await;
+                session.check_appended_size(node, offset..end).await;
             }
             session.refresh_pages(node.number).await;
             session.refresh_writer_pages(handle, caller).await;

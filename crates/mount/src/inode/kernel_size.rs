@@ -42,6 +42,8 @@ pub(crate) struct KernelSize {
     unprobed_sizes: Bounds,
     /// The end offsets of the writes in progress. The kernel raises its size after their replies.
     write_ends: Vec<u64>,
+    /// Whether an append that has landed elsewhere has raised the size since the last adopted probe or truncation.
+    pub(crate) has_displaced_append: bool,
     /// The sizes that the kernel may have had since the last write, and so may have made the offset of an append.
     append_offsets: Bounds,
     /// The descriptors whose `open` with `O_TRUNC` may not have returned. The kernel may still store that size
@@ -114,8 +116,9 @@ impl KernelSize {
 
     /// Returns whether the kernel has `size`, or gets it from a write in progress.
     pub(crate) fn is_set_by_writes(&self, size: u64) -> bool {
-        self.find_exact_size()
-            .is_some_and(|it| it == size || (it < size && self.write_ends.contains(&size)))
+        // Until that write returns, a copy ends at the present size, which must be that of a version.
+        let is_write_end = !self.has_displaced_append && self.write_ends.contains(&size);
+        self.find_exact_size().is_some_and(|it| it == size || (it < size && is_write_end))
     }
 
     /// Returns whether another size than `size` has reached a program's thread since the last successful probe.
@@ -131,7 +134,7 @@ impl KernelSize {
 
     /// Precedes a reply from which the kernel always takes `size`.
     pub(crate) fn set_size(&mut self, size: u64) {
-        self.sizes = self.get_replied_sizes();
+        (self.sizes, self.has_displaced_append) = (self.get_replied_sizes(), false);
         self.add_size(size);
     }
 
@@ -211,6 +214,7 @@ impl ProbeRecord {
             kernel_size.sizes = join_bounds(probe.concurrent_sizes, Some((size, size)));
             kernel_size.unprobed_sizes = None;
             if probe.replied_sizes == Some((size, size)) {
+                kernel_size.has_displaced_append = false;
                 kernel_size.last_adopted_id = kernel_size.last_adopted_id.max(self.id);
             }
         }

@@ -194,11 +194,13 @@ impl Session {
         self.state.lock().reset_size_verification(inode);
     }
 
-    /// Precedes the reply to an append through `inode`, for which Linux has chosen `bytes`. Linux then raises its size
+    /// Precedes the reply to an append through `node`, for which Linux has chosen `bytes`. Linux then raises its size
     /// to their end, which is no version's size if the append has landed elsewhere. So a copy must read the last page
     /// again, and that read verifies the size.
-    pub(crate) async fn check_appended_size(&self, inode: INodeNo, bytes: Range<u64>) {
+    pub(crate) async fn check_appended_size(&self, node: &Node, bytes: Range<u64>) {
         if bytes.end != self.get_size() {
+            let inode = node.number;
+            node.state.lock().kernel_size.has_displaced_append = true;
             self.reset_size_verification(inode);
             // The caller drops all stale pages next.
             if self.has_pages(inode) && !self.inspect_state(|state| state.has_stale_pages(inode)) {

@@ -263,3 +263,24 @@ fn page_read_succeeds_during_an_append_to_a_log_that_another_machine_has_extende
         assert_eq!(result.unwrap(), "oldremotelocal");
     });
 }
+
+/// A copy of that page would end at the kernel's size of 8, which no version has had.
+#[test]
+fn waiting_append_does_not_verify_a_size_that_an_earlier_append_has_raised() {
+    run_with_page_cache(async |mounts| {
+        let reader = mounts.open_file("file", O_RDONLY).await;
+        let log = mounts.open_file("file", O_WRONLY | O_APPEND).await;
+        mounts.write_remotely("file", 3, "remote").await;
+        log.write_bytes(3, "local").await.unwrap();
+        *mounts.pages.fixed_size.lock() = Some(8);
+        let holder = Process::new(&mounts.remote, 2).open_file("file", O_RDWR).await.unwrap();
+        holder.lock_file().await;
+        let read_later = async {
+            tokio::time::sleep(SECOND / 10).await;
+            mounts.local.read_pages(reader.handle, 0, 4096, ThreadId(1)).await
+        };
+        // Linux expects this append to end at the file's size.
+        let (_, result) = tokio::join!(log.write_bytes(8, "second"), read_later);
+        assert_eq!(result.map_err(|failure| failure.0), Err(Errno::ESTALE));
+    });
+}

@@ -203,3 +203,41 @@ fn buffered_read_of_the_shown_size_has_one_version() {
         assert!(!is_cut, "the new contents are cut at the old size");
     });
 }
+
+/// Bug 339: Linux replaces the error of a call's last request with a short count.
+#[test]
+#[should_panic(expected = "the call returns a part of the new contents")]
+fn split_read_of_the_shown_size_returns_no_part_of_a_larger_version() {
+    run_on_two_mounts(async |local, remote| {
+        remote.write_file("f", &"a".repeat((1 << 20) + 5)).await.unwrap();
+        let file = open_with_status(local).await;
+        remote.write_file("f", &"b".repeat(2 << 20)).await.unwrap();
+        let is_cut = file.read_bytes(0, MIB as u32).await.is_ok_and(|data| data[0] == b'b');
+        assert!(!is_cut, "the call returns a part of the new contents");
+    });
+}
+
+/// Bug 354: `curl` takes a failed read for the end of the file.
+#[test]
+#[should_panic(expected = "the read has failed")]
+fn read_of_the_shown_size_succeeds_after_a_larger_save() {
+    run_on_two_mounts(async |local, remote| {
+        remote.write_file("f", "aaaa").await.unwrap();
+        let file = open_with_status(local).await;
+        remote.write_file("f", "bbbbbb").await.unwrap();
+        assert_eq!(file.read_bytes(0, 4).await, Ok("aaaa".into()), "the read has failed");
+    });
+}
+
+/// Bug 345: one `smbd` serves all handles of a connection.
+#[test]
+#[should_panic(expected = "the download mixes two versions")]
+fn rewrite_by_its_own_process_does_not_mix_a_download() {
+    run_on_two_mounts(async |local, _| {
+        local.write_file("f", "aaaa").await.unwrap();
+        let file = open_with_status(local).await;
+        file.read_bytes(0, 2).await.unwrap();
+        local.write_file("f", "bbbb").await.unwrap();
+        assert_ne!(file.read_bytes(2, 2).await, Ok("bb".into()), "the download mixes two versions");
+    });
+}
