@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustix::fs::{Mode, OFlags, sendfile};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 
-use crate::harness::{Mount, start_grid};
+use crate::harness::{Mount, retry_on_errno, start_grid};
 
 const RWF_NOAPPEND: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x20);
 
@@ -66,7 +66,9 @@ fn copy_includes_an_append_that_has_landed_past_the_cached_size() {
     log.write_all(b"first;").unwrap();
     let (input, mut output) =
         (File::open(local.get_path("log")).unwrap(), tempfile::tempfile().unwrap());
-    let copy_rest = || while sendfile(&output, &input, None, 1 << 20).unwrap() > 0 {};
+    // A page read that overlaps the start of the append can fail with `ESTALE` (bug 243).
+    let send_bytes = || Ok(sendfile(&output, &input, None, 1 << 20)?);
+    let copy_rest = || while retry_on_errno(Errno::STALE, send_bytes).unwrap() > 0 {};
     let mut remote_log = open_log(&remote);
     remote_log.lock().unwrap();
     remote_log.write_all(b"remote;").and_then(|()| remote_log.sync_all()).unwrap();

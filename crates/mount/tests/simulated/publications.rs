@@ -228,12 +228,21 @@ fn next_holder_reads_a_rewrite_that_is_closed_just_after_the_unlock() {
 
 #[test]
 fn rewrite_that_stays_open_delays_no_holder() {
-    run_with_page_cache(async |mounts| {
-        let lock_file = open_lock_file(mounts).await;
-        let file = mounts.open_file("file", O_RDWR | O_TRUNC).await;
-        let (contents, wait) = lock_after_rewrite(mounts, (&lock_file, &file), async {}).await;
-        assert!(contents == "old" && wait < SECOND / 4, "{contents:?} after {wait:?}");
-    });
+    for has_later_write in [false, true] {
+        run_with_page_cache(async |mounts| {
+            let lock_file = open_lock_file(mounts).await;
+            let file = mounts.open_file("file", O_RDWR | O_TRUNC).await;
+            for _ in 0..2 {
+                let write = async {
+                    if has_later_write {
+                        file.write_bytes(3, "er").await.unwrap();
+                    }
+                };
+                let (contents, wait) = lock_after_rewrite(mounts, (&lock_file, &file), write).await;
+                assert!(contents == "old" && wait < SECOND / 4, "{contents:?} after {wait:?}");
+            }
+        });
+    }
 }
 
 #[test]
