@@ -422,6 +422,23 @@ def test_truncation_in_the_handler_of_a_librarys_exception_is_committed(path: tr
     assert path.read_bytes() == b""
 
 
+def test_archive_in_an_unclosed_file_raises_its_conflict(
+    path: truckee.Path, rival_path: truckee.Path
+) -> None:
+    with pytest.raises(truckee.ConflictError), zipfile.ZipFile(path.open("wb"), "w") as archive:
+        archive.writestr("scene", "take two")
+        rival_path.write_bytes(b"rival")
+    assert path.read_bytes() == b"rival"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exit is that of contextlib")
+def test_exception_discards_the_text_of_a_wrapper_in_an_exit_stack(path: truckee.Path) -> None:
+    with pytest.raises(KeyError), contextlib.ExitStack() as stack:
+        stack.enter_context(io.TextIOWrapper(stack.enter_context(path.open("wb")))).write("half")
+        raise KeyError
+    assert path.read_bytes() == b"take one"
+
+
 def test_failed_archive_of_numpy_is_discarded(path: truckee.Path) -> None:
     with pytest.raises(ValueError, match="inhomogeneous"), path.open("wb") as stream:
         numpy.savez(stream, points=[1], ragged=[[1], [2, 3]])

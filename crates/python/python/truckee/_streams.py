@@ -31,16 +31,8 @@ Source = TypeVar("Source", bound=_native.Reader | _native.Draft | _native.File)
 ReadableSource = TypeVar("ReadableSource", bound=_native.Reader | _native.Draft)
 
 # These modules flush their file before they write a trailer, without which its data is invalid.
-# `zipfile` flushes after its trailer, which `numpy.savez` also writes after an exception.
 COMPRESSING_MODULES = frozenset(
-    [
-        "gzip",
-        "lz4.frame",
-        "compression.zstd._zstdfile",
-        "backports.zstd._zstdfile",
-        "fsspec.core",
-        "zipfile",
-    ]
+    ["gzip", "lz4.frame", "compression.zstd._zstdfile", "backports.zstd._zstdfile", "fsspec.core"]
 )
 
 # The `__exit__` methods of these packages flush or close their file also after an exception.
@@ -195,7 +187,9 @@ class Stream(io.RawIOBase, Generic[Source]):
     def flush(self) -> None:
         """Commits the changes, unless a compressor calls it, or a library after an exception."""
         caller = sys._getframe().f_back
-        is_compressor = caller and caller.f_globals.get("__name__") in COMPRESSING_MODULES
+        module = caller and caller.f_globals.get("__name__")
+        # `numpy.savez` closes its archive also after an exception, outside any `__exit__`.
+        is_compressor = module in COMPRESSING_MODULES or (module == "zipfile" and sys.exc_info()[1])
         with self._lock_stream():
             super().flush()
             if not self._defers_commits:
