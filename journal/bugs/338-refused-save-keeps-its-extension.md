@@ -1,4 +1,4 @@
-# 338. A refused SMB save left its extension in the colleague's file
+# 338. A refused SMB save leaves its extension in the colleague's file (open)
 
 **Found by** a model tester of the clients and connectors, as a variant of [bug 253](253-refused-save-appends-zeros.md).
 
@@ -6,13 +6,10 @@
 
 **Cause.** An extension is checked as an edit, which those two may make. The overwrite after it gets the stricter check, whose refusal undid nothing.
 
-**Fix.** A refused save restores the size from before its descriptor's extensions. That requires that nothing could have used the new range: the descriptor has kept the exclusive lease,
-is the only writable one, has no mapping, and no other change has followed.
+**What was tried.** A refused save restored the size from before its descriptor's extensions. That [cut another client's save](360-undone-extension-cuts-another-save.md), and undid an `ftruncate` that `fsync` had acknowledged. It was withdrawn.
 
-**Options.** Checking an extension as an overwrite would refuse a creator that grows a shared file of records.
+**Options.** Checking an extension as an overwrite would refuse a creator that grows a shared file of records, and a program that reads the current header and adds a record.
 
-**What remains.** The zeros stay if another descriptor of that mount can write the file, or the saver holds a write lock on it. No byte of the colleague's is lost then.
+**What remains.** The zeros stay. No byte of the colleague's is lost, so a truncation restores that version.
 
-**Cost.** The file gets a new modification time, although its contents are those of the colleague's version.
-
-**Test.** `refused_save_undoes_its_extension_unless_another_process_has_written`.
+**Expected failure.** `extension_after_a_preview_of_the_remote_version_is_refused`.

@@ -56,7 +56,7 @@ An audit listed these. Each retains the replaced version, and ext4 refuses none 
 
 | Save | State | Expected failure |
 |---|---|---|
-| At offset 0 after a read of the header | [Refused](new-header-read-hides-stale-save.md) if its first write replaces more than it has read. Otherwise it equals a database that updates its header and then its records | `stale_write_at_offset_0_after_a_header_read_is_refused` |
+| At offset 0 after a read of the header | It equals a database that reads and then updates its header. [A refusal by the write's length](new-header-read-hides-stale-save.md) was withdrawn | `stale_write_at_offset_0_after_a_header_read_is_refused` |
 | By two SMB clients of one gateway | They are two processes of one mount, like an editor and the formatter that it runs on its file. Refusing one refuses the other | `stale_save_between_two_clients_of_one_gateway_is_refused` |
 | An edit under a write lock on another file | It equals a correct update of one record under a lock file. No request says which files a lock protects | `stale_edit_under_a_write_lock_on_another_file_is_refused` |
 | After the base was evicted | A bounded table cannot tell a forgotten read from none. Refusing both would fail each overwrite by an `rsync` that has read 100,000 other files. Only the processes with the most records lose any | `running_process_keeps_its_bases_past_the_limit` |

@@ -22,9 +22,9 @@ and calls beside other threads.
 
 **Cost.** Each append of over 1,020 KiB takes and releases the lease, and starts a thread. One that lasts longer than `--busy-timeout` fails
 other machines' writes with `EBUSY`, and one whose mount dies blocks them for 12 s. A single write of over about 192 MiB passes through the local disk,
-and fails with `ENOSPC` if that disk is full. Its buffered part is then dropped, with the unacknowledged calls in its batch.
-A call of under 128 MiB is still committed in parts if other files fill the buffer while the disk is full. Such a batch may be a series of complete calls, which a drop would fail under plain load.
+and is committed in parts if that disk is full.
+Failing a buffered part of over 128 MiB with `ENOSPC` instead was tried and withdrawn. Its batch can also hold complete calls, and dropping those is worse than a tear that only a crash makes permanent.
 
-**Test.** `large_writes.rs` in `crates/mount/tests/simulated`, with `large_write_is_committed_whole_if_the_local_disk_is_full`.
+**Test.** `large_writes.rs` in `crates/mount/tests/simulated`, where `large_write_is_committed_whole_if_the_local_disk_is_full`,
 `large_append_is_committed_whole` and `large_synchronous_write_is_committed_whole` are expected failures.
 `atomicity::one_large_write_becomes_one_version` and `appends_from_page_aligned_buffers_do_not_interleave` in `crates/cli/tests/mount`.

@@ -17,5 +17,5 @@ That alone did not help USD, which maps only a part of its file. A mapping now c
 
 **Test.** `rewrite_ends::overwrite_after_a_header_read_copies_the_remote_version` and `unchecked_saves` in `crates/mount/tests/simulated`.
 
-**Later.** Retained versions replaced the copies. A descriptor's first write at offset 0 is now checked as a save if it overwrites more than that descriptor has read from offset 0, unless the descriptor has locked the file.
-The same write without any read was already refused. A program that has loaded a file, and later reads 4 bytes to replace 512, must read again after another client's change. The test is `stale_write_at_offset_0_may_replace_only_the_header_that_it_has_read`.
+**Later.** Retained versions replaced the copies. A descriptor's first write at offset 0 was for a while checked as a save if it overwrote more than that descriptor had read.
+That guess from sizes refused a correct update which reads a part of the header and writes all of it, and missed a stale save whose first write is short. It was withdrawn (`header_update_may_exceed_the_header_read`).

@@ -11,4 +11,4 @@
 **Why it stays.** A call that the mount never sees is durable only if every write is committed in its call. Writes of 4 KiB then take [20 times as long](150-redirection-ignores-full-servers.md), and a rewrite
 is no longer one version, so each killed save would leave a half-written file. That loss is worse than this one.
 
-**Expected failure.** `syncfs_fails_during_an_outage`. A kernel that passes the call will make it pass.
+**Expected failure.** `unprivileged_syncfs_fails_during_an_outage`. It mounts in a user namespace, because a newer kernel may pass the call to root's mount.

@@ -19,6 +19,8 @@ use crate::{Client, File};
 const STATUS_LIFETIME: Duration = Duration::from_secs(5);
 /// A server with less free space could become full within [`STATUS_LIFETIME`].
 const AMPLE_FREE_BYTES: u64 = 4 << 30;
+/// The margin of an estimate of disk space over a share's data, for its hashes, padding and log records.
+const SHARE_OVERHEAD_FACTOR: u64 = 2;
 /// How long a creation waits for one server before it picks another.
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A client with a long timeout waits for this fraction of it instead.
@@ -54,9 +56,7 @@ impl Client {
             .and_then(|encoding| layout.compute_quorums(&encoding));
         let needed_count = quorums.map_or(0, |quorums| usize::from(quorums.write));
         let servers = roster.servers.iter().filter(|entry| entry.state == ServerState::Active);
-        self.0.server_statuses.lock().retain(|_, (_, status)| {
-            status.is_none_or(|status| status.free_bytes >= AMPLE_FREE_BYTES)
-        });
+        self.forget_low_space_statuses();
         loop {
             let (transfer, probe_deadline) =
                 (start_probe_transfer(), Instant::now() + PROBE_TIMEOUT);
@@ -87,9 +87,26 @@ impl Client {
         (capacity, sum_usable_bytes(free_sizes, needed_count))
     }
 
-    /// Returns whether a write to `file` could be refused for lack of space within a few seconds: a write quorum
-    /// of its servers answers, but none in which each has 4 GiB free. Answers are cached for 5 s.
-    pub async fn has_low_space(&self, file: &File) -> bool {
+    /// Returns whether a write quorum of the servers of `file` answers, but none in which each has space
+    /// for its share of `byte_count` bytes. Only an answer of at least 4 GiB free is cached, for 5 s.
+    pub async fn lacks_space(&self, file: &File, byte_count: u64) -> bool {
+        let share_bytes = byte_count.div_ceil(file.get_encoding().needed_shares() as u64);
+        let needed_bytes = share_bytes.saturating_mul(SHARE_OVERHEAD_FACTOR);
+        if !self.lacks_free_bytes(file, needed_bytes.max(AMPLE_FREE_BYTES)).await {
+            return false;
+        }
+        self.forget_low_space_statuses();
+        self.lacks_free_bytes(file, needed_bytes).await
+    }
+
+    fn forget_low_space_statuses(&self) {
+        self.0.server_statuses.lock().retain(|_, (_, status)| {
+            status.is_none_or(|status| status.free_bytes >= AMPLE_FREE_BYTES)
+        });
+    }
+
+    /// Like [`Self::lacks_space`], for `needed_bytes` on each server beyond its reserve, with cached answers.
+    async fn lacks_free_bytes(&self, file: &File, needed_bytes: u64) -> bool {
         let placement = file.shared.remote.get_placement();
         let (transfer, deadline) = (&start_probe_transfer(), Instant::now() + PROBE_TIMEOUT);
         let fetch_status = |(index, server)| async move {
@@ -103,7 +120,10 @@ impl Client {
         while let Some((index, status)) = replies.next().await {
             let Some(status) = status else { continue };
             live_shares.insert(index);
-            if status.accepts_new_shares && status.free_bytes >= AMPLE_FREE_BYTES {
+            let reserve_bytes = ServerStatus::compute_reserve(status.capacity_bytes);
+            if status.accepts_new_shares
+                && status.free_bytes.saturating_sub(reserve_bytes) >= needed_bytes
+            {
                 ample_shares.insert(index);
             }
             if placement.quorums.is_write_quorum(ample_shares) {

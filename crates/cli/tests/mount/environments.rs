@@ -84,6 +84,13 @@ fn guarantees_hold_for_callers_in_another_pid_namespace() {
     assert_tests_pass(command.arg("--test-threads=1").env(PID_NAMESPACE_VARIABLE, "1"));
 }
 
+/// A known bug: no version of Linux passes the call to an unprivileged mount.
+#[test]
+#[should_panic(expected = "syncfs has succeeded without a commit")]
+fn unprivileged_syncfs_fails_during_an_outage() {
+    assert_tests_pass(build_unprivileged_run(&["faults::syncfs_fails"]).arg("--ignored"));
+}
+
 #[track_caller]
 fn assert_passes_in_another_pid_namespace(filter: &str) {
     assert!(PER_PROCESS_FILTERS.contains(&filter), "{filter} is not in PER_PROCESS_FILTERS");

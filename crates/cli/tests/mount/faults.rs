@@ -78,9 +78,8 @@ fn sigterm_during_an_outage_keeps_the_data_and_fails() {
     assert_eq!(fs::read(mount.find_unsaved_path().join("data")).unwrap(), b"unsaved");
 }
 
-/// A known bug: Linux withholds the call from the mount.
 #[test]
-#[should_panic(expected = "syncfs has succeeded without a commit")]
+#[ignore = "Linux may withhold the call, so `environments` runs it where that is certain"]
 fn syncfs_fails_during_an_outage() {
     let (grid, root) = start_grid();
     let mount = Mount::start(&grid, &root, &[]);
@@ -91,5 +90,6 @@ fn syncfs_fails_during_an_outage() {
     let result = rustix::fs::syncfs(&file);
     grid.restart_servers();
     wait_until("fsync succeeds", || file.sync_all().is_ok());
-    assert_eq!(result, Err(Errno::IO), "syncfs has succeeded without a commit");
+    assert_ne!(result, Ok(()), "syncfs has succeeded without a commit");
+    assert_eq!(result, Err(Errno::IO));
 }

@@ -24,8 +24,9 @@ const MAX_REQUEST_GAP: Duration = Duration::from_secs(1);
 /// For this long after an `open`, its thread's first `fstat` does not fail.
 const MAX_FIRST_STATUS_DELAY: Duration = Duration::from_secs(5);
 
-/// The refusals beside 15 copies. Only a copy whose `fstat` has shown the smallest of three sizes can be refused.
-const MAX_REFUSAL_COUNT: usize = 45;
+/// The refusals beside 15 copies. Only a copy whose `fstat` has shown the smallest of three sizes can be refused,
+/// so 7.5 are expected at most, and over 30 have a probability below 1 in 300,000.
+const MAX_REFUSAL_COUNT: usize = 30;
 
 /// Each version has one byte value, which also determines its size.
 fn build_version(value: u8) -> Vec<u8> {

@@ -93,7 +93,6 @@ impl Volume {
             runs: RunTracker::default(),
             passes: PassTracker::default(),
             range_copy: Default::default(),
-            extension: Mutex::default(),
             base,
             write_back: self.write_back.clone(),
             can_write,

@@ -19,21 +19,18 @@ impl Volume {
         if ![Errno::ESTALE, Errno::EBUSY, Errno::EIO].contains(&failure.0) {
             return;
         }
+        self.refused_rewrites.lock().put((process, entry.clone()), ());
         let parent_pid = self.kernel.get_parent_pid(process.pid).filter(|pid| *pid != 0);
         let parent = parent_pid.map(|pid| self.kernel.get_process_id(ThreadId(pid)));
-        self.refused_rewrites.lock().put((process, entry.clone()), parent);
         // A parent may remove the file much later, so it is refused only while the conflict lasts.
         if let Some(parent) = parent {
             self.backup_renames.lock().put((parent, entry.clone()), ());
         }
     }
 
-    /// Follows a successful `open` of `entry` by `process`, after which no `unlink` is a cleanup.
+    /// Follows a successful `open` of `entry` by `process`, after which its `unlink` is no cleanup.
     pub(crate) fn forget_refused_rewrite(&self, (process, entry): (ProcessId, &EntryKey)) {
-        let parent = self.refused_rewrites.lock().pop(&(process, entry.clone())).flatten();
-        if let Some(parent) = parent {
-            self.backup_renames.lock().pop(&(parent, entry.clone()));
-        }
+        self.refused_rewrites.lock().pop(&(process, entry.clone()));
     }
 
     /// Fails the first `unlink` of `location` by `process` after its refused `O_TRUNC`. The error is `EBUSY`,

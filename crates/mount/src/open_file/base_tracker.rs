@@ -29,8 +29,6 @@ struct ReadPass {
 #[derive(Default)]
 struct TrackerState {
     read_pass: Option<ReadPass>,
-    /// How many bytes from offset 0 on its reads have returned.
-    read_prefix_bytes: u64,
     /// The flag of the uncommitted rewrite that its last read has seen.
     drop_flag: Option<Arc<AtomicBool>>,
     /// Whether it has created the file, or has passed the check of a save.
@@ -115,9 +113,6 @@ impl BaseTracker {
     /// part of a document still holds the older parts.
     pub(crate) fn record_read(&self, offset: u64, length: usize, contents: Contents, size: u64) {
         let (state, content_id) = (&mut *self.state.lock(), contents.content_id);
-        if offset <= state.read_prefix_bytes {
-            state.read_prefix_bytes = state.read_prefix_bytes.max(offset + length as u64);
-        }
         state.read_pass.take_if(|_| offset == 0);
         let is_first = state.read_pass.is_none();
         let pass = state.read_pass.get_or_insert(ReadPass { content_id, missing_bytes: size });
@@ -216,19 +211,13 @@ impl BaseTracker {
     }
 
     /// Returns the kind of save that a write of `start..end` begins in a file of `size` bytes, if it is
-    /// the descriptor's first access that overwrites anything, or a first write at offset 0 that overwrites
-    /// more than the descriptor has read.
+    /// the descriptor's first access that overwrites anything.
     pub(crate) fn classify_write(&self, start: u64, end: u64, size: u64) -> Option<SaveKind> {
         let state = &mut *self.state.lock();
-        let overwrites_unread_prefix = start == 0
-            && end.min(size) > state.read_prefix_bytes
-            && !(state.has_written || state.is_scripted);
         state.has_written = true;
         state.is_saving |= state.has_extended && (1..size).contains(&start);
         let kind = match start {
-            _ if state.is_saving || (state.read_pass.is_some() && !overwrites_unread_prefix) => {
-                None
-            }
+            _ if state.is_saving || state.read_pass.is_some() => None,
             0 if end >= size => Some(SaveKind::Replacement),
             0 => Some(SaveKind::Overwrite),
             _ => (start < size).then_some(SaveKind::Edit(start)),

@@ -25,7 +25,6 @@ use crate::open_file::base_tracker::BaseTracker;
 use crate::open_file::range_copy::RangeCopy;
 use crate::open_file::read_pass::PassTracker;
 use crate::open_file::read_run::RunTracker;
-use crate::session::barriers::Epoch;
 use crate::session::write_back::WriteBack;
 use crate::session::{Change, EmptyOpen, FlushScope, Session};
 use crate::write::attribute_change::AttributeChange;
@@ -43,8 +42,6 @@ pub(crate) struct OpenFile {
     pub(crate) passes: PassTracker,
     pub(crate) range_copy: Mutex<Option<RangeCopy>>,
     pub(crate) base: BaseTracker,
-    /// The size before its last series of extensions, and the epoch after them.
-    pub(crate) extension: Mutex<Option<(u64, Epoch)>>,
     pub(crate) can_write: bool,
     /// Whether the file had other contents than the pin of `reader` when a lock was granted.
     pub(crate) has_outdated_pin: AtomicBool,
@@ -62,25 +59,11 @@ impl OpenFile {
         // A read can see the change before this call returns, and a pass can start before the change.
         let mark_rewrite =
             || is_rewrite.then(|| self.session.add_rewrite_barrier(self.base.process.pid));
-        let size = self.session.get_size();
-        let is_extension = match &change {
-            Change::Truncate(new_size) => *new_size > size && size > 0,
-            Change::Allocate { min_size, zeros } => {
-                *min_size > size && size > 0 && zeros.is_empty()
-            }
-            _ => false,
-        };
-        // Without the lease, `size` may lack another client's growth.
-        let can_undo =
-            is_extension && self.session.inspect_state(|it| it.is_sole_writer(self.handle));
         mark_rewrite();
         self.session.apply_change((self.handle, caller), change).await?;
         mark_rewrite();
         if is_barrier {
-            let earlier = self.extension.lock().filter(|it| !self.session.has_write_after(it.1));
             self.session.add_write_barrier(caller);
-            *self.extension.lock() = can_undo
-                .then(|| (earlier.map_or(size, |it| it.0), self.write_back.barriers.get_epoch()));
             self.session.refresh_writer_pages(self.handle, caller).await;
         }
         // SQLite commits by emptying its journal. Held back as a rewrite, the old journal would make the
@@ -139,24 +122,7 @@ impl OpenFile {
         let Some(kind) = kind else { return Ok(()) };
         let claim = self.apply_change(caller, Change::Claim(Some(target))).await;
         claim.inspect_err(|_| self.base.record_refused_save(kind))?;
-        let result = self.check_save(kind).await;
-        if result.is_err() {
-            self.base.record_refused_save(kind);
-            Box::pin(self.undo_extension(caller)).await;
-        }
-        result
-    }
-
-    /// Follows a refused save. If the descriptor has only extended the file, as an SMB client does before it
-    /// writes, restores the size of the other client's version.
-    async fn undo_extension(&self, caller: ThreadId) {
-        let Some((old_size, epoch)) = self.extension.lock().take() else { return };
-        if !self.session.has_write_after(epoch)
-            && self.session.inspect_state(|state| state.is_sole_writer(self.handle))
-        {
-            // The caller gets the error of its save.
-            _ = self.apply_change(caller, Change::Truncate(old_size)).await;
-        }
+        self.check_save(kind).await.inspect_err(|_| self.base.record_refused_save(kind))
     }
 
     /// Drops the descriptor's rewrite if the unmapped process that writes or closes it has a stale base.

@@ -19,7 +19,6 @@ use super::page_merges::PageMerge;
 use super::rewrite::RewriteState;
 use super::state::State;
 use super::upload::WritePattern;
-use super::write_back::MAX_BUFFERED_BYTES;
 use crate::errno::{Failure, Result};
 use crate::interrupt::Arrival;
 use crate::kernel::{MAX_REQUEST_BYTES, ThreadId, is_maximal_request};
@@ -550,14 +549,8 @@ impl State {
             Err(error) => {
                 let (path, directory) = (&self.path, self.write_back.recovery_directory.display());
                 tracing::error!("cannot buffer the new contents of {path} in {directory}: {error}");
-                if batch.rewrite.is_none() {
-                    // A smaller batch may be a series of complete calls, beside other files that fill the buffer.
-                    if batch.changes.get_byte_count() < MAX_BUFFERED_BYTES / 2 {
-                        return self.queue.end_partial_write();
-                    }
-                    let (index, reason) =
-                        (self.queue.batches.len() - 1, "the local disk cannot buffer a write call");
-                    return self.drop_batches(index, Errno::ENOSPC.into(), reason);
+                if self.queue.find_rewrite().is_none() {
+                    return self.queue.end_partial_write();
                 }
                 // Until a write needs the room, the data can stay in memory.
                 if !self.waiting_changes.is_empty() || self.write_back.is_memory_exhausted() {

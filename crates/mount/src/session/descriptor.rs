@@ -323,14 +323,6 @@ impl State {
         self.get_descriptor(handle).is_ok_and(|descriptor| descriptor.is_used_by(pid))
     }
 
-    /// Returns whether `handle` keeps the exclusive lease, has no mapping, and is the only writable descriptor.
-    pub(crate) fn is_sole_writer(&self, handle: FileHandle) -> bool {
-        self.descriptors.iter().all(|(other, it)| match *other == handle {
-            true => it.holds_lease && !it.has_writable_mapping(),
-            false => !it.can_write,
-        })
-    }
-
     /// Returns whether writes through `handle` were dropped.
     pub(crate) fn has_failed(&self, handle: FileHandle) -> bool {
         self.get_descriptor(handle).is_ok_and(|descriptor| descriptor.failure.is_some())

@@ -88,8 +88,8 @@ impl State {
         Err(failure)
     }
 
-    /// Returns whether a drop of a write through `handle` may reach no program, and a commit could report it
-    /// now. The last `close` of a redirection is usually that of an exit.
+    /// Returns whether a drop of a write through `handle` may reach no program, and the servers
+    /// may answer now. The last `close` of a redirection is usually that of an exit.
     pub(super) fn may_hide_write_error(&self, handle: FileHandle) -> bool {
         self.get_descriptor(handle).is_ok_and(|descriptor| descriptor.is_redirection)
             && !(self.has_rewrite() || self.commits.is_delayed)

@@ -30,7 +30,7 @@ use crate::unsaved::unreported_drops::UnreportedDrops;
 use crate::unsaved::writer::{create_directories, raise_descriptor};
 
 /// The uncommitted data of all files that is in memory, past which writes wait.
-pub(super) const MAX_BUFFERED_BYTES: usize = 256 << 20;
+const MAX_BUFFERED_BYTES: usize = 256 << 20;
 /// With less free memory than this, data that cannot be committed yet goes to the local disk.
 const MIN_FREE_BYTES: usize = 64 << 20;
 /// The invalidations that run at once. Each blocks one of the runtime's 512 blocking threads until its
@@ -165,6 +165,11 @@ impl WriteBack {
 
     pub(crate) fn is_memory_low(&self) -> bool {
         self.budget.available_permits() < MIN_FREE_BYTES
+    }
+
+    /// Returns the uncommitted data of all files that is in memory.
+    pub(super) fn count_buffered_bytes(&self) -> usize {
+        MAX_BUFFERED_BYTES.saturating_sub(self.budget.available_permits())
     }
 
     /// Returns whether a write may be waiting for memory.

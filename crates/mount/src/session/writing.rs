@@ -261,29 +261,34 @@ impl Session {
                 result => result?,
             }
         }
-        if self.apply_change((handle, caller), Change::Write(request)).await? {
-            return Ok(());
+        if !is_durable && self.inspect_state(|state| state.may_hide_write_error(handle)) {
+            Box::pin(self.check_server_space(request.data.len())).await?;
         }
-        if is_durable {
+        if !self.apply_change((handle, caller), Change::Write(request)).await? && is_durable {
             let result = self.flush_under_inode_lock(handle, FlushScope::All).await;
             self.wait_for_unsaved_data().await;
             self.inspect_state(|state| {
                 state.report_writer_failure(handle).and(result).and(state.check_writer(handle))
             })?;
-        } else if self.inspect_state(|state| state.may_hide_write_error(handle)) {
-            Box::pin(self.commit_on_low_space(handle)).await?;
         }
         Ok(())
     }
 
-    /// Follows a buffered write through `handle`. Commits it if the file's servers are about to be full, so
-    /// that the call itself gets their refusal. In an outage the write stays buffered, and succeeds.
-    async fn commit_on_low_space(self: &Arc<Self>, handle: FileHandle) -> Result<()> {
-        if self.write_back.directories.get_client().has_low_space(&self.get_file()).await {
-            _ = self.flush_under_inode_lock(handle, FlushScope::Ready).await;
-            self.wait_for_unsaved_data().await;
+    /// Fails with `ENOSPC` if the file's servers report no space for the mount's buffered data and
+    /// `request_bytes` more. A commit would give the exact answer, but would split the call.
+    async fn check_server_space(&self, request_bytes: usize) -> Result<()> {
+        let byte_count = (self.write_back.count_buffered_bytes() + request_bytes) as u64;
+        if !self.write_back.directories.get_client().lacks_space(&self.get_file(), byte_count).await
+        {
+            return Ok(());
         }
-        self.inspect_state(|state| state.report_writer_failure(handle))
+        self.inspect_state(|state| {
+            tracing::warn!(
+                "cannot write {}: its servers lack space for {byte_count} bytes",
+                state.path
+            );
+        });
+        Err(Errno::ENOSPC.into())
     }
 
     /// Returns a descriptor through which the process of `caller` can write. It fails if all of them

@@ -99,10 +99,10 @@ pub struct Volume {
     pub(crate) listings: HandleTable<Listing>,
     /// The process and the source of each recent backup rename that has not succeeded. vim and Python's
     /// `shutil.move` then copy the file and `unlink` it, which would remove the other client's version.
-    /// It also has the parent of a process in `refused_rewrites`.
+    /// It also has the parent of each process whose `O_TRUNC` was refused.
     pub(crate) backup_renames: Mutex<LruCache<(ProcessId, EntryKey), ()>>,
-    /// The process and the entry of each recent `O_TRUNC` that was refused, with that process's parent.
-    pub(crate) refused_rewrites: Mutex<LruCache<(ProcessId, EntryKey), Option<ProcessId>>>,
+    /// The process and the entry of each recent `O_TRUNC` that was refused.
+    pub(crate) refused_rewrites: Mutex<LruCache<(ProcessId, EntryKey), ()>>,
     pub(crate) write_back: Arc<WriteBack>,
     pub(crate) recent_paths: Mutex<RecentPaths>,
     /// The regular file that each recent thread has last looked up, and under which name.

@@ -186,7 +186,9 @@ fn assert_stale_save_is_refused(
         colleague.write_file("f", "old").await.unwrap();
         local.read_file("f").await;
         colleague.write_file("f", "new").await.unwrap();
-        assert_eq!(Box::pin(save(local)).await, Err(Errno::ESTALE), "the stale save has succeeded");
+        let result = Box::pin(save(local)).await;
+        assert_ne!(result, Ok(()), "the stale save has succeeded");
+        assert_eq!(result, Err(Errno::ESTALE));
     });
 }
 
@@ -197,15 +199,14 @@ fn stale_save_between_two_clients_of_one_gateway_is_refused() {
     assert_stale_save_is_refused(true, async |saver| saver.write_file("f", "stale").await);
 }
 
-/// A database updates its header after it has read it, and then its records.
+/// A database updates its header after it has read it.
 #[test]
 #[should_panic(expected = "the stale save has succeeded")]
 fn stale_write_at_offset_0_after_a_header_read_is_refused() {
     assert_stale_save_is_refused(false, async |saver| {
         let file = saver.open_file("f", libc::O_RDWR).await?;
         file.read_bytes(0, 1).await?;
-        file.write_bytes(0, "s").await?;
-        file.write_bytes(1, "tale").await.and(file.close_file().await)
+        file.write_bytes(0, "stale").await.and(file.close_file().await)
     });
 }
 
@@ -231,7 +232,8 @@ fn stale_save_is_refused_if_64_names_precede_the_backup() {
         local.read_file("f").await;
         remote.write_file("f", "new").await.and(remote.rename_file("f", "f~").await).unwrap();
         let result = local.write_file("f", "stale").await;
-        assert_eq!(result, Err(Errno::ESTALE), "the stale save has succeeded");
+        assert_ne!(result, Ok(()), "the stale save has succeeded");
+        assert_eq!(result, Err(Errno::ESTALE));
     });
 }
 

@@ -52,9 +52,35 @@ fn each_successful_write_is_stored_if_the_output_fills_the_servers() {
                 Err(errno) => break errno,
             }
         };
+        output.close_file().await;
         let status = mounts.open_with_library("file").await.get_status().await.unwrap();
         assert_eq!((errno, status.size), (Errno::ENOSPC, size), "a successful write is missing");
+        assert!(size > 4 << 20, "only {size} bytes were accepted");
     });
+}
+
+/// Linux splits a `write` at 1 MiB, and a `writev` at 256 buffers.
+#[test]
+fn split_call_on_low_space_is_committed_whole() {
+    for request_bytes in [1 << 20, 4096] {
+        run_with_page_cache(async |mounts| {
+            limit_free_space(mounts, usize::MAX, 1 << 30);
+            let output = redirect_output(mounts, "file").await;
+            let observer = mounts.open_with_library("file").await;
+            let guard = mounts.pages.inode_lock.lock().await;
+            for index in 0..3 {
+                output
+                    .write_bytes(index * request_bytes, vec![1; request_bytes as usize])
+                    .await
+                    .unwrap();
+                let size = observer.get_status().await.unwrap().size;
+                assert_eq!(size, 0, "part of the call is committed");
+            }
+            drop(guard);
+            output.close_file().await;
+            assert_eq!(observer.get_status().await.unwrap().size, 3 * request_bytes);
+        });
+    }
 }
 
 #[test]

@@ -2,7 +2,10 @@
 
 use fuser::Errno;
 use libc::{O_RDWR, O_TRUNC, O_WRONLY};
+use tokio::join;
+use tokio::time::sleep;
 
+use crate::page_cache::{SECOND, run_with_page_cache};
 use crate::process::{Process, run_on_two_mounts};
 use crate::support::CHILD_PID_OFFSET;
 
@@ -74,12 +77,51 @@ fn busy_save_is_not_continued_past_the_end() {
 }
 
 #[test]
-fn refused_save_undoes_its_extension_unless_another_process_has_written() {
+fn open_by_a_child_keeps_the_guard_of_its_parents_backup_rename() {
+    run_on_two_mounts(async |local, remote| {
+        let child = Process::new(local.volume, local.caller.0 + CHILD_PID_OFFSET);
+        remote.write_file("f", "old").await.unwrap();
+        let output = remote.open_file("f", O_WRONLY | O_TRUNC).await.unwrap();
+        output.write_bytes(0, "newer").await.unwrap();
+        assert_eq!(local.rename_file("f", "f~").await, Err(Errno::EBUSY));
+        assert_eq!(child.write_file("f", "late").await, Err(Errno::EBUSY));
+        child.read_file("f").await;
+        assert_eq!(local.remove_file("f").await, Err(Errno::EBUSY));
+        output.close_file().await.unwrap();
+        assert_eq!(remote.read_file("f").await, "newer");
+    });
+}
+
+/// A known bug: the requests equal those of a parent that removes the file on purpose.
+#[test]
+#[should_panic(expected = "the parent has removed the other client's file")]
+fn cleanup_by_a_parent_keeps_a_file_that_was_closed_after_the_refusal() {
+    run_on_two_mounts(async |local, remote| {
+        let child = Process::new(local.volume, local.caller.0 + CHILD_PID_OFFSET);
+        remote.write_file("f", "old").await.unwrap();
+        let output = remote.open_file("f", O_WRONLY | O_TRUNC).await.unwrap();
+        output.write_bytes(0, "newer").await.unwrap();
+        assert_eq!(child.write_file("f", "late").await, Err(Errno::EBUSY));
+        output.close_file().await.unwrap();
+        sleep(SECOND).await;
+        let result = local.remove_file("f").await;
+        assert_ne!(result, Ok(()), "the parent has removed the other client's file");
+        assert_eq!(result, Err(Errno::EBUSY));
+    });
+}
+
+/// Leaves `local` with a stale base for `f`, and with a read of the first byte of "newer".
+async fn preview_remote_version(local: Process<'_>, remote: Process<'_>) {
+    make_base_stale(local, remote).await;
+    let preview = local.open_file("f", libc::O_RDONLY).await.unwrap();
+    preview.read_bytes(0, 1).await.and(preview.close_file().await).unwrap();
+}
+
+#[test]
+fn refused_save_keeps_the_extension_and_the_appends_before_it() {
     for has_append in [false, true] {
         run_on_two_mounts(async |local, remote| {
-            make_base_stale(local, remote).await;
-            let preview = local.open_file("f", libc::O_RDONLY).await.unwrap();
-            preview.read_bytes(0, 1).await.and(preview.close_file().await).unwrap();
+            preview_remote_version(local, remote).await;
             let file = local.open_file("f", O_RDWR).await.unwrap();
             file.set_size(6).await.and(file.set_size(7).await).unwrap();
             if has_append {
@@ -88,10 +130,42 @@ fn refused_save_undoes_its_extension_unless_another_process_has_written() {
             }
             assert_eq!(file.write_bytes(0, "stale!!").await, Err(Errno::ESTALE));
             file.close_file().await.unwrap();
-            assert_eq!(
-                remote.read_file("f").await,
-                if has_append { "newer\0\0!" } else { "newer" }
-            );
+            let expected = if has_append { "newer\0\0!" } else { "newer\0\0" };
+            assert_eq!(remote.read_file("f").await, expected);
         });
     }
+}
+
+/// A known bug: the extension equals that of a program that has read a header and adds a record.
+#[test]
+#[should_panic(expected = "the refused save has appended zeros")]
+fn extension_after_a_preview_of_the_remote_version_is_refused() {
+    run_on_two_mounts(async |local, remote| {
+        preview_remote_version(local, remote).await;
+        let file = local.open_file("f", O_RDWR).await.unwrap();
+        let result = file.set_size(7).await.and(file.write_bytes(0, "stale!!").await);
+        assert_eq!(result, Err(Errno::ESTALE));
+        file.close_file().await.unwrap();
+        let contents = remote.read_file("f").await;
+        assert_ne!(contents, "newer\0\0", "the refused save has appended zeros");
+        assert_eq!(contents, "newer");
+    });
+}
+
+/// A known bug: the `open` fails at its lookup, which equals that of a `stat` or of an earlier `unlink`.
+#[test]
+#[should_panic(expected = "the cleanup has removed the file")]
+fn cleanup_after_a_save_in_an_outage_keeps_the_file() {
+    run_with_page_cache(async |mounts| {
+        let saver = Process::new(&mounts.local, 7);
+        let save_in_outage = async {
+            sleep(SECOND).await;
+            assert_eq!(saver.write_file("file", "new").await, Err(Errno::EIO));
+        };
+        join!(mounts.fixture.inject_outage(60 * SECOND), save_in_outage);
+        sleep(10 * SECOND).await;
+        let result = saver.remove_file("file").await;
+        assert_ne!(result, Ok(()), "the cleanup has removed the file");
+        assert_eq!(result, Err(Errno::EBUSY));
+    });
 }

@@ -415,8 +415,6 @@ fn overwrite_after_a_header_read_retains_the_remote_version() {
         mounts.write_remotely("file", 0, "remote").await;
         let file = editor.open_file("file", O_RDWR).await.unwrap();
         file.read_bytes(0, 1).await.unwrap();
-        assert_eq!(file.write_bytes(0, "stale!").await, Err(Errno::ESTALE));
-        file.read_bytes(0, 1).await.unwrap();
         file.write_bytes(0, "stale!").await.and(file.close_file().await).unwrap();
         assert_eq!(read_versions(mounts, "file").await, ["remote", "old"]);
     });

@@ -538,21 +538,14 @@ fn refused_save_is_not_continued_past_the_end() {
 }
 
 #[test]
-fn stale_write_at_offset_0_may_replace_only_the_header_that_it_has_read() {
-    for (data, expected) in [("HEAD", Ok(())), ("HEAD: st", STALE), ("HEAD: stale save", STALE)] {
-        run_on_two_mounts(async |local, remote| {
-            remote.write_file("f", "head: base").await.unwrap();
-            local.read_file("f").await;
-            remote.write_file("f", "head: remote").await.unwrap();
-            let save_after_header_read = async || {
-                let file = local.open_file("f", O_RDWR).await?;
-                file.read_bytes(0, 2).await.and(file.read_bytes(2, 2).await)?;
-                file.write_bytes(0, data).await.and(file.close_file().await)
-            };
-            assert_eq!(save_after_header_read().await, expected, "{data}");
-            assert!(remote.read_file("f").await.ends_with(b": remote"));
-            local.read_file("f").await;
-            assert_eq!(save_after_header_read().await, Ok(()));
-        });
-    }
+fn header_update_may_exceed_the_header_read() {
+    run_on_two_mounts(async |local, remote| {
+        remote.write_file("f", "head: base").await.unwrap();
+        local.read_file("f").await;
+        remote.write_file("f", "head: remote").await.unwrap();
+        let file = local.open_file("f", O_RDWR).await.unwrap();
+        file.read_bytes(0, 2).await.unwrap();
+        assert_eq!(file.write_bytes(0, "HEAD").await.and(file.close_file().await), Ok(()));
+        assert_eq!(remote.read_file("f").await, "HEAD: remote");
+    });
 }
