@@ -8,6 +8,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::{Pid, getpgid};
@@ -386,6 +387,32 @@ fn rename_without_replacement_keeps_a_file_of_another_machine() {
     _ = Outcome::wait_for_child(client);
     let contents = grid.run(&["get", &target, "-"]).expect_bytes();
     assert_eq!(contents, b"other", "the rename has replaced the other file");
+}
+
+/// Flushes an overwrite whose lease is broken, so that the `fsync` of `smbd` fails at once.
+fn assert_failed_flush_is_reported(settings: &str, timeout: Option<Duration>) {
+    let (grid, root) = start_grid();
+    let (mount, target) = (Mount::start(&grid, &root, &["--allow-other"]), format!("{root}/scene"));
+    grid.run_with_input(&["put", "-", &target], b"old").expect_text();
+    let settings = format!("{settings}\nguest ok = yes\n[global]\nguest account = root");
+    let samba = Samba::start_with_settings(&mount, &settings);
+    let mut client = SmbClient::connect(samba.port);
+    let file_id = client.begin_overwrite("scene", b"new");
+    grid.run(&["lock", "break", &target]).expect_text();
+    grid.run_with_input(&["put", "-", &target], b"rival").expect_text();
+    assert_ne!(client.flush_file(&file_id, timeout), 0);
+    grid.assert_contents(&target, b"rival");
+}
+
+#[test]
+fn failed_flush_is_reported_without_the_stream_modules() {
+    assert_failed_flush_is_reported("vfs objects =", None);
+}
+
+#[test]
+#[should_panic(expected = "command 7 has no response: WouldBlock")]
+fn failed_flush_is_reported() {
+    assert_failed_flush_is_reported("", Some(Duration::from_secs(15)));
 }
 
 fn assert_suite_passes_as_on_a_local_disk(suite: &str) {

@@ -1,14 +1,17 @@
-//! An anonymous SMB 2.1 connection, for the byte-range locks that `smbclient` cannot request.
+//! An anonymous SMB 2.1 connection, for the byte-range locks and flushes that `smbclient` cannot request.
 //!
 //! The structures are those of [MS-SMB2] section 2.2 and [MS-NLMP] section 2.2.1.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::Duration;
 
 const NEGOTIATE: u16 = 0;
 const SESSION_SETUP: u16 = 1;
 const TREE_CONNECT: u16 = 3;
 const CREATE: u16 = 5;
+const FLUSH: u16 = 7;
+const WRITE: u16 = 9;
 const LOCK: u16 = 10;
 const HEADER_BYTES: usize = 64;
 const STATUS_PENDING: u32 = 0x103;
@@ -68,7 +71,9 @@ impl SmbClient {
         self.stream.write_all(&[&length[..], &header, body].concat()).unwrap();
         loop {
             let mut length = [0; 4];
-            self.stream.read_exact(&mut length).unwrap();
+            if let Err(error) = self.stream.read_exact(&mut length) {
+                panic!("command {command} has no response: {:?}", error.kind());
+            }
             let mut response = vec![0; u32::from_be_bytes(length) as usize];
             self.stream.read_exact(&mut response).unwrap();
             let status = u32::from_le_bytes(response[8..12].try_into().unwrap());
@@ -81,19 +86,45 @@ impl SmbClient {
         }
     }
 
-    /// Opens `name` for reading, and returns the status of an exclusive lock on its first 10 bytes.
-    pub fn lock_read_only_file(&mut self, name: &str) -> u32 {
-        let name = encode_name(name);
-        let (generic_read, share_all, open_existing) = ((24, 0x8000_0000), (32, 7), (36, 1));
+    /// Returns the `FileId` of the open file.
+    fn open_file(&mut self, name: &str, access_mask: u64, disposition: u64) -> Vec<u8> {
+        let (name, share_all) = (encode_name(name), (32, 7));
         let location = [(44, 120), (46, name.len() as u64)];
-        let fields =
-            [[(0, 57), (4, 2)], [generic_read, share_all], [open_existing, (40, 0x40)], location];
+        let fields = [
+            [(0, 57), (4, 2)],
+            [(24, access_mask), share_all],
+            [(36, disposition), (40, 0x40)],
+            location,
+        ];
         let request = [encode_fields(56, fields.as_flattened()), name].concat();
         let (status, response) = self.send_request(CREATE, &request);
         assert_eq!(status, 0);
+        response[64..80].to_vec()
+    }
+
+    /// Empties `name` and writes `data`. Returns the `FileId` of the file, which stays open.
+    pub fn begin_overwrite(&mut self, name: &str, data: &[u8]) -> Vec<u8> {
+        let (generic_write, overwrite) = (0x4000_0000, 4);
+        let file_id = self.open_file(name, generic_write, overwrite);
+        let mut request = encode_fields(48, &[(0, 49), (2, 112), (4, data.len() as u64)]);
+        request[16..32].copy_from_slice(&file_id);
+        assert_eq!(self.send_request(WRITE, &[&request, data].concat()).0, 0);
+        file_id
+    }
+
+    /// Returns the status of the flush. It panics if the server is silent for `timeout`.
+    pub fn flush_file(&mut self, file_id: &[u8], timeout: Option<Duration>) -> u32 {
+        self.stream.set_read_timeout(timeout).unwrap();
+        self.send_request(FLUSH, &[&encode_fields(8, &[(0, 24)]), file_id].concat()).0
+    }
+
+    /// Opens `name` for reading, and returns the status of an exclusive lock on its first 10 bytes.
+    pub fn lock_read_only_file(&mut self, name: &str) -> u32 {
+        let (generic_read, open_existing) = (0x8000_0000, 1);
+        let file_id = self.open_file(name, generic_read, open_existing);
         let exclusive_without_wait = (40, 0x12);
         let mut request = encode_fields(48, &[(0, 48), (2, 1), (32, 10), exclusive_without_wait]);
-        request[8..24].copy_from_slice(&response[64..80]);
+        request[8..24].copy_from_slice(&file_id);
         self.send_request(LOCK, &request).0
     }
 }
