@@ -8,7 +8,9 @@
 
 **Fix.** `pipe_file`, `put_file`, `cp_file` and `touch(truncate=False)` open in mode `xb`. **The two Samba cases are open.**
 
-**Options.** The mount receives the same requests from `smbd` as from `mv` and from a reader's lock. Refusing the rename would break two racing saves by rename, and making read locks exclusive would break all readers. Two gateways on one machine were then joined by CTDB 4.17, with `vfs_fileid`, in one run. The second lock was refused with `STATUS_LOCK_NOT_GRANTED`, so [the manual](../../docs/samba.md#several-gateways) describes that setup. It needs each site's addresses and a cluster lock, so the packaged configuration cannot have it. Both renames still applied in 14 of 20 races. A later Samba may pass `RENAME_NOREPLACE`, but none was tried: Debian 12 has only 4.17, and conda-forge has none.
+**Options.** The mount receives the same requests from `smbd` as from `mv` and from a reader's lock. Refusing the rename would break two racing saves by rename, and making read locks exclusive would break all readers. Two gateways on one machine were then joined by CTDB 4.17, with `vfs_fileid`, in one run. The second lock was refused with `STATUS_LOCK_NOT_GRANTED`, so [the manual](../../docs/samba.md#several-gateways) describes that setup. It needs each site's addresses and a cluster lock, so the packaged configuration cannot have it. Both renames still applied in 14 of 20 races.
+
+Samba 4.22.6 from `bookworm-backports` fails both tests in the same way. It has `RENAME_NOREPLACE`, but passes it only when it creates a directory: a client's rename has no flags (`smb2_reply.c`), and `map_posix_lock_type` still downgrades the lock.
 
 **Cost.** None.
 

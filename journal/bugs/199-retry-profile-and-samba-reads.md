@@ -8,7 +8,7 @@
 
 **Fix.** A retry replaces the rival's file, which goes to the trash. Python passes a size only at `close`, or from `create_file` if it is above 0. **The Samba read is open.**
 
-**Options.** The upload is encrypted for the new file, so it cannot become a version of the winner's. `strict locking = no` would end the mandatory locks that Windows programs expect. Reporting only leases with locked ranges would hide the locks of Python, NBD and the library, which publish none, and a mount's lock until its next renewal.
+**Options.** The upload is encrypted for the new file, so it cannot become a version of the winner's. `strict locking = no` would end the mandatory locks that Windows programs expect. Reporting only leases with locked ranges would hide the locks of Python, NBD and the library, which publish none, and a mount's lock until its next renewal. Samba 4.22.6 fails the test in the same way: `brl_locktest` still calls `F_GETLK` for each read.
 
 **Cost.** None.
 

@@ -18,6 +18,10 @@ their return. The mount had committed the data by then.
 | `aio_fork` before the other modules | The flush succeeded, but that of a stream failed with `STATUS_INVALID_PARAMETER` without any outage |
 | No `vfs objects` | The flush fails with an I/O error, as it should. A stream cannot be opened |
 
+Samba 4.22.6 from `bookworm-backports` has the same line in `streams_xattr` and in `fruit`, and sends no response either.
+
 `strict sync = no` was not tried, because it acknowledges data that is not durable.
 
-**Fix:** None. [The manual](../../docs/samba.md#outages) states it. No automated test covers it.
+**Fix:** None. [The manual](../../docs/samba.md#outages) states it.
+
+**Tests:** `failed_flush_is_reported` in `mount/samba.rs` is an expected failure. It needs no outage: a broken lease fails the `fsync` too. The same steps pass without the stream modules.
