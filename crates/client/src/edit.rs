@@ -92,6 +92,8 @@ pub enum Retention {
 pub struct Edit {
     pub(crate) steps: Vec<Step>,
     pub(crate) metadata: Option<MetadataUpdate>,
+    pub(crate) replaces_metadata: bool,
+    pub(crate) allows_later_edits: bool,
     pub(crate) extended_attributes: Option<ExtendedAttributeUpdate>,
     pub(crate) base_version: Option<Version>,
     pub(crate) requires_direct_successor: bool,
@@ -116,7 +118,8 @@ pub struct Edit {
 /// An acknowledged write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WriteReceipt {
-    /// The version that holds the write. Concurrent unconditional writes of one client may share it.
+    /// The version that holds the write. One client's concurrent unconditional writes may share it, if
+    /// each has one range and those are disjoint, or after [`Edit::allow_later_edits_in_version`].
     pub version: Version,
     /// The file's size right after this write, which is where an append ends.
     pub size: u64,
@@ -160,7 +163,8 @@ impl Edit {
     }
 
     /// Replaces the file's encrypted metadata, which holds up to [`MAX_METADATA_BYTES`].
-    pub fn set_metadata(self, metadata: impl Into<Vec<u8>>) -> Self {
+    pub fn set_metadata(mut self, metadata: impl Into<Vec<u8>>) -> Self {
+        self.replaces_metadata = true;
         let metadata = metadata.into();
         self.update_metadata(move |_| Ok(metadata.clone()))
     }
@@ -209,6 +213,13 @@ impl Edit {
     /// failing. A conditional edit, or one through an exclusive handle, still fails.
     pub fn retry_on_conflict(mut self) -> Self {
         self.retries_conflicts = true;
+        self
+    }
+
+    /// Lets this client's later edits join the edit's version, even if they overwrite it. The caller
+    /// must then not pass its [`WriteReceipt::version`] to [`Self::if_version`].
+    pub fn allow_later_edits_in_version(mut self) -> Self {
+        self.allows_later_edits = true;
         self
     }
 
@@ -335,9 +346,34 @@ impl Edit {
             || self.extended_attributes.is_some()
     }
 
-    /// Returns whether the edit may follow `earlier` in one version. A save may not replace contents
-    /// that no version would hold.
+    /// Returns whether each edit is one write, and the two have no byte in common.
+    fn is_disjoint_write(&self, other: &Self) -> bool {
+        let ([Step::Write { offset, data }], [Step::Write { offset: start, data: other }]) =
+            (&self.steps[..], &other.steps[..])
+        else {
+            return false;
+        };
+        offset + data.len() as u64 <= *start || start + other.len() as u64 <= *offset
+    }
+
+    /// Returns whether either edit can count as the last one of a version that has both. A metadata
+    /// update beside a write is taken to record that write, as a modification time does.
+    fn commutes_with(&self, other: &Self) -> bool {
+        let has_metadata_conflict = self.metadata.is_some()
+            && other.metadata.is_some()
+            && (self.replaces_metadata
+                || other.replaces_metadata
+                || (self.steps.is_empty() && other.steps.is_empty()));
+        !has_metadata_conflict
+            && (self.steps.is_empty() || other.steps.is_empty() || self.is_disjoint_write(other))
+    }
+
+    /// Returns whether the edit may follow `earlier` in one version. A condition on that version must
+    /// not miss the edit, and a save may not replace contents that no version would hold.
     pub(crate) fn may_share_version_with(&self, earlier: &Self) -> bool {
+        if !earlier.allows_later_edits && !self.commutes_with(earlier) {
+            return false;
+        }
         match self.get_retention() {
             _ if self.steps.is_empty() || earlier.steps.is_empty() => true,
             Retention::Never => true,
@@ -345,14 +381,10 @@ impl Edit {
                 !self.steps.iter().any(|step| matches!(step, Step::SetSize(_)))
             }
             // The retained parent undoes both of two disjoint saves.
-            Retention::Always => match (&self.steps[..], &earlier.steps[..]) {
-                ([Step::Write { offset, data }], [Step::Write { offset: start, data: other }]) => {
-                    earlier.get_retention() == Retention::Always
-                        && (offset + data.len() as u64 <= *start
-                            || start + other.len() as u64 <= *offset)
-                }
-                (steps, _) => steps.iter().all(|step| matches!(step, Step::Append(_))),
-            },
+            Retention::Always => {
+                (earlier.get_retention() == Retention::Always && self.is_disjoint_write(earlier))
+                    || self.steps.iter().all(|step| matches!(step, Step::Append(_)))
+            }
         }
     }
 

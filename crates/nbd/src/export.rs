@@ -410,7 +410,8 @@ impl Export {
                         true => Retention::Never,
                         false => Retention::AfterOtherClient,
                     });
-                self.directories.commit_edit(&self.file, edit).await
+                // NBD shows no version, and does not order requests that are in flight together.
+                self.directories.commit_edit(&self.file, edit.allow_later_edits_in_version()).await
             };
             let error = match commit.await {
                 Err(error @ (Error::Conflict { .. } | Error::Replaced)) => {

@@ -43,6 +43,7 @@ class File:
     Each write is atomic and durable, and returns its version. With `if_version`, it raises
     `ConflictError` unless that is the file's version. Without, it raises that only if another
     client wins a race for the next version, and `retry=True` then applies it to the winner's.
+    Only concurrent writes of disjoint ranges may return the same version.
     """
 
     def __init__(self, client: Client, native: _native.File) -> None:
