@@ -12,7 +12,7 @@ use crate::AccessRecord;
 
 /// The extension of a log's files.
 pub const LOG_EXTENSION: &str = "jsonl";
-const NAME_PREFIX: &str = "access-";
+pub(crate) const NAME_PREFIX: &str = "access-";
 /// It has the `lost` line that the log has yet to get, or else only spaces.
 const GAP_FILE_NAME: &str = "gap.jsonl";
 /// The constant size of that file, so that a full disk can take a new line.
@@ -88,6 +88,7 @@ impl LogFiles {
     }
 
     /// Deletes old files until a full one fits, and creates it. `time` keeps names distinct after a reinstallation.
+    /// The name ends with the previous file's size, which shows a reader whether it has all of that file.
     fn create_file(&self, time: SystemTime) -> io::Result<BufWriter<File>> {
         let (files, size_bytes) = (self.list_files()?, self.config.size_bytes);
         let mut kept_bytes = size_bytes / FILE_SIZE_DIVISOR;
@@ -98,9 +99,10 @@ impl LogFiles {
                 fs::remove_file(path)?;
             }
         }
-        let number = files.last().map_or(1, |(number, ..)| number.saturating_add(1));
+        let (number, previous_bytes) =
+            files.last().map_or((1, 0), |(number, _, bytes)| (number.saturating_add(1), *bytes));
         let time = humantime::format_rfc3339_seconds(time).to_string().replace([':', '-'], "");
-        let name = format!("{NAME_PREFIX}{number:06}-{time}.{LOG_EXTENSION}");
+        let name = format!("{NAME_PREFIX}{number:06}-{time}-{previous_bytes}.{LOG_EXTENSION}");
         let file = File::create_new(self.config.directory.join(name))?;
         File::open(&self.config.directory)?.sync_all()?;
         Ok(BufWriter::new(file))
@@ -157,6 +159,8 @@ pub fn read_records(path: &Path, mut visit: impl FnMut(AccessRecord)) -> io::Res
 
 #[cfg(test)]
 mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+
     use super::*;
     use crate::{AccessKind, AccessTotals};
 
@@ -204,6 +208,33 @@ mod tests {
             read_records(&path, |it| has_first_record |= it == build_record(0)).unwrap();
         }
         assert!(has_first_record, "later records have evicted the first one");
+    }
+
+    #[test]
+    fn collected_files_show_each_period_that_the_log_has_evicted() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = AccessLogConfig { directory: directory.path().into(), size_bytes: 64 << 10 };
+        let get_time = |minute| SystemTime::UNIX_EPOCH + std::time::Duration::from_mins(minute);
+        // Each collection interval leaves a partial copy of the newest file.
+        for interval in (400..700).step_by(10).chain([100, 2000]) {
+            fs::remove_dir_all(&directory).unwrap();
+            let mut files = LogFiles::new(config.clone());
+            let (mut sizes, mut minutes) = (BTreeMap::new(), BTreeSet::new());
+            for start in (0..3).map(|index| index * interval) {
+                let records = (start..start + interval)
+                    .map(|minute| AccessRecord { time: get_time(minute), ..build_record(minute) });
+                files.append_records(&Vec::from_iter(records)).unwrap();
+                for (_, path, size) in files.list_files().unwrap() {
+                    read_records(&path, |it| _ = minutes.insert(it.totals.request_count)).unwrap();
+                    sizes.insert(path, size);
+                }
+            }
+            let gaps = crate::list_evicted_periods(sizes.iter().map(|(path, it)| (&**path, *it)));
+            assert_eq!(gaps.is_empty(), minutes.len() as u64 == 3 * interval, "{interval}");
+            for time in (0..3 * interval).filter(|it| !minutes.contains(it)).map(get_time) {
+                assert!(gaps.iter().any(|gap| gap.time <= time && gap.ends_after(time)));
+            }
+        }
     }
 
     #[test]

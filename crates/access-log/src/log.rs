@@ -68,7 +68,9 @@ fn run_flushes(table: &SharedTable, config: AccessLogConfig) {
         let timeout = (get_period_start(now) + PERIOD).duration_since(now).unwrap_or_default();
         is_closed = table.wait_for_flush(timeout);
         let had_gap = gap.is_some();
-        let records = Vec::from_iter(gap.take().into_iter().chain(table.take_records()));
+        let mut records = Vec::from_iter(gap.take().into_iter().chain(table.take_records()));
+        // No file may have a later minute than the name of its successor.
+        records.sort_by_key(|record| record.time);
         if let Err(error) = files.append_records(&records) {
             report_error(error);
             records.iter().for_each(|record| record.add_to_gap(&mut gap));

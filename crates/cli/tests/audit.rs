@@ -77,6 +77,12 @@ fn audit_attributes_reads_and_writes_with_two_racks_down() {
     }
     let rows = run_audit(&grid, &[root, ".", "--credential", "cy\u{1b}"]);
     assert_eq!((rows.len(), rows[0]["logs"].as_array().unwrap().len()), (1, 1));
+    // The files between the server's first ones and this one were evicted before a collection.
+    assert!(run_audit(&grid, &[root, ".", "--credential", "nobody"]).is_empty());
+    fs::write(directory.join("access-000099-29990101T000000Z-4096.jsonl"), "").unwrap();
+    let rows = run_audit(&grid, &[root, ".", "--credential", "nobody"]);
+    assert!(rows.len() == 1 && rows[0]["access"] == "lost", "{rows:?}");
+    assert_eq!(rows[0]["end_time"], "2999-01-01T00:01:00Z");
     std::os::unix::fs::symlink("servers", grid.get_path("linked")).unwrap();
     let outcome = grid.run(&["audit", root, "."]);
     assert!(outcome.stderr.contains("skipped the link ./linked"));

@@ -11,7 +11,9 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::json;
 use strum::VariantNames;
-use truckee_access_log::{AccessKind, AccessRecord, AccessTotals, LOG_EXTENSION, read_records};
+use truckee_access_log::{
+    AccessKind, AccessRecord, AccessTotals, LOG_EXTENSION, list_evicted_periods, read_records,
+};
 use truckee_directory::escape_name;
 use truckee_protocol::VerifiedRoster;
 
@@ -213,11 +215,36 @@ impl Arguments {
                 "over {MAX_ROW_COUNT} rows match, at {name}; use --since, --credential, --access or a smaller target"
             );
         }
+        self.add_evicted_periods(sources, &mut rows)?;
         ensure!(
             has_record,
             "LOGS has no line in a *.{LOG_EXTENSION} file; a server writes its access log at the end of each minute"
         );
         Ok(rows)
+    }
+
+    /// Adds a `lost` row for each period that a directory's numbered files lack.
+    fn add_evicted_periods<'a>(
+        &self,
+        sources: &'a BTreeMap<PathBuf, PathBuf>,
+        rows: &mut Rows<'a>,
+    ) -> Result<()> {
+        let mut logs = BTreeMap::<_, Vec<_>>::new();
+        for (path, source) in sources {
+            let metadata =
+                fs::metadata(path).with_context(|| format!("cannot read {}", escape_path(path)))?;
+            let files = logs.entry((get_log_directory(path), source)).or_default();
+            files.push((path.as_path(), metadata.len()));
+        }
+        for ((directory, source), files) in logs {
+            let gaps = list_evicted_periods(files).into_iter();
+            for gap in gaps.filter(|gap| self.matches_filters(gap)) {
+                let AccessRecord { time, end_time, credential, key, file, access, .. } = gap;
+                let row = RowKey { time, end_time, credential, key, location: None, file, access };
+                rows.entry(row).or_default().1.entry(source).or_insert(directory);
+            }
+        }
+        Ok(())
     }
 
     pub fn run(self, options: &GlobalOptions) -> Result<()> {
