@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use truckee_client::Error as ClientError;
 use truckee_directory::Precondition::{Absent, Any};
 use truckee_directory::{Directory, Error, FileKind, PendingChange, Result};
-use truckee_testkit::run_simulation;
+use truckee_testkit::{GridOptions, run_simulation};
 
 use crate::support::*;
 
@@ -163,6 +163,47 @@ fn undecided_move_can_be_resolved() {
         }
     }
     assert!(has_sealed_change);
+}
+
+/// A listing decides no unfinished write, so only a resolution or the error's kind tells the outcome.
+#[test]
+fn reported_outcome_of_an_interrupted_tree_removal_outlasts_a_later_write() {
+    [6, 10].into_iter().for_each(assert_tree_removals_report_their_outcomes);
+}
+
+fn assert_tree_removals_report_their_outcomes(rack_count: usize) {
+    let mut resolved_outcomes = BTreeSet::new();
+    for delay_ms in 0.. {
+        let is_finished = run_simulation(async {
+            let fixture = Fixture::from_options(GridOptions::from_rack_count(rack_count)).await;
+            let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+            create_file(&create_directory(&root, "entry").await, "child").await;
+            let (delay, removal) =
+                (Duration::from_millis(delay_ms), root.remove_tree(b"entry", Any));
+            let Err(error) = run_with_outage(&fixture, delay, removal).await else { return true };
+            client.process.kill_process();
+            let (_client, root) = fixture.connect_client(LONG_RETENTION).await;
+            let is_removed = match error.get_pending_change() {
+                Some(pending) => {
+                    let is_applied = root.resolve_change(&pending).await.unwrap();
+                    resolved_outcomes.insert(is_applied);
+                    is_applied
+                }
+                None => error.is_indeterminate(),
+            };
+            for name in ["first", "second"] {
+                let entry = root.find_entry(b"entry").await.unwrap();
+                assert_eq!(entry.is_none(), is_removed, "delay_ms={delay_ms}: {error}");
+                create_file(&root, name).await;
+                sleep(Duration::from_secs(30)).await;
+            }
+            false
+        });
+        if is_finished {
+            break;
+        }
+    }
+    assert!(!resolved_outcomes.is_empty(), "no outage has interrupted the decision");
 }
 
 #[test]
