@@ -17,8 +17,30 @@ They now get its root from their peers and catch up, by the fix of bug 184, whic
 
 **Test:** `status_covers_a_creator_that_exits_before_its_stragglers_time_out`.
 
-**Open:** A creator that is killed within that second reports nothing (`status_covers_a_creator_that_is_killed_before_its_stragglers_time_out`), nor does a running server that loses a share.
-Next to try: report at once, and let the members count a report only if they then find the share absent.
+## A killed creator
+
+**Cause:** Only the creator knew of its stragglers, for a second.
+
+**Fix:** From feature level 1, it sends their indexes in `CheckMembers` to f + 1 members before the creation returns. A second later those ask the stragglers, and count the file only if one has no share or is silent for 2 s.
+Letting every member check every creation was rejected, since that takes N * N requests on a healthy grid.
+
+**Cost:** A new message. A creation that returns before all its servers have answered takes f + 1 more requests, and as many between servers for each straggler.
+
+**Tests:** `status_covers_a_creator_that_is_killed_before_its_stragglers_time_out` and `slow_member_of_a_creation_does_not_outdate_the_status`.
+
+**What remains:** The answer can be "Yes" for those 1 to 3 s. A writer that is killed before it has had its root forwarded (bug 184) leaves lagging shares, which a sweep or a read finds.
+
+## A share that a running server loses
+
+**Cause:** A share without its state has no placement, so its server could not list it, and its peers noticed only at their sweep.
+
+**Fix:** From feature level 1, the server that finds such a share locates the file, and sends `CheckMembers` with its own index to the other members.
+
+**Cost:** One lookup and 2 * (N - 1) requests for each lost share, for up to 4,096 shares at a time.
+
+**Test:** `other_members_count_a_lost_share_before_their_next_sweep` in the testkit's scenarios.
+
+**What remains:** No process knows of damage until a request, a scrub or `status --scan` reads it, or of a share that a lying server drops until an audit or a sweep.
 
 ## An unused allocation
 
@@ -26,14 +48,15 @@ Next to try: report at once, and let the members count a report only if they the
 
 **Cause:** Fewer than R empty shares do not prove that a file has no version, and nothing removed the shares of an unused spare.
 
-**Fix:** From feature level 1, the creator sends `ReleaseAllocation` when a spare expires, or at a flush. A server removes the share unless it has a root or a proposal.
+**Fix:** From feature level 1, the creator sends `ReleaseAllocation` when a spare expires, at a flush, and for each attempt that a successful creation has replaced. A server removes the share unless it has a root or a proposal.
 Deleting the spare was rejected, since each deleted file keeps 2.7 kB on each server for good.
 
-**Cost:** A new message, sent to N servers at the end of each series of creations.
+**Cost:** A new message, sent to N servers at the end of each series of creations, and for each replaced attempt.
 
-**Tests:** `shares_of_an_unused_spare_are_released_after_a_pause_or_a_flush` and `release_of_an_allocation_removes_no_written_share`.
+**Tests:** `shares_of_an_unused_spare_are_released_after_a_pause_or_a_flush`, `retried_creation_leaves_no_unused_allocation` and `release_of_an_allocation_removes_no_written_share`.
 
-**Open:** The allocation of a killed client, and that of an attempt which a creation has replaced after a server's failure, still stay for an hour (`unused_allocation_on_dead_servers_is_no_unreadable_file`).
+**Open:** The allocation of a killed client still stays for an hour (`unused_allocation_on_dead_servers_is_no_unreadable_file`). With six members down, no scan can dismiss it:
+a first write that those six and one liar have acknowledged leaves the other four servers with the same empty listings, and then "No" is right.
 
 ## Servers that answer the operator and ignore a client
 

@@ -74,6 +74,7 @@ pub(crate) fn classify_request(request: &FileRequest) -> Option<Access> {
         | FileRequest::ReportMissingShares
         | FileRequest::ForwardRoot(_)
         | FileRequest::ReleaseAllocation
+        | FileRequest::CheckMembers(_)
         | FileRequest::StoreFenceCertificate(_)
         | FileRequest::ListUploads
         | FileRequest::Relay(_) => return None,

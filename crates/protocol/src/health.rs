@@ -40,7 +40,8 @@ pub struct HealthReport {
     pub has_clients: bool,
     /// Changes with each restart or detected rollback.
     pub boot_id: u128,
-    /// The [`crate::FileRequest::ReportMissingShares`] requests since the start.
+    /// The [`crate::FileRequest::ReportMissingShares`] requests since the start, and the
+    /// [`crate::FileRequest::CheckMembers`] requests that have found a share absent.
     pub incomplete_creation_count: u64,
 }
 

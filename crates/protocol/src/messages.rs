@@ -336,6 +336,9 @@ pub enum FileRequest {
     /// Stores the result of a snapshot read's fence round, from [`crate::SNAPSHOT_FENCE_FEATURE_LEVEL`] on.
     /// Anyone may send it.
     StoreFenceCertificate(Arc<crate::FenceCertificate>),
+    /// Makes the server ask these members for their shares a second later, and treat an absent one like
+    /// [`Self::ReportMissingShares`]. Needs the file's key or the role of a server.
+    CheckMembers(Vec<ShareIndex>),
 }
 
 impl FileRequest {
@@ -343,6 +346,8 @@ impl FileRequest {
     pub const FORWARD_ROOT_FEATURE_LEVEL: u32 = 1;
     /// The feature level from which [`Self::ReleaseAllocation`] may be sent.
     pub const RELEASE_ALLOCATION_FEATURE_LEVEL: u32 = 1;
+    /// The feature level from which [`Self::CheckMembers`] may be sent.
+    pub const CHECK_MEMBERS_FEATURE_LEVEL: u32 = 1;
 }
 
 /// One step in the life of a staging.

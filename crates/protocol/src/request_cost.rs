@@ -141,6 +141,7 @@ impl FileRequest {
             | Self::ReportMissingShares
             | Self::ForwardRoot(_)
             | Self::ReleaseAllocation
+            | Self::CheckMembers(_)
             | Self::StoreFenceCertificate(_)
             | Self::InstallTombstone(_) => DiskAccess::Vote,
         }
@@ -187,6 +188,7 @@ impl FileRequest {
             | Self::ReportMissingShares
             | Self::ForwardRoot(_)
             | Self::ReleaseAllocation
+            | Self::CheckMembers(_)
             | Self::StoreFenceCertificate(_)
             | Self::ReportFork(_)
             | Self::GetTime

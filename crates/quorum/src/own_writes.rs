@@ -74,15 +74,11 @@ impl RemoteFile {
             self.mark_confirmed(root);
             unsent_shares = self.get_placement().get_all_shares();
         }
-        // An edit in place costs no further request in an outage.
-        let needs_check = self.get_highest_root().is_none_or(|parent| {
-            parent.retained_digest != root.retained_digest || parent.size > root.size
-        });
         self.remember_root(root);
         let (root, key, signing_time) = (root.clone(), key.clone(), Instant::now());
         let own_writes = &mut self.0.state.lock().own_writes;
         own_writes.last_root = Some(OwnRoot { root, siblings, signing_time, key, unsent_shares });
-        if needs_check && own_writes.unchecked_root_time.replace(signing_time).is_none() {
+        if own_writes.unchecked_root_time.replace(signing_time).is_none() {
             let flush_signal = self.0.pool.get_flush_signal().subscribe();
             self.0.pool.spawn_task(check_delivery(Arc::downgrade(&self.0), flush_signal));
         }
@@ -91,7 +87,11 @@ impl RemoteFile {
     /// Asks f + 1 members to forward this process's recent root to those that are unreachable or have been
     /// silent for `min_silence`. Until they have it, those serve the replaced version to any reader, and no
     /// manager of a large grid knows that they lag.
-    fn request_root_forwarding(&self, min_silence: Duration) -> Vec<PendingResponse> {
+    fn request_root_forwarding(
+        &self,
+        min_silence: Duration,
+        is_last_check: bool,
+    ) -> Vec<PendingResponse> {
         let (pool, placement) = (&self.0.pool, self.get_placement());
         let key = self.0.state.lock().own_writes.last_root.as_ref().map(|own| own.key.clone());
         let roster = pool.get_roster();
@@ -114,7 +114,10 @@ impl RemoteFile {
         if unreachable.is_empty() {
             return Vec::new();
         }
-        self.publish_root();
+        // A later check covers a root that is still deferred.
+        if is_last_check {
+            self.publish_root();
+        }
         reachable.sort_unstable();
         let request = Request::File(self.0.file_id, FileRequest::ForwardRoot(unreachable));
         let forwarders = reachable.into_iter().take(placement.encoding.tolerated_liars() + 1);
@@ -181,7 +184,7 @@ async fn check_delivery(shared: Weak<Shared>, mut flush_signal: watch::Receiver<
         };
         let min_silence =
             if is_flushing { *flush_signal.borrow() } else { DELIVERY_CHECK_DELAY / 2 };
-        let responses = file.request_root_forwarding(min_silence);
+        let responses = file.request_root_forwarding(min_silence, is_last_check);
         if is_last_check {
             let _ = timeout(DELIVERY_CHECK_DELAY, join_all(responses)).await;
             return;

@@ -204,7 +204,7 @@ impl Server {
     pub async fn run(&self) -> ServerError {
         let receiver = self.repair_receiver.lock().take().expect("run is called once");
         let background = async {
-            tokio::join!(biased; repair::run_repairs(self, receiver), self.retained_repairs.run_tasks(self), repair::run_sweeps(self), repair::run_scrubber(self), self.run_damage_reports(), run_rollback_detection(self), run_recoveries(self), run_fork_checks(self), run_audits(self), self.disk_watchdog.watch_store(&self.store), self.announcements.run_saves(), self.run_quorum_reports(), self.run_lease_expiry(), self.run_snapshot_tasks());
+            tokio::join!(biased; repair::run_repairs(self, receiver), self.retained_repairs.run_tasks(self), repair::run_sweeps(self), repair::run_scrubber(self), self.run_damage_reports(), run_rollback_detection(self), run_recoveries(self), run_fork_checks(self), run_audits(self), self.disk_watchdog.watch_store(&self.store), self.announcements.run_saves(), self.run_quorum_reports(), self.run_lease_expiry(), self.run_snapshot_tasks(), self.run_member_checks());
             std::future::pending().await
         };
         let requests = self.request_queues.run_tasks().then(|()| std::future::pending());
@@ -263,6 +263,7 @@ impl Server {
         let stored = match self.store.get_share(file_id) {
             Err(StoreError::StateLost { .. }) => {
                 self.digests.invalidate_entry(file_id);
+                self.schedule_loss_report(file_id);
                 None
             }
             result => result?,
@@ -349,6 +350,7 @@ impl Server {
         }
         self.shares.lock().entries.remove(&file_id);
         self.blocked_files.remove_file(&file_id);
+        self.clear_loss_report(file_id);
         self.digests.invalidate_entry(file_id);
         self.store.remove_share(file_id).map(drop)
     }

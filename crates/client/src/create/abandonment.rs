@@ -1,22 +1,31 @@
 //! Recognizes or ends a creation that can never finish.
 
+use truckee_format::WriteKey;
 use truckee_protocol::{FileRequest, Request};
+use truckee_quorum::RemoteFile;
 use truckee_transport::Lane;
 
 use crate::File;
 use crate::salvage::has_only_empty_shares;
 
+/// Asks the members of `remote` to remove their shares, unless those have a version or a proposal.
+pub(super) fn release_shares(remote: &RemoteFile, key: &WriteKey) {
+    let (placement, pool) = (remote.get_placement(), remote.get_pool());
+    if pool.get_roster().feature_level >= FileRequest::RELEASE_ALLOCATION_FEATURE_LEVEL {
+        let request = Request::File(placement.file_id, FileRequest::ReleaseAllocation);
+        let key = Some(key.get_signing_key());
+        for member in &placement.members {
+            drop(pool.send(member.server, Lane::Interactive, request.clone(), key));
+        }
+    }
+}
+
 impl File {
     /// Asks the servers to remove the shares of a file from [`crate::Client::allocate_file`] now, and not
     /// after their timeout. Nobody may have written the file, or write it later. It waits for no reply.
     pub fn release_allocation(self) {
-        let (placement, pool) = (self.shared.remote.get_placement(), self.shared.remote.get_pool());
-        if pool.get_roster().feature_level >= FileRequest::RELEASE_ALLOCATION_FEATURE_LEVEL {
-            let key = self.get_capability().get_write_key().map(|key| key.get_signing_key());
-            let request = Request::File(placement.file_id, FileRequest::ReleaseAllocation);
-            for member in &placement.members {
-                drop(pool.send(member.server, Lane::Interactive, request.clone(), key));
-            }
+        if let Some(key) = self.get_capability().get_write_key() {
+            release_shares(&self.shared.remote, key);
         }
     }
 

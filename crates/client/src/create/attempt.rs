@@ -49,6 +49,23 @@ fn report_missing_shares(remote: &RemoteFile, key: &WriteKey, created_shares: Sh
     }
 }
 
+/// Asks f + 1 of `created_shares` to check the other members, since this process may die before it knows
+/// whether those are only slow.
+fn request_member_check(remote: &RemoteFile, key: &WriteKey, created_shares: ShareSet) {
+    let (placement, pool) = (remote.get_placement(), remote.get_pool());
+    let stragglers = Vec::from_iter(placement.get_all_shares().difference(created_shares).iter());
+    if stragglers.is_empty()
+        || pool.get_roster().feature_level < FileRequest::CHECK_MEMBERS_FEATURE_LEVEL
+    {
+        return;
+    }
+    let request = Request::File(placement.file_id, FileRequest::CheckMembers(stragglers));
+    for index in created_shares.iter().take(placement.encoding.tolerated_liars() + 1) {
+        let server = placement.get_member(index).server;
+        drop(pool.send(server, Lane::Interactive, request.clone(), Some(key.get_signing_key())));
+    }
+}
+
 impl Client {
     /// Asks each member of `placement` once to create its share, and remembers those that fail.
     /// `usable_servers` have reported free space at some time during this creation.
@@ -135,7 +152,9 @@ impl Client {
                 round.get_outstanding_shares().contains(index)
                     && usable_servers.contains(&placement.get_member(index).server)
             });
-        if failure.is_none() && !defers_report {
+        if defers_report {
+            request_member_check(&remote, &key, created_shares);
+        } else if failure.is_none() {
             report_missing_shares(&remote, &key, created_shares);
         }
         if straggler_deadline.is_some() && !round.get_outstanding_shares().is_empty() {

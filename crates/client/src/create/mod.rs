@@ -79,6 +79,7 @@ impl Client {
     ) -> Result<File> {
         let deadline = Instant::now() + self.0.options.timeout;
         let (mut policy, mut usable_servers) = (RetryPolicy::new(deadline), BTreeSet::new());
+        let mut allocations = Vec::new();
         let Attempt { remote, key, .. } = loop {
             // A key signs one epoch-0 placement, so each attempt has a new key.
             let key = generate_key();
@@ -88,6 +89,7 @@ impl Client {
             usable_servers.extend(servers.filter(|server| self.has_room(server)));
             let attempt =
                 self.create_shares(key, placement, uses_reserve, &usable_servers, deadline).await;
+            allocations.push((attempt.remote.clone(), attempt.key.clone()));
             policy.deadline = self.0.pool.postpone_deadline(policy.deadline);
             match policy.evaluate_attempt(attempt)? {
                 NextStep::Finish(attempt) => break *attempt,
@@ -99,6 +101,12 @@ impl Client {
                 }
             }
         };
+        // An unused allocation counts as an unreadable file if most of its servers fail.
+        for (unused, unused_key) in allocations {
+            if unused.get_file_id() != remote.get_file_id() {
+                abandonment::release_shares(&unused, &unused_key);
+            }
+        }
         let shared = self.register_file(remote);
         shared.writer.get_or_init(|| Writer::for_new_file(&shared, key.clone()));
         Ok(File::new(shared, Capability::Write(key)))

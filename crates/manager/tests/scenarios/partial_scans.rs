@@ -318,15 +318,51 @@ async fn fetch_status_after_incomplete_creation(is_flushed: bool) -> GridStatus 
 }
 
 #[test]
+fn slow_member_of_a_creation_does_not_outdate_the_status() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let _files = ModeledFile::create_many(&grid, FILE_COUNT, 100).await;
+        let manager = SimulatedManager::start_with_options(&grid, build_options());
+        sleep(Duration::from_secs(21)).await;
+        manager.client.process.kill_process();
+        let delay_reply = |handler: &dyn Handler, caller: &Caller, request: Request| {
+            let is_creation = matches!(request, Request::File(_, FileRequest::Create { .. }));
+            match handler.handle_request(caller, request) {
+                Outcome::Pending(response) if is_creation => Outcome::Pending(Box::pin(async {
+                    sleep(Duration::from_millis(500)).await;
+                    response.await
+                })),
+                outcome => outcome,
+            }
+        };
+        let counter = Arc::new(Mutex::new(0));
+        let count_lookup = {
+            let counter = counter.clone();
+            move |handler: &dyn Handler, caller: &Caller, request: Request| {
+                if matches!(request, Request::File(_, FileRequest::Locate)) {
+                    *counter.lock() += 1;
+                }
+                delay_reply(handler, caller, request)
+            }
+        };
+        grid.set_interceptor(0, Some(Arc::new(count_lookup)));
+        let creator = grid.create_client();
+        let _file = creator.create_file(Encoding::THREE_OF_TEN, 0).await.unwrap();
+        sleep(Duration::from_secs(4)).await;
+        assert_eq!(*counter.lock(), 3, "f + 1 members check the slow one");
+        let status = fetch_status(&grid).await;
+        assert!(status.can_lose_two_racks, "{status:?}");
+    });
+}
+
+#[test]
 fn status_covers_a_creator_that_exits_before_its_stragglers_time_out() {
     run_simulation(async {
         assert!(!fetch_status_after_incomplete_creation(true).await.can_lose_two_racks);
     });
 }
 
-/// Bug 180: the creator dies before its report is due.
 #[test]
-#[should_panic(expected = "the answer is yes although a file lacks two servers")]
 fn status_covers_a_creator_that_is_killed_before_its_stragglers_time_out() {
     run_simulation(async {
         let status = fetch_status_after_incomplete_creation(false).await;

@@ -535,6 +535,33 @@ fn unused_allocation_on_dead_servers_is_no_unreadable_file() {
     });
 }
 
+#[test]
+fn retried_creation_leaves_no_unused_allocation() {
+    run_simulation(async {
+        let grid = start_grid(22, 22, 0);
+        let has_refused = Arc::new(std::sync::atomic::AtomicBool::new(false));
+        let refuse_once = Arc::new(move |handler: &dyn Handler, caller: &Caller, request| {
+            let is_creation = matches!(request, Request::File(_, FileRequest::Create { .. }));
+            match is_creation && !has_refused.swap(true, std::sync::atomic::Ordering::Relaxed) {
+                true => Outcome::Ready(Err(truckee_protocol::Refusal::Forbidden)),
+                false => handler.handle_request(caller, request),
+            }
+        });
+        (0..22).for_each(|server| grid.set_interceptor(server, Some(refuse_once.clone())));
+        let (client, mut key_count) = (grid.create_client(), 0);
+        let generate_key = || {
+            key_count += 1;
+            truckee_format::WriteKey::generate(client.get_entropy())
+        };
+        let file = client.allocate_file_with_keys(Encoding::THREE_OF_TEN, false, generate_key);
+        file.await.unwrap().write(0, "data").await.unwrap();
+        assert_eq!(key_count, 2);
+        sleep(Duration::from_secs(2)).await;
+        let files = survey_grid(&grid).await.files;
+        assert_eq!((files.total, files.degraded, files.unfinished), (1, 0, 0));
+    });
+}
+
 /// Replaces a version while three servers ignore the writer, and their peers too if `are_peers_ignored`.
 /// Returns whether a reader can salvage that version 40 s later.
 async fn can_salvage_replaced_version(
@@ -579,14 +606,15 @@ fn reader_cannot_salvage_a_version_from_servers_that_missed_its_successor() {
     }
 }
 
-/// Bug 184: nobody forwards the root of an edit that neither retains nor shrinks its parent.
 #[test]
-#[should_panic(expected = "a reader has salvaged the replaced version")]
 fn reader_cannot_salvage_a_version_from_servers_that_missed_an_edit_in_place() {
-    run_simulation(async {
-        let is_salvaged = can_salvage_replaced_version(Retention::Never, false, false).await;
-        assert!(!is_salvaged, "a reader has salvaged the replaced version");
-    });
+    for does_writer_exit in [false, true] {
+        run_simulation(async {
+            let is_salvaged =
+                can_salvage_replaced_version(Retention::Never, does_writer_exit, false).await;
+            assert!(!is_salvaged, "a reader has salvaged the replaced version");
+        });
+    }
 }
 
 /// Bug 184: a server that hears from neither the writer nor a peer cannot know of the write.

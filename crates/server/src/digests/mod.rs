@@ -5,6 +5,7 @@
 
 mod answers;
 mod incomplete_files;
+mod member_checks;
 mod table;
 
 use std::sync::Arc;
@@ -29,6 +30,7 @@ pub(crate) struct Digests {
     pub(crate) table: Mutex<DigestTable>,
     /// It is locked after the table, never before it.
     pub(crate) incomplete_files: Mutex<incomplete_files::IncompleteFiles>,
+    member_checks: member_checks::MemberChecks,
     /// How far the table has the shares that the store had at the start.
     listing: tokio::sync::Mutex<Listing>,
 }

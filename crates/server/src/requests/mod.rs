@@ -54,6 +54,7 @@ fn check_permission(caller: &Caller, request: &FileRequest) -> Result<(), Refusa
     let is_permitted = match request {
         FileRequest::ReadThroughCache(_) => false,
         FileRequest::Recover(_) => caller.role == Role::Server,
+        FileRequest::CheckMembers(_) => caller.is_writer || caller.role == Role::Server,
         FileRequest::Create { .. }
         | FileRequest::Confirm(_)
         | FileRequest::RetractConfirmation(..)
@@ -340,6 +341,10 @@ impl Server {
             }
             FileRequest::ReportMissingShares => {
                 self.digests.incomplete_files.lock().insert_file(share.hosted.get_file_id());
+                Ok(Reply::Done.into())
+            }
+            FileRequest::CheckMembers(indexes) => {
+                self.schedule_member_check(share.get_control().placement.clone(), &indexes);
                 Ok(Reply::Done.into())
             }
             FileRequest::ForwardRoot(indexes) => {

@@ -171,3 +171,24 @@ fn abandoned_target_is_kept_only_while_the_file_lacks_a_write_quorum() {
         });
     }
 }
+
+/// The count outdates a manager's published status, and makes partial scans list the file.
+#[test]
+fn other_members_count_a_lost_share_before_their_next_sweep() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, _) = create_checkpointed_file(&grid).await;
+        let (manager, holders) = (RawManager::create(&grid, &file), grid.list_holders(&file));
+        flip_header_bits(&grid, &holders[..1]);
+        grid.start_stopped_servers();
+        sleep(Duration::from_secs(10)).await;
+        for server in &holders[1..] {
+            let (pool, server_id) = (manager.client.get_pool(), grid.get_server_id(*server));
+            let response = pool.send(server_id, Lane::Interactive, Request::GetHealth, None).await;
+            let Ok(Ok(truckee_protocol::Reply::Health(health))) = response else {
+                panic!("{response:?}")
+            };
+            assert_eq!(health.incomplete_creation_count, 1, "server {server}");
+        }
+    });
+}

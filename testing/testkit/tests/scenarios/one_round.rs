@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use truckee_client::{Edit, File, Version};
 use truckee_protocol::machine::Timer;
 use truckee_protocol::{FileRequest, Request, Role};
@@ -41,6 +41,7 @@ impl Interceptor for RequestCounter {
             Request::File(_, FileRequest::Confirm(_)) => "confirm",
             Request::File(_, FileRequest::Commit { .. }) => "commit",
             Request::File(_, FileRequest::PublishRoot { .. }) => "publish",
+            Request::File(_, FileRequest::ForwardRoot(_)) => "forward",
             _ => "other",
         };
         if caller.role == Role::Client {
@@ -81,6 +82,24 @@ impl Fixture {
     async fn take_counts(&self) -> Vec<(&'static str, u64)> {
         sleep(Timer::DeferredRoot.get_duration(Duration::ZERO, 0) + 2 * ROUND_TRIP).await;
         std::mem::take(&mut *self.counter.counts.lock()).into_iter().collect()
+    }
+
+    /// Like [`Self::take_counts`], without the `ForwardRoot` requests since `start_time`. It allows f + 1 of
+    /// those in each second of an outage, and none if `down_count` is 0.
+    async fn take_outage_counts(
+        &self,
+        down_count: usize,
+        start_time: Instant,
+    ) -> Vec<(&'static str, u64)> {
+        let mut counts = self.take_counts().await;
+        let max_count = if down_count == 0 { 0 } else { 3 * (start_time.elapsed().as_secs() + 1) };
+        for (_, count) in counts.extract_if(.., |(kind, _)| *kind == "forward") {
+            assert!(
+                count <= max_count,
+                "{count} forwarding requests, expected at most {max_count}"
+            );
+        }
+        counts
     }
 
     /// Returns each server's syncs, without those of `log-end`, for which no small edit waits.
@@ -135,10 +154,31 @@ fn aligned_edit_takes_one_round_trip_and_one_sync_with_up_to_two_racks_down() {
 
             // Only the last root leaves by itself.
             for pause in [Duration::ZERO, ROUND_TRIP] {
+                let start_time = Instant::now();
                 fixture.assert_edit_cost(1, down_count, pause).await;
-                assert_eq!(fixture.take_counts().await, [proposals, ("publish", live_count)]);
+                let counts = fixture.take_outage_counts(down_count, start_time).await;
+                assert_eq!(counts, [proposals, ("publish", live_count)]);
             }
             fixture.assert_readable().await;
+        });
+    }
+}
+
+#[test]
+fn root_forwarding_is_bounded_in_an_outage_and_ends_after_the_last_edit() {
+    for down_count in [0, 2] {
+        run_simulation(async {
+            let mut fixture = Fixture::start().await;
+            (0..down_count).for_each(|server| fixture.grid.kill_server(server));
+            let (start_time, live_count) = (Instant::now(), 10 - down_count as u64);
+            for _ in 0..50 {
+                assert_eq!(fixture.count_edit_round_trips(0, 4 * KIB).await, 1);
+            }
+            sleep(Duration::from_secs(2)).await;
+            let counts = fixture.take_outage_counts(down_count, start_time).await;
+            assert_eq!(counts, [("propose", 50 * live_count), ("publish", live_count)]);
+            sleep(Duration::from_secs(10)).await;
+            assert_eq!(fixture.take_counts().await, []);
         });
     }
 }
@@ -176,9 +216,10 @@ fn edit_takes_two_rounds_with_two_racks_down_and_a_silent_server() {
         fixture.take_counts().await;
         // The servers save their witness tables now, and those syncs are no cost of an edit.
         sleep(3 * ROUND_TRIP).await;
+        let start_time = Instant::now();
         fixture.assert_edit_cost(2, 3, Duration::ZERO).await;
         let expected = [("confirm", 7 * EDIT_COUNT), ("propose", 7 * EDIT_COUNT), ("publish", 7)];
-        assert_eq!(fixture.take_counts().await, expected);
+        assert_eq!(fixture.take_outage_counts(3, start_time).await, expected);
         fixture.assert_readable().await;
     });
 }

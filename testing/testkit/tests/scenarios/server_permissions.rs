@@ -128,6 +128,7 @@ fn each_request_needs_its_role_and_key() {
             (FileRequest::ReportMissingShares, WRITERS),
             (FileRequest::ForwardRoot(vec![ShareIndex(1), ShareIndex(255)]), WRITERS),
             (FileRequest::ReleaseAllocation, WRITERS),
+            (FileRequest::CheckMembers(vec![ShareIndex(1), ShareIndex(255)]), "CMsS"),
             (get_recorded("Stage"), WRITERS),
             (lease(LeaseRequest::Break(claim)), WRITERS),
             (lease(LeaseRequest::List), "cCmM"),
