@@ -346,7 +346,19 @@ fn revoke_unlisted_manager(is_client_revoked: bool) {
     }
     run_admin(&grid, &["credential", "revoke", "ops"]).expect_text();
     assert!(grid.run(&["status"]).exit_code != Some(0), "the revoked manager still lists shares");
-    assert!(grid.run(&["get", &target, "-"]).stdout == b"data", "the moved file is unreadable");
+    let outcome = grid.run(&["get", &target, "-"]);
+    assert!(!outcome.stderr.contains("returned data that failed"), "the moved file is unreadable");
+    assert_eq!(outcome.expect_text(), "data");
+}
+
+#[test]
+fn repeated_revocation_in_an_outage_says_that_the_client_is_revoked() {
+    let grid = Grid::start_with_options(&["--no-manager"]);
+    run_admin(&grid, &["credential", "issue", "ana"]).expect_text();
+    run_admin(&grid, &["credential", "revoke", "ana"]).expect_text();
+    grid.kill_servers(&grid.list_servers()[..5]);
+    run_admin(&grid, &["credential", "revoke", "ana"])
+        .expect_failure(1, "every client called \"ana\" is revoked");
 }
 
 #[test]

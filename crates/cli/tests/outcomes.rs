@@ -178,6 +178,27 @@ async fn start_indeterminate_write(grid: &Grid, capability: &str, servers: &[Ser
     }
 }
 
+/// A takeover discards the write if it hears from all five other servers, and may repeat it otherwise.
+#[test]
+fn resolve_agrees_with_the_contents_after_a_write_to_half_of_the_servers() {
+    let grid = Grid::start();
+    let capability = &grid.put_data(&[]);
+    let paused = grid.list_share_servers(capability).split_off(5);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let pending = &runtime.block_on(start_indeterminate_write(&grid, capability, &paused));
+    drop(runtime);
+    grid.run_until(&["resolve", capability, pending, "--timeout", "1s"], 5, "");
+
+    grid.signal_servers(&paused, Signal::CONT);
+    let is_applied = grid.run(&["resolve", capability, pending]).exit_code == Some(0);
+    grid.assert_contents(capability, &[1 + u8::from(is_applied); 4096]);
+    let repetition = grid.run(&["resolve", capability, pending]);
+    match is_applied {
+        true => assert_eq!(repetition.expect_text(), "3"),
+        false => drop(repetition.expect_failure(3, "is not applied")),
+    }
+}
+
 #[test]
 fn resolve_decides_an_indeterminate_write() {
     let grid = Grid::start();

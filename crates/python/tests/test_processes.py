@@ -142,8 +142,11 @@ def test_stalled_temporary_disk_blocks_no_other_thread(
     options = ["-f", "--no-allow-other", "-o", "direct_io"]
     with subprocess.Popen(["bindfs", *options, disk, mount_point]) as daemon:
         try:
+            deadline = time.monotonic() + 120
             while not mount_point.is_mount():
-                assert daemon.poll() is None, "bindfs has exited"
+                assert daemon.poll() is None and time.monotonic() < deadline, (
+                    "bindfs has not mounted"
+                )
                 time.sleep(0.01)
             command = [sys.executable, "-c", STALLED_DISK_PROGRAM, str(path), str(daemon.pid), call]
             environment = {**os.environ, "TMPDIR": str(mount_point)}

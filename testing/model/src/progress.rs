@@ -270,11 +270,15 @@ impl Run<'_> {
     }
 
     /// Returns whether the running members of the placement `id` have a confirmation without a root, and fewer
-    /// than R lack it. Its writer has then died before it could retract it or send them the root.
-    fn has_unretracted_confirmation(&self, id: PlacementId) -> bool {
+    /// than R lack it. Its writer has then died before it could retract it or send them the root. Unless
+    /// `is_newest`, a root on any share counts.
+    fn has_unretracted_confirmation(&self, id: PlacementId, is_newest: bool) -> bool {
         let placement = &self.model.placements[id];
-        let shares = placement.members.iter().filter_map(|server| self.state.get_share(*server));
-        let version = shares.filter_map(|it| Some(it.latest_root.as_ref()?.version)).max();
+        let shares: Vec<_> = match is_newest {
+            true => placement.members.iter().filter_map(|it| self.state.get_share(*it)).collect(),
+            false => self.state.nodes.iter().filter_map(|node| node.share.as_deref()).collect(),
+        };
+        let version = shares.iter().filter_map(|it| Some(it.latest_root.as_ref()?.version)).max();
         let is_open =
             |held: &Arc<SignedProposal>| !held.body.is_fast() && Some(held.body.version) > version;
         let select_members = |is_confirmer: bool| {
@@ -377,7 +381,8 @@ impl Run<'_> {
         if availability == Availability::Readable && promised.is_none() {
             self.deliver_retractions(newest)?;
             let placements = &self.state.history.placements;
-            match placements.iter().any(|id| self.has_unretracted_confirmation(*id)) {
+            match placements.iter().any(|id| self.has_unretracted_confirmation(*id, *id == newest))
+            {
                 true => self.reconnect_silent_servers(newest)?,
                 false => self.deliver_finality_or_reconnect(newest)?,
             }

@@ -271,7 +271,13 @@ async fn revoke_credential(
             revoke_key(session, &base, (next_key.get_public_key(), &[]), false, is_forced).await?;
         }
         revoke_key(session, &session.pool.get_roster(), (manager_key, &[]), true, is_forced)
-            .await?;
+            .await
+            .with_context(|| {
+                format!(
+                    "every client called {name:?} is revoked; the rest concerns only the key \
+                     {manager_key}, which a manager has if that name was issued to one again"
+                )
+            })?;
         print_message(format_args!(
             "The listed credential {name:?} was already revoked. A directory from a backup does not \
              list its successor, so that key has now been revoked too. A credential from an earlier \

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use truckee_client::{Result, Version};
+use truckee_client::{Error, Result, Version};
 use truckee_format::{ProposalKind, Stamp};
 use truckee_protocol::{
     FenceCertificate, FenceReport, FileRequest, HeadRequest, Refusal, Reply, Request, ServerState,
@@ -127,6 +127,31 @@ fn takeover_adds_no_hidden_write_to_a_snapshot() {
             assert_snapshot_contents(grid, file, "cut", old_contents).await;
         });
     }
+}
+
+/// Two stopped servers and two liars hold the write. The liars deny it, and sign no fence.
+#[test]
+fn denial_without_a_signed_fence_gives_no_answer() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let RawWriter { grid, holders, .. } = &writer;
+        leave_stale_proposal(&writer, 0..4).await;
+        holders[..2].iter().for_each(|server| grid.kill_server(*server));
+        let deny_proposal = Arc::new(|handler: &dyn Handler, caller: &Caller, request| {
+            map_response(handler.handle_request(caller, request), |mut response| {
+                if let Ok(Reply::Head(head)) = &mut response {
+                    (head.report.accepted, head.report.fast_votes) = Default::default();
+                    head.report.snapshot_fence = None;
+                }
+                response
+            })
+        });
+        for server in &holders[2..4] {
+            grid.set_interceptor(*server, Some(deny_proposal.clone()));
+        }
+        let result = fetch_snapshot_version(&writer).await;
+        assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+    });
 }
 
 #[test]
@@ -258,6 +283,19 @@ fn certified_file_stays_readable_in_its_snapshot_on_a_read_quorum() {
     });
 }
 
+#[test]
+fn certificate_outlasts_a_restart() {
+    run_simulation(async {
+        let writer = fence_write_of_stopped_members(false).await;
+        let RawWriter { grid, holders, .. } = &writer;
+        holders.iter().for_each(|server| grid.kill_server(*server));
+        grid.start_stopped_servers();
+        sleep(Duration::from_secs(30)).await;
+        holders[5..].iter().for_each(|server| grid.kill_server(*server));
+        assert_eq!(fetch_snapshot_version(&writer).await.unwrap(), Version(1));
+    });
+}
+
 /// The seven survivors show three holders and four non-holders, which do not exclude the write.
 #[test]
 fn fenced_file_is_repaired_after_the_loss_of_three_servers() {
@@ -340,7 +378,8 @@ fn fences_of_a_failed_read_block_no_write_beside_two_stopped_racks() {
         holders[8..].iter().for_each(|server| grid.kill_server(*server));
         let edit = truckee_client::Edit::new().retry_on_conflict();
         let result = reopen_file(grid, file).await.commit(edit).await;
-        assert!(result.is_ok(), "the fences block the file: {result:?}");
+        assert!(!matches!(result, Err(Error::Unavailable(_))), "the fences block the file");
+        result.unwrap();
     });
 }
 
@@ -353,7 +392,8 @@ fn read_capability_reads_past_a_dead_write_beside_two_stopped_racks() {
         leave_stale_proposal(&writer, 0..1).await;
         writer.holders[8..].iter().for_each(|server| writer.grid.kill_server(*server));
         let result = fetch_snapshot_version(&writer).await;
-        assert!(result.is_ok(), "the snapshot is unreadable: {result:?}");
+        assert!(!matches!(result, Err(Error::Unavailable(_))), "the snapshot is unreadable");
+        result.unwrap();
     });
 }
 
