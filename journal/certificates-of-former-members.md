@@ -17,10 +17,10 @@ the file as forked for good. Reading the code showed three worse uses of the sam
 | Reject certificates of lost servers | An idle file's head can be certified for years, and would become unreadable |
 | Use the root if over f members hold it or its body | The plan. The model refutes it (`FewBodiesCorroborate`): two liars and one honest holder of the losing body suffice, and the version then has no k blocks |
 | Only if over f hold the root | Sound, but one or two members can carry a real certified root through a move. They then refuse every vote on that version, and W servers no longer make progress |
-| Over f hold the root, or W hold it or its body | Chosen. Every honest voter holds a body that an earlier epoch decided, so W is the highest threshold that stays available |
+| Over f hold the root, or W hold it or its body | Chosen, and [later limited](bugs/new-unconfirmed-holders-corroborate.md) to confirmed bodies. Every honest voter holds a body that an earlier epoch decided, so W is the highest threshold that stays available |
 | Certify again in each epoch, with the root's holders voting | Sound and available, but a writer could no longer take over without the servers. Not built |
 
-W holders do not decide a fast body, so a gap remains, and a model test pins it. It needs W old keys, and a losing proposal on W - f
+A gap remains, and a model test pins it. It needs W old keys, and a confirmed losing proposal on W - f
 honest members.
 
 The check is in two places: the round through which every reply passes, and the server's dispatch. No state machine sees an

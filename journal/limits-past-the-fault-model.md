@@ -23,6 +23,17 @@ failed. This page gives for each a fix, an attempt that was undone, or two execu
 
 The first two trade a loss that needs three or more faulty servers for an outage that needs at most two. The third destroys healthy files.
 
+We repeated the second in the model, as T = N - L, which is the highest threshold that lets a grid restart without two racks:
+
+| Model run, with ten shares | T = 7 | T = 8 |
+|---|---|---|
+| Stale reads with four old disks, in 10,000 seeds | 4 | 0 |
+| Stale reads with five old disks, in 10,000 seeds | Not run | 4 |
+| Blocked files in 4,000 seeds of `restarts`, where three servers are silent | Not run | 971 |
+
+So it moves the bound by one disk, and no threshold ends the loss: T + W - N old disks always give the answers of a power loss. With T = 8, one liar keeps every file
+of a grid that restarts without two racks unreadable for good, which breaks the promise about two racks. Waiting for silent members without a timeout is the same rule. Neither was kept.
+
 ## Indistinguishable executions
 
 In each row the running servers have the same state and give the same answers in A and B.

@@ -35,6 +35,10 @@ That check had stopped all commits before it killed racks. It now kills them und
 The file is unreadable until W servers answer if the racks fail while it has a confirmation that nobody can retract: its writer has failed too, and the servers' recovery has not finished, or a takeover was repeating a confirmed body.
 `file_stays_readable_if_its_writer_and_two_of_five_racks_fail_between_confirmation_and_root` is the expected failure.
 
+A restart of the survivors widens that. If one of them has a dead writer's confirmation, the five others exclude it, and the file is readable. After a restart they adopt it, and reads wait for W servers.
+`file_with_one_surviving_confirmation_stays_readable_after_a_restart_without_two_racks` is the expected failure. They cannot skip it: on five racks, the same answers come from three old disks that were among eight confirmers,
+with a root on the failed racks that a reader has seen. Three old disks are [within the bound](../../docs/rollbacks.md#limits), so returning the parent would make reads go back. The test of a running writer also restarts the survivors, and their reads continue.
+
 No protocol with monotonic reads avoids that. Let reads finish on the servers S1 alone and on S2 alone, with at most f in both, as [R servers do on four to nine racks](36-monotonic-reads.md#proof).
 Take the first step of a write after which one of them, say S1, returns the new version. Let the writer die there, and the servers in both sets lie to S2.
 S2 then sees a state from before that step, in which it does not return the new version. It must not return the old one either, because a read on S1 may have preceded it. So it waits.

@@ -17,5 +17,6 @@ That version is newer than the reader's freshness round, and is written back lik
 **Cost.** A reader that has lost its pin and keeps renewing it holds one recent version on each share, as it held the old one.
 
 **What remains.** An attempt needs k + f shares that name one version. If commits arrive faster than the pin's requests spread, it starts again.
+A mount's large read requests its pin without waiting, so that pin can still come too late. Bug 349 covers that case.
 
 **Test.** `distant_reader_pins_a_busy_file_whose_versions_end_within_a_round_trip`.

@@ -8,4 +8,4 @@
 
 **Fix.** A [stricter sync rule](../sync-rule.md), and a bounded wait for silent members after an unclean stop.
 
-**Test.** `three_old_disks_hide_no_write_without_a_root` was an expected failure. `sync_bound.rs` enumerates the bound. The scenarios in `member_wait.rs` and the model's `volatile-caches` cover more disks.
+**Test.** `three_old_disks_hide_no_write_without_a_root` was an expected failure, and `two_old_disks_hide_no_write_of_seven_shares_without_a_root` scripts the seed's encoding. `sync_bound.rs` enumerates the bound. The scenarios in `member_wait.rs` and the model's `volatile-caches` cover more disks.

@@ -14,3 +14,5 @@ which proves W acceptances. The others skipped it anyway, and six non-holders th
 **Still open.** A write that F acceptances decided has no confirmation, so [that limit](../limits-past-the-fault-model.md#indistinguishable-executions) remains.
 
 **Test.** `one_confirmation_keeps_three_old_disks_from_hiding_a_write_without_a_root`, and the seed.
+
+That test had come to pass without the rule, because the later wait for silent members covered its 10 s. It now runs without that wait, and fails if a sync skips the confirmed proposal. The seed no longer does.

@@ -39,12 +39,10 @@ impl VerifiedRoster {
     }
 }
 
-/// The members that hold a certified root or its proposal's body.
+/// The members that hold a certified root, or its proposal's body with a confirmation.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Corroboration {
     root_holders: ShareSet,
-    body_holders: ShareSet,
-    /// The `body_holders` that also have a confirmation of the body.
     confirmers: ShareSet,
     non_holders: ShareSet,
 }
@@ -59,7 +57,6 @@ impl Corroboration {
             .iter()
             .any(|held| held.body.compute_digest() == root.proposal_digest)
         {
-            self.body_holders.insert(index);
             if report.fast_votes.confirmation.is_some() {
                 self.confirmers.insert(index);
             }
@@ -71,10 +68,11 @@ impl Corroboration {
     /// Returns whether the root may be used in `placement`, whose `live` members are not marked lost.
     ///
     /// One of over f holders of the root is honest. A losing body can have an honest holder too, so
-    /// bodies count only toward W. Every honest voter holds a body that an earlier epoch has decided.
+    /// bodies count only toward W, and only with a confirmation, since W acceptances decide no fast body.
+    /// Every honest voter holds both for a body that an earlier epoch has certified.
     pub fn is_sufficient(&self, placement: &Placement, live: ShareSet) -> bool {
         let liar_count = placement.encoding.tolerated_liars();
-        let holders = self.root_holders.union(self.body_holders);
+        let holders = self.root_holders.union(self.confirmers);
         let min_holder_count = live.count_shares().min(placement.quorums.write.into());
         self.root_holders.count_shares() > liar_count
             || holders.count_shares() >= min_holder_count.max(liar_count + 1)
@@ -83,8 +81,7 @@ impl Corroboration {
     /// Returns whether the root may be used although liars deny it. Call it only once every member has
     /// answered or timed out.
     ///
-    /// Every honest voter also holds a confirmation of a certified body. R such members include an honest
-    /// voter of any decided rival, and k + f include k honest holders.
+    /// R such members include an honest voter of any decided rival, and k + f include k honest holders.
     pub fn is_undisputed(&self, placement: &Placement) -> bool {
         let holders = self.root_holders.union(self.confirmers);
         self.non_holders.count_shares() <= placement.encoding.tolerated_liars()

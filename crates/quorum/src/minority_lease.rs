@@ -1,5 +1,6 @@
 //! Detects a lease that an ended client has left on a few shares. Its fence blocks their recovery votes.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -11,7 +12,7 @@ use crate::{Event, Failure, RemoteFile, Round};
 const LISTING_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl RemoteFile {
-    /// Returns whether W shares answer, and some but fewer than R of them record a lease. No holder can
+    /// Returns whether W shares answer, and some client's lease is on fewer than R of them. No holder can
     /// rely on those alone. It is false for servers and managers, which retry later instead of waiting.
     pub(crate) async fn has_minority_lease(&self) -> bool {
         if self.get_pool().get_credential().is_none_or(|it| it.role == Role::Manager) {
@@ -22,22 +23,25 @@ impl RemoteFile {
         let mut round = round.with_single_attempt(&placement);
         let request = FileRequest::Lease { epoch: placement.epoch, request: LeaseRequest::List };
         round.send_to_shares(placement.get_all_shares(), &request);
-        let [mut free_shares, mut leased_shares] = [ShareSet::default(); 2];
+        let (mut answered_shares, mut leased_shares) =
+            (ShareSet::default(), BTreeMap::<_, ShareSet>::new());
         loop {
-            match round.receive_event(None).await {
-                Event::Reply(index, Reply::Leases(claims)) if claims.is_empty() => {
-                    free_shares.insert(index)
+            let (index, client_ids): (_, Vec<_>) = match round.receive_event(None).await {
+                Event::Reply(index, Reply::Leases(claims)) => {
+                    (index, claims.iter().map(|claim| claim.client_id).collect())
                 }
-                Event::Reply(index, Reply::Leases(_))
-                | Event::Failed(index, Failure::Refused(Refusal::LeaseUnproven(_))) => {
-                    leased_shares.insert(index)
+                Event::Failed(index, Failure::Refused(Refusal::LeaseUnproven(claim))) => {
+                    (index, vec![claim.client_id])
                 }
                 Event::Ended | Event::Moved => break,
-                _ => {}
-            }
+                _ => continue,
+            };
+            answered_shares.insert(index);
+            client_ids
+                .into_iter()
+                .for_each(|id| leased_shares.entry(id).or_default().insert(index));
         }
-        placement.quorums.is_write_quorum(free_shares.union(leased_shares))
-            && !leased_shares.is_empty()
-            && !placement.quorums.is_read_quorum(leased_shares)
+        placement.quorums.is_write_quorum(answered_shares)
+            && leased_shares.values().any(|shares| !placement.quorums.is_read_quorum(*shares))
     }
 }

@@ -128,6 +128,8 @@ pub struct Scenario {
     pub rollback_count: u8,
     /// Whether an old disk may have any earlier state, rather than only the initial one.
     pub has_snapshots: bool,
+    /// Whether a server may be rolled back while a round counts its reply.
+    pub allows_rollbacks_within_rounds: bool,
     /// Whether servers detect an old disk.
     pub rollbacks: Rollbacks,
     /// Whether restarted shares wait for silent members, with a timeout that outlasts the run.

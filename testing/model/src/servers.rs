@@ -175,7 +175,9 @@ impl Transition<'_> {
             }
             ServerStep::RollBack => {
                 require(
-                    node.snapshot.as_deref() != Some(share) && !self.has_counted_reply(server),
+                    node.snapshot.as_deref() != Some(share)
+                        && (scenario.allows_rollbacks_within_rounds
+                            || !self.has_counted_reply(server)),
                 )?;
                 let sync_state = match scenario.rollbacks {
                     _ if self.model.has_mutation(Mutation::RolledBackShareCounts) => {

@@ -146,16 +146,28 @@ fn witnessed_old_disks_that_number_2w_minus_n_break_freshness() {
     assert_eq!(find_property(build_scenario), Some(Property::Freshness));
 }
 
-/// W holders do not decide a fast body, and no higher threshold keeps a file available with W servers.
+/// Open: journal/bugs/new-rollback-within-a-round.md.
+#[test]
+#[should_panic(expected = "Freshness is violated")]
+fn rollback_within_a_round_hides_no_write() {
+    let scenario = build_mutated_scenario(Mutation::SyncSkipsProposal);
+    let scenario = Scenario { allows_rollbacks_within_rounds: true, mutation: None, ..scenario };
+    explore_random_runs(|_| scenario.clone(), 0..1000).unwrap();
+}
+
+/// A confirmation that a handover has carried is no vote, and no higher threshold keeps a file available
+/// with W servers.
 #[test]
 fn former_members_can_certify_a_losing_body_that_w_members_claim() {
     let scenario = build_mutated_scenario(Mutation::ObsoleteBallotExcludes);
-    let build_scenario =
-        |_| Scenario { max_forged_holder_count: Some(4), mutation: None, ..scenario.clone() };
-    assert!(matches!(
-        find_property(build_scenario),
-        Some(Property::SingleWinner | Property::RejectionIsFinal)
-    ));
+    let scenario = Scenario { max_forged_holder_count: Some(4), mutation: None, ..scenario };
+    // Some seeds end with a blocked read instead.
+    let is_violated = |seed| {
+        explore_random_runs(|_| scenario.clone(), seed..seed + 1).is_err_and(|found| {
+            matches!(found.property, Property::SingleWinner | Property::RejectionIsFinal)
+        })
+    };
+    assert!((0..MAX_SEED_COUNT).any(is_violated));
 }
 
 #[test]

@@ -4,12 +4,14 @@ use std::sync::Arc;
 
 use truckee_format::{Encoding, ShareIndex};
 use truckee_protocol::{
-    AcceptorReport, Epoch, Placement, PlacementCertificate, RecoveryBallot, SyncRound, SyncState,
-    SyncStep, Takeover, TakeoverStep, VoteCertificate,
+    AcceptorReport, Corroboration, Epoch, Placement, PlacementCertificate, RecoveryBallot,
+    SyncRound, SyncState, SyncStep, Takeover, TakeoverStep, VoteCertificate,
 };
 
-use crate::fast_proposals::sign_fast_proposal;
-use crate::fixtures::{build_default_placement, collect_shares, create_file_key, sign_ballot};
+use crate::fast_proposals::{sign_confirmation, sign_fast_proposal};
+use crate::fixtures::{
+    build_default_placement, collect_shares, create_file_key, sign_ballot, sign_root,
+};
 
 /// Returns the reports of a holder of the decided proposal, a holder of the losing one, and a liar.
 fn build_reports() -> [AcceptorReport; 3] {
@@ -56,4 +58,23 @@ fn restarted_share_keeps_the_decided_proposal() {
         round.add_fast_votes(index, report.fast_votes.clone());
     }
     assert_eq!(round.decide_step(&decided), SyncStep::Vote);
+}
+
+/// Two liars and the three other members can still exclude a body that seven members claim.
+#[test]
+fn write_quorum_of_holders_corroborates_a_root_only_with_confirmations() {
+    let (placement, proposal) = (build_default_placement(), sign_fast_proposal(1, 1));
+    let root = sign_root(&proposal.body);
+    for confirmer_count in [0, 2, 6, 7] {
+        let mut corroboration = Corroboration::default();
+        for index in 0..7 {
+            let mut report =
+                AcceptorReport { accepted: Some(proposal.clone()), ..Default::default() };
+            report.fast_votes.confirmation =
+                (index < confirmer_count).then(|| sign_confirmation(&proposal));
+            corroboration.add_report(&root, ShareIndex(index), &report);
+        }
+        let is_sufficient = corroboration.is_sufficient(&placement, placement.get_all_shares());
+        assert_eq!(is_sufficient, confirmer_count == 7, "confirmer_count = {confirmer_count}");
+    }
 }

@@ -48,6 +48,20 @@ async fn forge_root(writer: &RawWriter, indexes: Range<usize>, edit: &FastEdit) 
     Arc::new(certificate.build_root().unwrap())
 }
 
+/// Has shares 0 to 6 confirm `edit` in a recovery, blocks further recoveries, and returns the certified root.
+async fn certify_root(writer: &RawWriter, edit: &FastEdit) -> Arc<SignedRoot> {
+    let root = forge_root(writer, 0..10, edit).await;
+    let mut request = writer.build_recovery(edit, 10, 10);
+    sleep(Duration::from_millis(600)).await;
+    for build_step in [RecoveryStep::Accept, RecoveryStep::Confirm] {
+        let step = build_step(writer.collect_votes(0..7, &request).await);
+        request = RecoveryRequest { step, ..request };
+    }
+    writer.collect_votes(0..7, &request).await;
+    block_recoveries(writer);
+    root
+}
+
 async fn commit_root(writer: &RawWriter, index: usize, root: &Arc<SignedRoot>) -> Response {
     let request = FileRequest::Commit { epoch: writer.placement.epoch, root: root.clone() };
     writer.send_as_member(index, request).await
@@ -227,9 +241,8 @@ fn recovery_ballot_of_a_revoked_managers_placement_does_not_exclude_an_acknowled
 fn certified_root_that_one_member_keeps_through_a_move_is_committed() {
     run_simulation(async {
         let mut writer = RawWriter::start().await;
-        block_recoveries(&writer);
         let edit = writer.build_edit(1);
-        let root = forge_root(&writer, 0..10, &edit).await;
+        let root = certify_root(&writer, &edit).await;
         move_shares(&mut writer).await;
         assert_eq!(commit_root(&writer, 9, &root).await, Ok(Reply::Done));
         writer.holders[1..4].iter().for_each(|server| writer.grid.kill_server(*server));
@@ -242,15 +255,7 @@ fn liars_and_two_stopped_servers_do_not_block_a_certified_root_after_a_move() {
     run_simulation(async {
         let mut writer = RawWriter::start().await;
         let edit = writer.build_edit(1);
-        let root = forge_root(&writer, 0..10, &edit).await;
-        let mut request = writer.build_recovery(&edit, 10, 10);
-        sleep(Duration::from_millis(600)).await;
-        for build_step in [RecoveryStep::Accept, RecoveryStep::Confirm] {
-            let step = build_step(writer.collect_votes(0..7, &request).await);
-            request = RecoveryRequest { step, ..request };
-        }
-        writer.collect_votes(0..7, &request).await;
-        block_recoveries(&writer);
+        let root = certify_root(&writer, &edit).await;
         move_shares(&mut writer).await;
         for index in 6..8 {
             assert_eq!(commit_root(&writer, index, &root).await, Ok(Reply::Done));

@@ -68,6 +68,9 @@ fn file_stays_readable_if_two_racks_fail_during_any_round_of_a_running_writer() 
             assert_eq!(version, Some(Version(expected_version)), "rack_count={rack_count}");
             assert!(matches!(result, Err(Error::Indeterminate { .. })), "{result:?}");
             assert_eq!(read_version(&grid, &file, &survivors).await, version);
+            kill_servers(&grid, &survivors);
+            start_servers(&grid, &survivors);
+            assert_eq!(read_version(&grid, &file, &survivors).await, version, "after a restart");
 
             drop_requests(&grid, &failed, |_| false);
             start_servers(&grid, &failed);
@@ -91,6 +94,25 @@ fn acknowledged_write_is_readable_after_an_immediate_power_loss_without_two_rack
             assert_eq!(read_version(&grid, &file, &survivors).await, Some(version));
         });
     }
+}
+
+/// Open: journal/bugs/110-commit-during-rack-loss.md.
+#[test]
+#[should_panic(expected = "the restart has spread the confirmation")]
+fn file_with_one_surviving_confirmation_stays_readable_after_a_restart_without_two_racks() {
+    run_simulation(async {
+        let grid = start_grid(5, 0);
+        let (file, failed, survivors) = create_file_on_racks(&grid).await;
+        run_dying_writer(&grid, &file, &survivors[1..], |it| matches!(it, FileRequest::Confirm(_)))
+            .await;
+        kill_servers(&grid, &failed);
+        assert_eq!(read_version(&grid, &file, &survivors).await, Some(Version(1)));
+        kill_servers(&grid, &survivors);
+        start_servers(&grid, &survivors);
+        sleep(Duration::from_secs(90)).await;
+        let version = read_version(&grid, &file, &survivors).await;
+        assert_eq!(version, Some(Version(1)), "the restart has spread the confirmation");
+    });
 }
 
 #[test]

@@ -206,3 +206,30 @@ fn seal_waits_for_the_slow_syncs_of_reachable_servers() {
     let (error, _) = interrupt_slow_seal(Duration::from_secs(100));
     assert!(error.is_none(), "{error:?}");
 }
+
+/// Each reachable server refuses the proposal as expired, and no new round has a quorum.
+#[test]
+fn write_after_a_stop_of_the_clock_reports_an_outage_within_its_timeout() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let client = grid.create_client();
+        let file = client.create_file(Default::default(), 0).await.unwrap();
+        for _ in 0..3 {
+            file.write(0, "old").await.unwrap();
+            sleep(Duration::from_millis(200)).await;
+        }
+        let (network, node) = (grid.get_network(), client.process.get_node());
+        let unreachable_nodes = Vec::from_iter((4..10).map(|server| grid.get_node(server)));
+        network.block_direction(&[node], &unreachable_nodes);
+        network.block_direction(&unreachable_nodes, &[node]);
+        sleep(Duration::from_secs(10)).await;
+        network.rewind_boot_clock(node, Duration::from_secs(10));
+        let start_time = Instant::now();
+        let result = file.write(0, "new").await;
+        assert!(
+            matches!(result, Err(Error::Unavailable(_) | Error::Indeterminate { .. })),
+            "{result:?}"
+        );
+        assert!(start_time.elapsed() < REPORT_LIMIT, "{:?}", start_time.elapsed());
+    });
+}

@@ -92,11 +92,15 @@ impl Driver {
 
     /// Extends an expired deadline once, if the expiry of a dead client's lease would yield a quorum.
     fn extend_deadline_for_lease(&mut self) -> bool {
-        let OperationState { exchange, deadline, has_awaited_lease, .. } = &mut self.operation;
+        let OperationState { exchange, deadline, has_awaited_lease, has_lease_refusal, .. } =
+            &mut self.operation;
         let round = &mut get_exchange(exchange).round;
         let placement = round.get_placement();
         let reachable_shares = self.host.context.remote.get_reachable_shares(&placement);
-        let is_fenced = self.machine.is_write_blocked_by_fence()
+        // A liar may grant promises in place of a leased share, and then withhold its acceptance.
+        let has_leased_minority = *has_lease_refusal
+            && !self.machine.get_lease_refusals().is_credible(&placement.encoding);
+        let is_fenced = (self.machine.is_write_blocked_by_fence() || has_leased_minority)
             && placement.quorums.is_write_quorum(reachable_shares);
         let is_extended = self.host.context.remote.get_pool().is_past_deadline(*deadline)
             && (self.machine.get_lease_refusals().is_blocked_by_minority(&placement) || is_fenced)
@@ -126,6 +130,9 @@ impl Driver {
         if matches!(event, RoundEvent::Failed(_, Failure::Refused(Refusal::LeaseUnproven(_)))) {
             self.extend_deadline_for_unproven_lease();
         }
+        if matches!(event, RoundEvent::Failed(_, Failure::Refused(Refusal::Leased(_)))) {
+            self.operation.has_lease_refusal = true;
+        }
         if matches!(event, RoundEvent::Ended) && self.extend_deadline_for_lease() {
             return;
         }
@@ -151,6 +158,10 @@ impl Driver {
                 if exchange.has_round_expiry(index) =>
             {
                 self.host.round_expiry.record_refusal(&exchange.round.get_placement(), index);
+                // A round that has failed for one refusal would take another timeout for each further one.
+                if self.host.round_expiry.has_old_round() && pool.is_past_deadline(deadline) {
+                    return self.apply_event(Event::Refused(index, Refusal::Expired));
+                }
                 if self.host.round_expiry.has_old_round() {
                     let (context, needs_clocks) =
                         (self.host.context.clone(), self.host.clock_lag_ms.is_some());

@@ -54,6 +54,8 @@ struct OperationState {
     stall_timeout: Duration,
     /// Whether `deadline` was extended so that a lease could expire.
     has_awaited_lease: bool,
+    /// Whether a share has refused a request of any round because of a lease.
+    has_lease_refusal: bool,
     /// The last epoch in which it was extended for an unproven lease.
     unproven_lease_epoch: Option<Epoch>,
     exchange: Option<Box<Exchange>>,
@@ -82,6 +84,7 @@ impl OperationState {
             max_busy_deadline: deadline + MAX_BUSY_WAIT,
             stall_timeout: STALL_TIMEOUT,
             has_awaited_lease: false,
+            has_lease_refusal: false,
             unproven_lease_epoch: None,
             exchange: None,
             round_start_time: BootTime::default(),

@@ -16,9 +16,7 @@ async fn run_dying_reader(fixture: &Fixture, servers: &[usize]) {
     drop_requests(grid, &unreached, |_| false);
 }
 
-/// A known issue: see `journal/bugs/new-one-leased-share-and-a-liar-fail-a-write.md`.
 #[test]
-#[should_panic(expected = "proposing the write needs 9 of the servers and got 8")]
 fn write_outlasts_one_leased_share_beside_a_liar_that_only_promises() {
     run_simulation(async {
         let fixture = Fixture::start_with_racks(4, 60).await;
@@ -30,9 +28,7 @@ fn write_outlasts_one_leased_share_beside_a_liar_that_only_promises() {
     });
 }
 
-/// A known issue: see `journal/bugs/new-shared-lease-unavailable-beside-two-liars.md`.
 #[test]
-#[should_panic(expected = "unavailable: deciding an unfinished write")]
 fn shared_lease_outlasts_a_dead_writer_and_two_fences_beside_two_liars() {
     run_simulation(async {
         let fixture = Fixture::start(61).await;
