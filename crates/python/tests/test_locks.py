@@ -2,7 +2,7 @@
 
 import contextlib
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -169,3 +169,13 @@ def test_lock_of_a_recoded_file_is_refused(grid: LocalGrid, directory: truckee.P
         old_file.lock()
     with path.open_file().lock() as lock:
         assert lock.is_held()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 374: the append is queued")
+def test_append_does_not_outlast_a_lock_under_which_its_file_is_removed(path: truckee.Path) -> None:
+    rival = truckee.Client(timeout=120).get_path(str(path)).open_file()
+    with ThreadPoolExecutor(1) as pool, path.open_file().lock():
+        append = pool.submit(rival.append, b"line")
+        wait([append], timeout=2)
+        path.unlink()
+    assert isinstance(append.exception(), truckee.ConflictError)
