@@ -38,6 +38,6 @@ Found by a model tester (backup).
 **Fix.** A copy counts if its write secret has the original's family, which takes that write capability. A copy by release 0.3.0 has none. It counts in the original's directory, whose writers
 can write the original anyway, and for a link whose own file is recoded or deleted.
 
-**Cost.** A copy by release 0.3.0 that has since moved to another directory counts as a new file. A writer of a link's directory can still redirect a link whose file is recoded or deleted, and a restore keeps that.
+**Cost.** A copy by release 0.3.0 that has since moved to another directory [stays beside the original](364-restore-trashes-moved-copy-of-old-release.md). A writer of a link's directory can still redirect a link whose file is recoded or deleted, and a restore keeps that.
 
 **Tests.** `false_predecessor_list_redirects_no_file`, `false_predecessor_list_redirects_no_link`.

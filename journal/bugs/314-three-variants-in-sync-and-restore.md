@@ -4,7 +4,7 @@
 
 | Variant of | Symptom | Cause | Fix | Cost |
 |---|---|---|---|---|
-| [167](167-sync-stores-wrong-bytes.md) | `sync` missed a store through a mapping on an overlay whose upper directory is on tmpfs | Only files with `TMPFS_MAGIC` were hashed, and `fdatasync` does nothing there | An overlay's files are hashed too, and get no `fdatasync` | Every run reads all source files on an overlay. The first one also compares their copies |
+| [167](167-sync-stores-wrong-bytes.md) | `sync` missed a store through a mapping on an overlay whose upper directory is on tmpfs | Only files with `TMPFS_MAGIC` were hashed, and `fdatasync` does nothing there | An overlay's files are hashed too. Dropping their `fdatasync` caused [bug 373](373-sync-stores-torn-mapped-file.md) | Every run reads all source files on an overlay. The first one also compares their copies |
 | [255](255-bulk-command-replaces-locked-link.md) | `sync --delete` removed a directory that has a locked link | The check walked only owning entries | It lists the leases of linked regular files too | One request for each link below a removed or moved directory. An unavailable linked file prevents that change |
 | [282](282-restore-succeeds-in-trash.md) | `snapshot restore` by the alias of a file that `rm` had removed exited with 0, and the purge deleted the file | An unlinked file has no mark, and no file records its directory | The restore searches the trash that the schedules of the user's aliases list, and fails if it finds the file | A restore of a file by its capability reads those trash lists and the removed trees |
 

@@ -205,7 +205,7 @@ impl Copier {
         let settings = Edit::new().set_metadata(get_grid_attributes(description).to_metadata());
         let settings = add_extended_attributes(settings, description.extended_attributes.clone());
         let slot = (&parent, &name[..], Precondition::Any);
-        self.engine.create_file(slot, &source, encoding, settings, |_| Ok(())).await.map(drop)
+        self.engine.create_file(slot, &source, encoding, settings, async |_| Ok(())).await.map(drop)
     }
 
     /// Creates the directory at `slot` if it is missing, and returns it as a `Root` or `LocalRoot`.

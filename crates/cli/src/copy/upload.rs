@@ -130,14 +130,14 @@ impl Engine {
         source: &OpenFile,
         encoding: Encoding,
         settings: Edit,
-        prepare_commit: impl FnOnce(&File) -> Result<(), Error>,
+        prepare_commit: impl AsyncFnOnce(&File) -> Result<(), Error>,
     ) -> Result<File> {
         let kind = source.description.attributes.kind;
         let creation =
             parent.begin_creation_with_encoding(name, kind, precondition, encoding).await?;
         let write_data = async {
             let edit = self.stage_first_version(creation.get_file(), source, settings).await?;
-            prepare_commit(creation.get_file())?;
+            prepare_commit(creation.get_file()).await?;
             parent.get_directories().commit_edit(creation.get_file(), edit).await
         };
         let result = write_data.await;

@@ -161,3 +161,34 @@ fn sync_to_a_mount_changes_no_property_of_a_linked_file() {
     assert_eq!(fixture.run_script("stat -c %i copy/own"), inode_number);
     assert_eq!(run_sync(&fixture, "-v main:source MOUNT/copy").expect_text(), "");
 }
+
+/// Syncs a file to the mount, runs `lines`, which replace the copy with a link to `private/file`, and syncs
+/// another mode.
+fn assert_replacing_link_keeps_its_mode(lines: &[&str]) {
+    let fixture = Fixture::start();
+    fixture.run_script(
+        "mkdir source private; echo same > source/file; chmod 600 source/file; cp -p source/file private",
+    );
+    run_sync(&fixture, "main:source MOUNT/copy").expect_text();
+    fixture.run_lines(lines);
+    fixture.run_script("chmod 666 source/file");
+    run_sync(&fixture, "main:source MOUNT/copy").expect_text();
+    assert_eq!(fixture.run_script("stat -c %a copy/file").trim(), "666");
+    let mode = fixture.run_script("stat -c %a private/file");
+    assert_eq!(mode.trim(), "600", "the file outside the destination has another mode");
+}
+
+#[test]
+fn sync_to_a_mount_changes_no_link_that_has_replaced_its_copy() {
+    assert_replacing_link_keeps_its_mode(&["rm main:copy/file", "ln main:private/file main:copy"]);
+}
+
+/// Bug 367. The link has the inode number of the copy.
+#[test]
+#[should_panic(expected = "the file outside the destination has another mode")]
+fn sync_to_a_mount_changes_no_link_to_its_moved_copy() {
+    assert_replacing_link_keeps_its_mode(&[
+        "mv main:copy/file main:private/file",
+        "ln main:private/file main:copy",
+    ]);
+}

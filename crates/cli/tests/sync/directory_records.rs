@@ -123,3 +123,18 @@ fn mode_that_a_killed_sync_has_restricted_follows_the_source_again() {
     assert_eq!(get_output_mode(), 0o755);
     assert_changes(&grid, "tree main:copy", &[]);
 }
+
+#[test]
+fn new_root_below_a_renamed_directory_is_updated_through_its_ancestor() {
+    let grid = start_grid();
+    fs::create_dir_all(grid.get_path("tree/draft")).unwrap();
+    run_lines(&grid, &["sync tree main:show", "mv main:show/draft main:show/shot"]);
+    fs::rename(grid.get_path("tree/draft"), grid.get_path("tree/shot")).unwrap();
+    run_lines(&grid, &["sync tree main:show"]);
+    for path in ["shot/take", "shot/day/take"] {
+        write_file(&grid, &format!("tree/{path}/scene"), "first");
+        run_lines(&grid, &[&format!("sync tree/{path} main:show/{path}")]);
+        write_file(&grid, &format!("tree/{path}/scene"), "second");
+        assert_changes(&grid, "tree main:show", &[&format!("update {path}/scene")]);
+    }
+}

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use crate::common::Grid;
+use crate::common::{Grid, Outcome};
 use crate::harness::*;
 
 /// A file system at `disk` in a grid's directory. Dropping it unmounts.
@@ -173,4 +173,80 @@ fn later_store_to_a_mapped_page_of_an_overlay_on_tmpfs_is_synced() {
     let _layers = Disk(grid.get_path("layers"));
     let Some(disk) = Disk::mount(&grid, script) else { return };
     assert_mapped_stores_are_synced(&grid, &disk.0);
+}
+
+/// Stores a counter to the first and then the last page of a file in `directory` throughout a sync.
+fn assert_copy_is_not_torn(grid: &Grid, directory: &Path) {
+    const FILE_SIZE: usize = 8 << 20;
+    let path = directory.join("file");
+    fs::write(&path, vec![1; FILE_SIZE]).unwrap();
+    let file = fs::File::options().read(true).write(true).open(&path).unwrap();
+    #[expect(unsafe_code, reason = "a mapping has no safe constructor")]
+    // SAFETY: no other process writes the file.
+    let mut mapping = unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap();
+    // One byte is read atomically, and the counter never returns to an earlier value.
+    let mut store_counter = |counter| {
+        for offset in [0, FILE_SIZE - 1] {
+            *std::hint::black_box(&mut mapping[offset]) = counter;
+        }
+    };
+    store_counter(0);
+    let mut child = grid.build_command(&["sync", path.to_str().unwrap(), "main:"]).spawn().unwrap();
+    let (mut counter, mut previous_byte_count) = (0u8, 0);
+    while child.try_wait().unwrap().is_none() {
+        let byte_count = count_read_bytes(child.id());
+        if byte_count >= previous_byte_count + (256 << 10) {
+            (counter, previous_byte_count) = (counter.saturating_add(1), byte_count);
+            store_counter(counter);
+        }
+        std::thread::yield_now();
+    }
+    let outcome = Outcome::wait_for_child(child);
+    if outcome.exit_code != Some(0) {
+        outcome.expect_failure(1, "changed while it was read");
+        return;
+    }
+    run_lines(grid, &["get main:file copy"]);
+    let data = fs::read(grid.get_path("copy")).unwrap();
+    let (first, last) = (data[0], data[FILE_SIZE - 1]);
+    assert!(matches!(first.checked_sub(last), Some(0 | 1)), "the copy is torn: {first}, {last}");
+}
+
+/// Returns how many bytes the process `process_id` has read, or 0 once it has exited.
+fn count_read_bytes(process_id: u32) -> u64 {
+    let counters = fs::read_to_string(format!("/proc/{process_id}/io")).unwrap_or_default();
+    counters.split_whitespace().nth(1).map_or(0, |count| count.parse().unwrap())
+}
+
+#[test]
+fn mapped_stores_during_a_sync_from_tmpfs_tear_no_copy() {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    assert_copy_is_not_torn(&start_grid(), directory.path());
+}
+
+#[test]
+fn mapped_stores_during_a_sync_from_an_overlay_tear_no_copy() {
+    let grid = start_grid();
+    let script = "truncate -s 32M image; mkfs.ext4 -q image; mkdir layers; mount -o loop image layers
+        mkdir layers/lower layers/upper layers/work
+        mount -t overlay overlay -o lowerdir=layers/lower,upperdir=layers/upper,workdir=layers/work disk";
+    let _layers = Disk(grid.get_path("layers"));
+    let Some(disk) = Disk::mount(&grid, script) else { return };
+    assert_copy_is_not_torn(&grid, &disk.0);
+}
+
+#[test]
+fn file_that_shrinks_while_it_is_hashed_gets_another_attempt() {
+    let (grid, directory) = (start_grid(), tempfile::tempdir_in("/dev/shm").unwrap());
+    let path = directory.path().join("file");
+    fs::write(&path, vec![1; 64 << 20]).unwrap();
+    let line = ["sync", path.to_str().unwrap(), "main:"];
+    let mut child = grid.build_command(&line).spawn().unwrap();
+    while child.try_wait().unwrap().is_none() && count_read_bytes(child.id()) < 2 << 20 {
+        std::thread::yield_now();
+    }
+    fs::File::options().write(true).open(&path).unwrap().set_len(1).unwrap();
+    Outcome::wait_for_child(child).expect_text();
+    grid.run(&line).expect_text();
+    grid.assert_contents("main:file", &[1]);
 }

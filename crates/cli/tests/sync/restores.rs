@@ -470,3 +470,34 @@ fn false_predecessor_list_redirects_no_link() {
     run_lines(&grid, &["snapshot restore first main:show"]);
     grid.assert_contents("main:show/plate", b"input");
 }
+
+/// A copy by release 0.3.0 has no family, like the one of [`create_false_copy`].
+#[test]
+fn unverified_copy_in_another_directory_stays_for_its_links() {
+    let grid = start_grid();
+    run_lines(
+        &grid,
+        &["mkdir -p main:show/final", "put - main:show/scene", "snapshot create first"],
+    );
+    create_false_copy(&grid, ("main:show/final", "copy"), "main:show/scene");
+    run_lines(&grid, &["ln main:show/final/copy main:link", "rm main:show/scene"]);
+    for _ in 0..2 {
+        run_line(&grid, "snapshot restore first main:show").expect_failure(0, "stays");
+    }
+    run_lines(&grid, &["trash purge --all main:show/final"]);
+    grid.assert_contents("main:link", b"other");
+    grid.assert_contents("main:show/scene", b"input");
+}
+
+#[test]
+fn recoded_copy_replaces_its_restored_original() {
+    let grid = start_grid();
+    run_lines(&grid, &["create main:scene --size 1MiB", "recode main:scene --profile archive"]);
+    let expected_id = get_status(&grid, "main:scene")["file_id"].clone();
+    run_lines(&grid, &["snapshot create first", "trash restore main:scene --as original"]);
+    run_lines(&grid, &["mv main:original main:scene", "put - main:scene", "put - main:new"]);
+    run_lines(&grid, &["snapshot restore first main:"]);
+    assert_eq!(list_names(&grid, "main:"), "scene");
+    assert_eq!(get_status(&grid, "main:scene")["file_id"], expected_id);
+    grid.assert_contents("main:scene", &vec![0; 1 << 20]);
+}

@@ -405,6 +405,36 @@ fn recode_that_crashes_at_any_point_leaves_no_replaced_file_readable() {
     });
 }
 
+/// Bug 369. The intent of the restore replaces the mark of `recode`.
+#[test]
+#[should_panic(expected = "the recoded file is readable in the trash")]
+fn restore_that_crashes_at_any_point_leaves_no_recoded_file_readable() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let recode_root = open_bulk_root(&fixture.root, BulkOperation::Recode).await;
+        for write_count in (0..).step_by(5) {
+            let directory = create_directory(&fixture.root, &write_count.to_string()).await;
+            let file = create_file(&directory, "scene").await;
+            create_file(&directory, "copy").await;
+            let parent = open_path(&recode_root, &write_count.to_string()).await;
+            parent.rename_entry(b"copy", &parent, b"scene", Any).await.unwrap();
+            let id = directory.list_trash().await.unwrap()[0].id;
+            let (client, root) = fixture.connect_client(LONG_RETENTION).await;
+            let parent = open_path(&root, &write_count.to_string()).await;
+            let restore = async move { parent.restore_entry(id, b"original").await };
+            let has_finished = run_until_crash(&fixture, &client, write_count, restore).await;
+            let is_restored = directory.find_settled_entry(b"original").await.unwrap().is_some();
+            let reader = fixture.grid.create_client();
+            let link = reader.open_file(&file.get_capability().to_read().unwrap()).await.unwrap();
+            let is_readable = link.read(0, 1).await.is_ok();
+            assert!(is_restored || !is_readable, "the recoded file is readable in the trash");
+            if has_finished {
+                break;
+            }
+        }
+    });
+}
+
 #[test]
 fn file_without_room_for_the_mark_is_not_replaced() {
     run_simulation(async {

@@ -153,7 +153,7 @@ impl Restorer {
         let settings = add_extended_attributes(settings, description.extended_attributes.clone());
         let slot = (*parent, name, precondition);
         // A file in a snapshot is no scratch file, whatever its directory is.
-        let prepare_commit = |file: &File| {
+        let prepare_commit = async |file: &File| {
             file.set_scratch(false);
             Ok(())
         };

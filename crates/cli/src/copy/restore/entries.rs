@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
-use truckee_client::FileId;
+use truckee_client::{Error as ClientError, FileId};
 use truckee_directory::{Directory, Entry, Error, FileKind, Precondition};
 
 use super::locations::{build_displaced_name, ignore_absent_file};
@@ -11,7 +11,7 @@ use super::{LostFile, Pair, Restorer};
 use crate::copy::Node;
 use crate::copy::node::{Description, GridOrigin};
 use crate::directories::check_directory;
-use crate::exit::ignore_deleted;
+use crate::exit::{find_cause, ignore_deleted};
 
 impl Restorer {
     pub(super) fn to_snapshot_node(&self, entry: &Entry) -> Node {
@@ -25,9 +25,13 @@ impl Restorer {
         pair.existing.as_ref().filter(|entry| (entry.file_id, entry.is_link()) == expected)
     }
 
+    /// Returns whether the file of `entry` existed in the snapshot, and `recode` had not replaced it.
     pub(super) async fn is_in_snapshot(&self, entry: &Entry) -> Result<bool> {
         let node = self.to_snapshot_node(entry);
-        Ok(ignore_absent_file(Box::pin(node.fetch_description()).await)?.is_some())
+        match Box::pin(node.fetch_description()).await {
+            Err(error) if matches!(find_cause(&error), Some(ClientError::Replaced)) => Ok(false),
+            result => Ok(ignore_absent_file(result)?.is_some()),
+        }
     }
 
     /// Returns the existing entry of `pair`, if an interrupted restore may have created it.

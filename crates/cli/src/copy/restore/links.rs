@@ -22,7 +22,7 @@ impl Restorer {
         self.linked_ids.lock().extend(copy_ids.chain([link.file_id]));
     }
 
-    /// Returns the path of a file that `entry`, whose path is `path`, owns and a link of the snapshot leads to.
+    /// Returns the path of a file that `entry`, whose path is `path`, owns and that is in `linked_ids`.
     pub(super) async fn find_linked_file(
         &self,
         path: &Path,
@@ -45,7 +45,7 @@ impl Restorer {
 
     pub(super) fn report_kept_owner(&self, path: &Path, linked_path: &Path) {
         self.print_message(format_args!(
-            "warning: '{}' stays, because a link of the snapshot leads to '{}'",
+            "warning: '{}' stays, because links may lead to '{}'",
             escape_path(path),
             escape_path(linked_path)
         ));

@@ -75,7 +75,7 @@ struct Restorer {
     successors: Successors,
     /// The copy of each file of the snapshot that could not be reused.
     copies: Mutex<HashMap<FileId, Capability>>,
-    /// The files that the snapshot's links lead to.
+    /// The files that the snapshot's links lead to, and unverified copies by `recode`, which other links may lead to.
     linked_ids: Mutex<HashSet<FileId>>,
     /// Those of `linked_ids` whose owners the snapshot has in the target.
     owned_linked_ids: Mutex<HashSet<FileId>>,
@@ -305,6 +305,7 @@ impl Restorer {
                 }
                 (Pass::Directories, false) => {
                     self.successors.record_original(&pair.source);
+                    self.protect_unverified_copies(&pair.source);
                     Ok(())
                 }
                 (Pass::Files, false) => Box::pin(self.restore_file(&pair)).await,

@@ -85,6 +85,14 @@ impl Successors {
 }
 
 impl Restorer {
+    /// Keeps the files that only claim to be copies of `original` out of the trash. Any of them may be a copy by
+    /// release 0.3.0, which links outside the target lead to.
+    pub(super) fn protect_unverified_copies(&self, original: &Entry) {
+        let copies = self.successors.list_copies(original).into_iter().map(|(_, copy)| copy);
+        let unverified_copies = copies.filter(|copy| !is_same_family(copy, original));
+        self.linked_ids.lock().extend(unverified_copies.map(|copy| copy.file_id));
+    }
+
     /// Returns the copy that takes the place of `pair.source`. One that the snapshot has keeps its own path.
     pub(super) async fn choose_successor(&self, pair: &Pair<'_>) -> Result<Option<Entry>> {
         let original = &pair.source;

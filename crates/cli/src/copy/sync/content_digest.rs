@@ -1,6 +1,7 @@
 //! Hashes the bytes of a local copy, independently of which zeros are holes.
 
-use anyhow::Result;
+use std::io;
+
 use futures::TryStreamExt;
 use truckee_directory::SourceFingerprint;
 
@@ -32,7 +33,7 @@ impl ContentHasher {
     }
 }
 
-pub async fn compute_content_digest(file: &OpenFile) -> Result<ContentDigest> {
+pub async fn compute_content_digest(file: &OpenFile) -> io::Result<ContentDigest> {
     let mut hasher = ContentHasher::default();
     let mut extents = skip_holes(file.data.stream_range(0..file.description.size));
     while let Some((offset, data)) = extents.try_next().await? {

@@ -176,6 +176,11 @@ async fn check_no_copied_link(path: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Returns the salt of a directory without a record. The parent of a link is not that of its directory.
+fn inherit_salt(entry_digest: u32, parent_salt: u32) -> u32 {
+    if entry_digest == compute_unknown_entry_digest() { 0 } else { parent_salt }
+}
+
 impl DestinationDirectory {
     /// Opens or creates the directory that `target` names. `source_mode` is as for [`Self::open_child`].
     pub async fn open_root(
@@ -238,9 +243,11 @@ impl DestinationDirectory {
         let denial = truckee_client::Error::PermissionDenied { required: "write" };
         ensure!(directory.is_writable() || is_dry_run, Error::Client(denial));
         // Otherwise a move of one into another destination would leave the tags below it valid.
-        for (ancestor, entry_digest) in ancestors.iter().filter(|_| !is_dry_run) {
-            Box::pin(ensure_grid_record(ancestor, *entry_digest)).await?;
+        for (ancestor, entry_digest) in ancestors {
+            let entry = (entry_digest, inherit_salt(entry_digest, root.salt));
+            root.salt = Box::pin(ensure_grid_record(&ancestor, entry, is_dry_run)).await?;
         }
+        root.salt = inherit_salt(root.entry_digest, root.salt);
         let root = root.open_grid(directory, source_mode).await?;
         Ok(Self { root_salt: root.salt, ..root })
     }
@@ -310,12 +317,12 @@ impl DestinationDirectory {
         let view = directory.get_file().fetch_latest_view().await?;
         let state = Description::from_view(directory.get_file().clone(), view).await?;
         let mut record = find_grid_record(&state);
-        let parent_salt = (!self.path.as_os_str().is_empty()).then_some(self.salt);
+        let is_root = self.path.as_os_str().is_empty();
         // Otherwise the source lacks the directory, and an unknown entry counts as a move.
-        let is_written = source_mode.is_some() || parent_salt.is_none();
+        let is_written = source_mode.is_some() || is_root;
         if is_written && !has_legacy_tag(&state) {
             let initial_record =
-                build_initial_record(&state, (self.entry_digest, parent_salt), source_mode);
+                build_initial_record(&state, (self.entry_digest, self.salt), is_root, source_mode);
             if record != Some(initial_record) && !self.is_dry_run {
                 Box::pin(write_grid_record(&directory, initial_record)).await?;
             }

@@ -2,7 +2,8 @@
 //!
 //! A file's tag names only its directory, so it would survive a rename above it. Each directory therefore has a
 //! *salt* for the tags in it, which is 0 until it or one of its ancestors in the destination is moved.
-//! A directory records its last salt for the syncs whose root it is, which see no move.
+//! A directory records its last salt for the syncs whose root it is, which see no move. A root without
+//! a record takes the salt of its parent.
 
 use anyhow::Result;
 use truckee_client::{Edit, ExtendedAttributes, Version};
@@ -95,7 +96,14 @@ pub fn compute_unknown_entry_digest() -> u32 {
 }
 
 pub fn find_grid_record(directory: &Description) -> Option<GridRecord> {
-    let tag = find_tag(directory).filter(|_| !has_legacy_tag(directory))?;
+    decode_grid_record(find_tag(directory)?)
+}
+
+/// Returns `None` for the tag of release 0.3.0.
+fn decode_grid_record(tag: SyncTag) -> Option<GridRecord> {
+    if tag == SyncTag::default() {
+        return None;
+    }
     let mut fields = tag.source;
     let salt = u32::from_le_bytes(std::mem::take(fields.last_chunk_mut()?));
     let properties = (fields != SourceFingerprint::default()).then_some(RecordedProperties(fields));
@@ -103,10 +111,11 @@ pub fn find_grid_record(directory: &Description) -> Option<GridRecord> {
 }
 
 /// Returns the record that `directory` needs before a sync writes to it through the entry `entry_digest`,
-/// because that sync may never finish it. The root of a sync has no `parent_salt`.
+/// because that sync may never finish it. The root of a sync keeps its recorded salt.
 pub fn build_initial_record(
     directory: &Description,
-    (entry_digest, parent_salt): (u32, Option<u32>),
+    (entry_digest, parent_salt): (u32, u32),
+    is_root: bool,
     source_mode: Option<u16>,
 ) -> GridRecord {
     let record = find_grid_record(directory);
@@ -114,10 +123,11 @@ pub fn build_initial_record(
         record.map(|it| it.entry_digest).filter(|it| *it != compute_unknown_entry_digest());
     let properties = record.and_then(|it| it.properties);
     let first_digest = known_digest.unwrap_or(entry_digest);
-    let salt = parent_salt.map(|salt| salt ^ first_digest ^ entry_digest);
     GridRecord {
         entry_digest: first_digest,
-        salt: salt.or(record.map(|it| it.salt)).unwrap_or(0),
+        salt: record
+            .filter(|_| is_root)
+            .map_or(parent_salt ^ first_digest ^ entry_digest, |it| it.salt),
         properties: properties.map(|it| source_mode.map_or(it, |mode| it.restrict_mode(mode))),
     }
 }
@@ -128,12 +138,18 @@ pub async fn write_grid_record(directory: &Directory, record: GridRecord) -> Res
 }
 
 /// Records that a sync has passed `directory` through the entry `entry_digest`, unless it has a tag.
-pub async fn ensure_grid_record(directory: &Directory, entry_digest: u32) -> Result<()> {
-    if SyncTag::from_metadata(&directory.get_file().get_status().await?.metadata).is_some() {
-        return Ok(());
+/// Returns its recorded salt, or `parent_salt` if it has none.
+pub async fn ensure_grid_record(
+    directory: &Directory,
+    (entry_digest, parent_salt): (u32, u32),
+    is_dry_run: bool,
+) -> Result<u32> {
+    let tag = SyncTag::from_metadata(&directory.get_file().get_status().await?.metadata);
+    if tag.is_none() && !is_dry_run {
+        let record = GridRecord { entry_digest, salt: parent_salt, properties: None };
+        update_tag(directory, move |tag| tag.unwrap_or(record.to_tag())).await?;
     }
-    let record = GridRecord { entry_digest, salt: 0, properties: None };
-    update_tag(directory, move |tag| tag.unwrap_or(record.to_tag())).await
+    Ok(tag.and_then(decode_grid_record).map_or(parent_salt, |record| record.salt))
 }
 
 async fn update_tag(

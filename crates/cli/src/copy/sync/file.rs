@@ -109,8 +109,10 @@ fn check_source(node: &Node, source: &OpenFile) -> Result<(), Error> {
 /// sync left half finished has the same effect.
 pub fn is_race(error: &anyhow::Error) -> bool {
     use truckee_directory::Error::{AlreadyExists, Client, EntryChanged};
+    // A read of a local file ends early if the file has shrunk.
+    let is_short_read = |error: &io::Error| error.kind() == io::ErrorKind::UnexpectedEof;
     let is_client_race = |error: &Error| match error {
-        Error::Source(cause) => cause.kind() == io::ErrorKind::ResourceBusy,
+        Error::Source(cause) => cause.kind() == io::ErrorKind::ResourceBusy || is_short_read(cause),
         error => matches!(error, Error::Conflict { .. } | Error::Replaced),
     };
     match find_cause(error) {
@@ -118,6 +120,7 @@ pub fn is_race(error: &anyhow::Error) -> bool {
         Some(Client(error)) => is_client_race(error),
         _ => {
             find_cause(error).is_some_and(is_client_race)
+                || error.downcast_ref().is_some_and(is_short_read)
                 || matches!(find_cause(error), Some(ChangedDestination { is_concurrent: true }))
         }
     }
@@ -157,7 +160,7 @@ fn changes_other_names(source: &Description, existing: &Description) -> bool {
 
 /// Returns the recorded fingerprint of a file in a mount that had the contents of its source without a sync
 /// having created it. It may be a link, so its properties are never changed in place.
-fn compute_adopted_fingerprint(source: SourceFingerprint) -> SourceFingerprint {
+pub fn compute_adopted_fingerprint(source: SourceFingerprint) -> SourceFingerprint {
     compute_digest(&(source, "adopted"))
 }
 
@@ -238,11 +241,13 @@ impl Synchronizer {
         self.record_source_omissions(&parent.path.join(&pair.name), &pair.source)?;
         let mut attempt_count = 1;
         loop {
-            let source_digest = Box::pin(compute_tmpfs_digest(&pair.source)).await?;
-            match (Attempt { synchronizer: self, parent, pair: &pair, source_digest })
-                .run_attempt()
-                .await
-            {
+            let attempt = async {
+                let source_digest = Box::pin(compute_tmpfs_digest(&pair.source)).await?;
+                Attempt { synchronizer: self, parent, pair: &pair, source_digest }
+                    .run_attempt()
+                    .await
+            };
+            match attempt.await {
                 Err(error) if attempt_count < MAX_ATTEMPT_COUNT && is_race(&error) => {
                     attempt_count += 1
                 }
@@ -254,6 +259,17 @@ impl Synchronizer {
 }
 
 impl Attempt<'_> {
+    /// Like [`check_source`], and also fails if the contents of `source` no longer have `source_digest`.
+    async fn check_source_contents(&self, source: &OpenFile) -> Result<(), Error> {
+        if let Some(expected_digest) = self.source_digest {
+            let digest = Box::pin(compute_content_digest(source)).await;
+            if digest.map_err(|error| Error::Source(error.into()))? != expected_digest {
+                return Err(build_unstable_source_error());
+            }
+        }
+        check_source(&self.pair.source, source)
+    }
+
     /// Returns the fingerprint that the record of a copy of `source` has.
     fn compute_recorded_fingerprint(&self, source: &Description) -> SourceFingerprint {
         let fingerprint = compute_fingerprint(source);
@@ -470,7 +486,7 @@ impl Attempt<'_> {
             || (may_be_link && Properties::from_source(new, true).changes_local_file(old))
             || (has_hard_links(old) && history == History::Unmodified(LINK_FINGERPRINT));
         if is_equal && is_reusable && !is_shared {
-            check_source(&pair.source, source)?;
+            self.check_source_contents(source).await?;
             let fingerprint = self.compute_recorded_fingerprint(new);
             let fingerprint =
                 if may_be_link { compute_adopted_fingerprint(fingerprint) } else { fingerprint };
@@ -498,7 +514,7 @@ impl Attempt<'_> {
                     .engine
                     .stage_ranges((file, Some(view)), source, &ranges, settings)
                     .await?;
-                check_source(&pair.source, source)?;
+                self.check_source_contents(source).await?;
                 self.commit_update(directory, edit).await?;
             }
             (Location::Local(directory), _) => {
@@ -553,8 +569,10 @@ impl Attempt<'_> {
         let settings = self.build_properties(description).build_edit(None, tag, false);
         let slot =
             (directory, pair.name.as_bytes(), build_precondition(pair.existing.as_ref(), existing));
-        let prepare_commit = |_: &_| {
-            check_source(&pair.source, source).map(|()| synchronizer.report.steps.record_step())
+        let prepare_commit = async |_: &_| {
+            self.check_source_contents(source)
+                .await
+                .map(|()| synchronizer.report.steps.record_step())
         };
         synchronizer
             .engine

@@ -23,7 +23,8 @@ use truckee_format::encode_to_vec;
 use super::content_digest::ContentDigest;
 use super::destination::History;
 use super::directory_records::RecordedProperties;
-use super::file::compute_digest;
+use super::file::{compute_adopted_fingerprint, compute_digest};
+use crate::copy::mounts::is_in_grid_mount;
 use crate::copy::node::{Description, ignore_not_found};
 
 /// The other directories whose records the log of one path keeps, such as disks that share a mount point.
@@ -239,7 +240,11 @@ impl LocalRecords {
             if record.attributes == self.compute_attribute_digest(name, metadata)
                 && record.contents == Some(contents?)
             {
-                return Some(History::Unmodified(record.source));
+                // In a mount of a grid, another inode may be a link to an equal file.
+                return Some(History::Unmodified(match is_in_grid_mount(metadata) {
+                    true => compute_adopted_fingerprint(record.source),
+                    false => record.source,
+                }));
             }
         }
         let mut records = self.files.get(&name_digest).into_iter().flatten();

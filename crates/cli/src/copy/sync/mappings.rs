@@ -6,7 +6,7 @@ use std::os::unix::fs::OpenOptionsExt;
 
 use anyhow::Result;
 use nix::libc;
-use nix::sys::statfs::{OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC, statfs};
+use nix::sys::statfs::{OVERLAYFS_SUPER_MAGIC, TMPFS_MAGIC, fstatfs, statfs};
 use tokio::task::spawn_blocking;
 
 use super::content_digest::{ContentDigest, compute_content_digest};
@@ -42,6 +42,10 @@ pub async fn write_protect_mappings(node: &Node) -> Result<()> {
     // The read that follows reports a file that cannot be opened, and needs no successful writeback.
     let write_pages = move || {
         if let Ok(file) = File::options().read(true).custom_flags(libc::O_NONBLOCK).open(path) {
+            // Only a flush reaches the pages of an overlay's upper file.
+            if fstatfs(&file).is_ok_and(|it| it.filesystem_type() == OVERLAYFS_SUPER_MAGIC) {
+                let _ = file.sync_data();
+            }
             #[expect(unsafe_code, reason = "neither rustix nor nix wraps `sync_file_range`")]
             // SAFETY: the call takes no pointer, and `file` keeps the descriptor open.
             unsafe {
