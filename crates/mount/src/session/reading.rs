@@ -22,7 +22,13 @@ use crate::write::changes::Overlay;
 fn capture_attributes(state: &State, batch: &Batch) -> impl Fn(&mut InodeAttributes) + use<> {
     let (change, size, base_time) = (batch.attributes, batch.changes.get_size(), state.base_time);
     let commit_time = batch.commit_time.clone();
+    let earlier_batches = state.queue.batches.iter().take_while(|it| !std::ptr::eq(*it, batch));
+    let previous = earlier_batches.filter(|it| it.attributes.modification_time.is_some()).last();
+    let previous = previous.map(|it| (it.commit_time.clone(), it.attributes));
     move |snapshot| {
+        // As in the commit of `batch`, the time of an earlier batch is not another client's.
+        let previous_time = previous.as_ref().and_then(|(time, change)| time.get_time(change));
+        let base_time = previous_time.unwrap_or(base_time);
         commit_time.update_attributes(&change, &mut snapshot.attributes, base_time);
         (snapshot.size, snapshot.version) = (size, None);
     }

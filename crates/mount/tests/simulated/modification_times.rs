@@ -44,3 +44,33 @@ fn commit_keeps_the_time_that_stat_has_shown() {
         }
     });
 }
+
+/// A queued batch is proposed after the last write of a later one.
+#[test]
+fn commit_of_several_batches_keeps_the_time_that_stat_has_shown() {
+    run_with_page_cache(async |mounts| {
+        for delay in (0..16).map(|index| index * ROUND_TRIP / 4) {
+            let file = mounts.open_file("file", O_WRONLY).await;
+            file.write_bytes(0, "a").await.unwrap();
+            let write_and_commit = async |delay| {
+                sleep(delay).await;
+                file.write_bytes(0, "b").await.unwrap();
+                mounts.local.sync_volume().await.unwrap();
+            };
+            let fetch_during_commits = async {
+                sleep(ROUND_TRIP / 4).await;
+                // A request that may have a successor joins no batch whose commit is requested.
+                file.write_bytes(0, vec![1; 4096]).await.unwrap();
+                sleep(delay).await;
+                fetch_local_time(mounts).await
+            };
+            let (shown_time, ..) = join!(
+                fetch_during_commits,
+                write_and_commit(ROUND_TRIP / 16),
+                write_and_commit(ROUND_TRIP / 8),
+            );
+            file.close_file().await;
+            assert_eq!(fetch_local_time(mounts).await, shown_time, "{delay:?}");
+        }
+    });
+}
