@@ -10,6 +10,10 @@
 
 **Options.** Checking an extension as an overwrite would refuse a creator that grows a shared file of records, and a program that reads the current header and adds a record.
 
-**What remains.** The zeros stay. No byte of the colleague's is lost, so a truncation restores that version.
+**Mitigation.** An extension after which an overwrite would be refused retains its parent, so `.versions` has the colleague's intact file. Servers see the proposal of any other retaining edit.
 
-**Expected failure.** `extension_after_a_preview_of_the_remote_version_is_refused`.
+**What remains.** The current version keeps the zeros until somebody restores or truncates it.
+
+**Cost.** A creator that grows a shared file without a lock retains one version for each such descriptor, which shares all data with its successor.
+
+**Tests.** `extension_retains_its_parent_only_if_an_overwrite_would_be_refused`, and the expected failure `extension_after_a_preview_of_the_remote_version_is_refused`.

@@ -70,7 +70,7 @@ impl MetadataUpdate {
 /// When an edit keeps the version that it replaces as an automatic [`crate::RetainedVersion`].
 ///
 /// No mode retains an empty file, or a version of which the edit leaves every byte and extended
-/// attribute in place.
+/// attribute in place, unless [`Edit::retain_extended_parent`] asks for it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Retention {
     /// The replaced bytes are freed.
@@ -105,6 +105,7 @@ pub struct Edit {
     pub(crate) ignores_replacement_mark: bool,
     pub(crate) uses_reserve: bool,
     pub(crate) retention: Option<Retention>,
+    pub(crate) retains_extended_parent: bool,
     pub(crate) continues_save: bool,
     pub(crate) counts_as_whole_replacement: bool,
     pub(crate) frees_space_if_full: bool,
@@ -254,6 +255,12 @@ impl Edit {
     pub fn retain_parent(mut self, retention: Retention) -> Self {
         self.retention = Some(retention);
         self
+    }
+
+    /// Like [`Retention::Always`], but also retains a parent that the edit only extends.
+    pub fn retain_extended_parent(mut self) -> Self {
+        self.retains_extended_parent = true;
+        self.retain_parent(Retention::Always)
     }
 
     /// Makes the retained parent count toward the same limit as `original`, of which it is a copy.

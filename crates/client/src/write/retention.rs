@@ -77,8 +77,11 @@ impl Driver {
             }
             Retention::Always => true,
         };
+        let is_extended = edit.retains_extended_parent && (1..plan.get_size()).contains(&head.size);
         is_requested
-            && (plan.count_replaced_bytes() > 0 || plan.replaces_extended_attributes())
+            && (plan.count_replaced_bytes() > 0
+                || plan.replaces_extended_attributes()
+                || is_extended)
             && !self.host.context.settings.get_retention().is_zero()
             && !(edit.frees_space_if_full
                 && edit.ends_at_size_zero()

@@ -55,6 +55,8 @@ struct TrackerState {
 pub(crate) struct SaveVerdict {
     /// Whether it replaces contents that its process has not read.
     pub(crate) is_blind: bool,
+    /// Whether it is an extension after which an overwrite would be refused.
+    pub(crate) is_stale_extension: bool,
 }
 
 pub(crate) struct BaseTracker {
@@ -266,6 +268,14 @@ impl BaseTracker {
         }
         if kind == EXTENSION {
             state.has_extended = true;
+            verdict.is_stale_extension =
+                table.find_base(self.process, &self.path).is_some_and(|base| {
+                    self.write_back.is_save_stale(
+                        (&base, path),
+                        SaveKind::Overwrite,
+                        (self.file_id, status),
+                    )
+                });
             return Ok(verdict);
         }
         state.needs_caller_check |= !state.is_saving && !matches!(kind, SaveKind::Edit(_));

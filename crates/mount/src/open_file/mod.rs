@@ -79,8 +79,12 @@ impl OpenFile {
         self.node
             .check_name(&self.write_back.entry_changes, &self.session.get_base(), false)
             .await?;
-        if self.base.check_save(kind, &self.session.get_base())?.is_blind {
+        let verdict = self.base.check_save(kind, &self.session.get_base())?;
+        if verdict.is_blind {
             self.session.mark_blind_writer(self.handle);
+        }
+        if verdict.is_stale_extension {
+            self.session.mark_stale_extension(self.handle);
         }
         Ok(())
     }

@@ -46,6 +46,12 @@ impl State {
         {
             batch.retention = batch.retention.max(descriptor.retention.record_change(change));
         }
+        if matches!(change, Change::Truncate(_) | Change::Allocate { .. })
+            && let Some(descriptor) = self.descriptors.get_mut(&handle)
+            && std::mem::take(&mut descriptor.retention.has_stale_extension)
+        {
+            batch.retention = ParentRetention::IncludingExtension;
+        }
     }
 
     /// Follows a flush of `scope` that has succeeded.
@@ -65,7 +71,7 @@ impl State {
     /// Follows the commit of `batch`, whose result is the base.
     pub(super) fn record_saved_version(&mut self, batch: &Batch, has_full_servers: bool) {
         let lacks_space =
-            has_full_servers && self.base.size == 0 && batch.retention == ParentRetention::Always;
+            has_full_servers && self.base.size == 0 && batch.retention >= ParentRetention::Always;
         let saved_version = Some(Revision::from(&self.base));
         for handle in batch.writers.keys().filter(|_| batch.kind >= BatchKind::Positional) {
             self.descriptors

@@ -221,6 +221,12 @@ impl Session {
         self.state.lock().descriptors.entry(handle).and_modify(|it| it.is_blind_writer = true);
     }
 
+    /// Makes the next extension through `handle` retain its parent.
+    pub(crate) fn mark_stale_extension(&self, handle: FileHandle) {
+        let descriptors = &mut self.state.lock().descriptors;
+        descriptors.entry(handle).and_modify(|it| it.retention.has_stale_extension = true);
+    }
+
     /// Serves a write, and commits it if its success acknowledges it.
     pub(crate) async fn write_data(
         self: &Arc<Self>,

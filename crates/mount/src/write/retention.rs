@@ -1,6 +1,6 @@
 //! Rule 4 of `docs/mount-rules.md`: which commits retain the version that they replace.
 //!
-//! It depends only on the descriptor and the change, so it holds for every caller.
+//! Except for an extension, it depends only on the descriptor and the change, so it holds for every caller.
 
 use truckee_client::{Edit, Retention, SaveLimiter};
 
@@ -12,6 +12,8 @@ pub(crate) enum ParentRetention {
     /// If the parent has another client's change that this mount has not retained.
     AfterOtherClient,
     Always,
+    /// Even if the batch only extends it.
+    IncludingExtension,
 }
 
 impl ParentRetention {
@@ -20,6 +22,7 @@ impl ParentRetention {
             Self::Never => edit.retain_parent(Retention::Never),
             Self::AfterOtherClient => edit.retain_parent(Retention::AfterOtherClient),
             Self::Always => edit.retain_parent(Retention::Always),
+            Self::IncludingExtension => edit.retain_extended_parent(),
         }
     }
 }
@@ -38,6 +41,8 @@ pub(crate) struct RetentionTracker {
     /// It is set from an overwrite until its acknowledgement, to whether that save retains.
     current_save: Option<bool>,
     limiter: SaveLimiter,
+    /// Whether its next change is an extension that an overwrite from its base could not follow.
+    pub(crate) has_stale_extension: bool,
 }
 
 impl RetentionTracker {

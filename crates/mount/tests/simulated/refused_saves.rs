@@ -5,6 +5,7 @@ use libc::{O_RDWR, O_TRUNC, O_WRONLY};
 use tokio::join;
 use tokio::time::sleep;
 
+use crate::history::read_versions;
 use crate::page_cache::{SECOND, run_with_page_cache};
 use crate::process::{Process, run_on_two_mounts};
 use crate::support::CHILD_PID_OFFSET;
@@ -132,6 +133,28 @@ fn refused_save_keeps_the_extension_and_the_appends_before_it() {
             file.close_file().await.unwrap();
             let expected = if has_append { "newer\0\0!" } else { "newer\0\0" };
             assert_eq!(remote.read_file("f").await, expected);
+        });
+    }
+}
+
+#[test]
+fn extension_retains_its_parent_only_if_an_overwrite_would_be_refused() {
+    for is_stale in [true, false] {
+        run_with_page_cache(async |mounts| {
+            let saver = Process::new(&mounts.local, 7);
+            saver.read_file("file").await;
+            mounts.write_remotely("file", 0, "newer").await;
+            let preview = saver.open_file("file", libc::O_RDONLY).await.unwrap();
+            let length = if is_stale { 1 } else { 5 };
+            preview.read_bytes(0, length).await.and(preview.close_file().await).unwrap();
+            let file = saver.open_file("file", O_RDWR).await.unwrap();
+            file.set_size(7).await.unwrap();
+            if is_stale {
+                assert_eq!(file.write_bytes(0, "stale!!").await, Err(Errno::ESTALE));
+            }
+            file.close_file().await.unwrap();
+            let expected: &[&str] = if is_stale { &["newer", "old"] } else { &["old"] };
+            assert_eq!(read_versions(mounts, "file").await, expected);
         });
     }
 }
