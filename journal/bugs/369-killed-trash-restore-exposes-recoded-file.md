@@ -1,4 +1,4 @@
-# A killed `trash restore` makes the old bytes of a recoded file readable (open)
+# A killed `trash restore` makes the old bytes of a recoded file readable (open at feature level 0)
 
 **Found by:** a model tester of the fixes of trees. It is a variant of [bug 165](165-links-read-recoded-file.md).
 
@@ -6,11 +6,11 @@
 
 **Cause:** `write_file_intent` replaces the ID and the format of the mark with those of the restore, so `check_not_recoded` no longer sees a `recode`, whether the intent is pending or aborted.
 
-**Options:** None was built.
+**Fix:** From feature level 1 on, the restore of a recoded file has a public record and a mark of format 4. An abort leaves that format, and a read that finds the pending mark looks up the outcome.
 
-| Option | Obstacle |
-|---|---|
-| Keep the label of `recode`, and refuse every read of the pending mark | After a kill that follows the decision, the restored file is unreadable until its next write |
-| Give the restore a public record and format 4, and let readers resolve its outcome | It is the next thing to try. It changes the meaning of a stored mark, and covers only feature level 1 |
+**Cost:** Two round trips for each read of the pending mark. As with `recode`, a reader of the file can abort one attempt of the restore.
 
-**Test:** the expected failure `restore_that_crashes_at_any_point_leaves_no_recoded_file_readable`.
+**Test:** `restore_that_crashes_at_any_point_leaves_no_recoded_file_readable`.
+
+**Open:** Release 0.3.0 knows no public record, so at feature level 0 a reader cannot learn the outcome. Refusing every read of the pending mark would make a restored file unreadable after a kill that follows the decision.
+Expected failure: `crashed_restore_of_feature_level_zero_leaves_no_recoded_file_readable`.

@@ -10,7 +10,7 @@ use crate::{Error, File, Result};
 
 /// Ends the transaction's ID in a mark of feature level 0.
 const RECODE_LABEL: &[u8] = b"edocerkt";
-/// The format of a mark whose transaction is a `recode` with a public record.
+/// The format of a mark whose transaction is a `recode`, or a restore of its original, with a public record.
 const PUBLIC_RECODE_FORMAT: u8 = 4;
 /// Follows the transaction's ID in the write secret of a public record.
 const PUBLIC_RECORD_TAG: [u8; 16] = *b"tk-public-record";
@@ -36,8 +36,10 @@ impl File {
         let is_recoded = match mark.is_replaced {
             [true, true] => is_public || mark.transaction_id.ends_with(RECODE_LABEL),
             // The command may have died between its decision and its last write of the file.
-            [false, true] if is_public && self.shared.snapshot.is_none() => {
-                Box::pin(self.is_transaction_committed(mark.transaction_id)).await?
+            [false, true] | [true, false] if is_public && self.shared.snapshot.is_none() => {
+                let is_committed =
+                    Box::pin(self.is_transaction_committed(mark.transaction_id)).await?;
+                mark.is_replaced[usize::from(is_committed)]
             }
             _ => false,
         };

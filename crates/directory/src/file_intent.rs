@@ -24,7 +24,7 @@ use crate::{BulkOperation, Directories};
 const MAGIC: [u8; 10] = *b"tk-intent\x02";
 /// The same for a transaction with a public record, from feature level 1 on.
 const PUBLIC_MAGIC: [u8; 10] = *b"tk-intent\x03";
-/// The same for a `recode`, whose outcome every reader of the file must learn.
+/// The same for a `recode` or a restore of its original, whose outcome every reader of the file must learn.
 const PUBLIC_RECODE_MAGIC: [u8; 10] = *b"tk-intent\x04";
 pub(crate) const SUFFIX_BYTES: usize = size_of::<TransactionId>() + 2 + MAGIC.len();
 /// Without the mark, later writes would go to the trash.
@@ -294,8 +294,11 @@ impl Directories {
         is_replaced: bool,
     ) -> Result<WriteReceipt> {
         let edit = if is_replaced { edit } else { edit.ignore_leases() };
+        // A restore has a public record only for a recoded file, which stays one after an abort.
+        let operation =
+            if is_replaced { self.get_bulk_operation() } else { Some(BulkOperation::Recode) };
         let (id, public_operation) =
-            (decision.id, self.get_bulk_operation().filter(|_| decision.has_public_record()));
+            (decision.id, operation.filter(|_| decision.has_public_record()));
         let add_intent =
             move |state| Some(FileState { id, is_replaced, public_operation, ..state });
         let commit = |edit| self.commit_with_state(file, edit, add_intent);

@@ -10,7 +10,8 @@ use crate::intent::check_plan;
 use crate::page::DirectoryState;
 use crate::transaction::{Attempt, FileStep, Transaction};
 use crate::{
-    Directory, Entry, Error, FileKind, Precondition, Result, TrashId, TrashedEntry, validate_name,
+    BulkOperation, Directory, Entry, Error, FileKind, Precondition, Result, TrashId, TrashedEntry,
+    validate_name,
 };
 
 /// The longest pause between two removals that count as one recursive removal.
@@ -80,14 +81,16 @@ impl Directory {
             return Ok(());
         }
         let file = self.open_file(entry).await?;
-        let metadata = file.get_status().await?.metadata;
+        let state = FileState::split_metadata(&file.get_status().await?.metadata).1;
         if entry.kind == FileKind::Directory {
             transaction.add_step(&self.open_directory(entry).await?, |tree| {
                 check_plan(tree.get_state()? != DirectoryState::Purging)?;
                 tree.clear_removal_id()?;
                 tree.set_state(DirectoryState::Active)
             });
-        } else if !FileState::split_metadata(&metadata).1.is_live() {
+        } else if !state.is_live() {
+            transaction.restores_recoded_file =
+                state.find_bulk_operation() == Some(BulkOperation::Recode);
             let name = entry.name.clone();
             transaction.file_step =
                 Some(FileStep { file, name, expected_version: None, is_replaced: false });

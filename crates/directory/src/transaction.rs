@@ -89,6 +89,8 @@ pub(crate) struct Transaction {
     home: Directory,
     steps: BTreeMap<FileId, (Directory, Vec<Step>)>,
     pub(crate) file_step: Option<FileStep>,
+    /// Whether `file_step` takes a file with the mark of `recode` out of the trash.
+    pub(crate) restores_recoded_file: bool,
     pub(crate) tree_step: Option<TreeStep>,
     /// A file that gets an empty version once the directories have their intents.
     pub(crate) fenced_file: Option<File>,
@@ -124,6 +126,7 @@ impl Transaction {
             content_check,
             directory_move,
             uses_reserve: true,
+            restores_recoded_file: false,
         }
     }
 
@@ -210,7 +213,7 @@ impl Transaction {
             .or(operation.filter(|_| self.file_step.is_some()).map(BulkOperation::to_label));
         // A reader of a recoded file has no write key from which to derive the record's.
         let is_public = self.tree_step.is_some()
-            || (label == Some(BulkOperation::Recode.to_label())
+            || ((self.restores_recoded_file || label == Some(BulkOperation::Recode.to_label()))
                 && self.home.directories.get_feature_level() >= 1);
         let label = label.filter(|_| !is_public);
         let (mut ids, time_ms) = (BTreeMap::new(), self.home.fetch_time_ms().await?);

@@ -405,29 +405,59 @@ fn recode_that_crashes_at_any_point_leaves_no_replaced_file_readable() {
     });
 }
 
-/// Bug 369. The intent of the restore replaces the mark of `recode`.
+#[test]
+fn restore_that_crashes_at_any_point_leaves_no_recoded_file_readable() {
+    assert_crashed_restores_expose_no_recoded_file(1);
+}
+
+/// Bug 369. Without a public record, the intent of the restore replaces the mark of `recode`.
 #[test]
 #[should_panic(expected = "the recoded file is readable in the trash")]
-fn restore_that_crashes_at_any_point_leaves_no_recoded_file_readable() {
-    run_simulation(async {
-        let fixture = Fixture::start(0).await;
+fn crashed_restore_of_feature_level_zero_leaves_no_recoded_file_readable() {
+    assert_crashed_restores_expose_no_recoded_file(0);
+}
+
+fn assert_crashed_restores_expose_no_recoded_file(feature_level: u32) {
+    run_simulation(async move {
+        let fixture =
+            Fixture::from_options(GridOptions { feature_level, ..GridOptions::default() }).await;
         let recode_root = open_bulk_root(&fixture.root, BulkOperation::Recode).await;
-        for write_count in (0..).step_by(5) {
-            let directory = create_directory(&fixture.root, &write_count.to_string()).await;
+        // `None` kills the restore between its intent and its decision.
+        for write_count in [None].into_iter().chain((0..).step_by(5).map(Some)) {
+            let name = format!("{write_count:?}");
+            let directory = create_directory(&fixture.root, &name).await;
             let file = create_file(&directory, "scene").await;
             create_file(&directory, "copy").await;
-            let parent = open_path(&recode_root, &write_count.to_string()).await;
+            let parent = open_path(&recode_root, &name).await;
             parent.rename_entry(b"copy", &parent, b"scene", Any).await.unwrap();
             let id = directory.list_trash().await.unwrap()[0].id;
             let (client, root) = fixture.connect_client(LONG_RETENTION).await;
-            let parent = open_path(&root, &write_count.to_string()).await;
+            let parent = open_path(&root, &name).await;
             let restore = async move { parent.restore_entry(id, b"original").await };
-            let has_finished = run_until_crash(&fixture, &client, write_count, restore).await;
+            let has_finished = match write_count {
+                Some(count) => run_until_crash(&fixture, &client, count, restore).await,
+                None => {
+                    let (node, version) =
+                        (client.process.get_node(), file.get_status().await.unwrap().version);
+                    fixture.grid.get_network().set_extra_delay(node, Duration::from_millis(50));
+                    client.process.spawn_task(restore);
+                    while file.get_status().await.unwrap().version == version {}
+                    client.process.kill_process();
+                    false
+                }
+            };
             let is_restored = directory.find_settled_entry(b"original").await.unwrap().is_some();
             let reader = fixture.grid.create_client();
             let link = reader.open_file(&file.get_capability().to_read().unwrap()).await.unwrap();
             let is_readable = link.read(0, 1).await.is_ok();
             assert!(is_restored || !is_readable, "the recoded file is readable in the trash");
+            assert!(is_readable || !is_restored, "the restored file is unreadable");
+            if !is_restored {
+                directory.restore_entry(id, b"original").await.unwrap();
+                link.read(0, 1).await.unwrap();
+            }
+            let edit = Edit::new().write(0, "later").retry_on_conflict();
+            directory.get_directories().commit_edit(&file, edit).await.unwrap();
             if has_finished {
                 break;
             }
