@@ -109,3 +109,27 @@ The loads on six racks had a grid of their own. A rewrite replaces a file of 1 K
 - On six racks an edit takes a third round for [bug 110](bugs/110-commit-during-rack-loss.md). The mix is a closed loop, so its waiting moves from the reads to the writes.
 - A list of 128 versions makes a rewrite no slower than a short one does. The rewrite's own cost was not traced; the default's uncached lookups of [bug 118](bugs/118-stopped-clock-grants-held-lock.md) are a likely part.
 - `sync --delete` marks each file, for [bug 155](bugs/155-bulk-commands-displace-files-in-use.md).
+
+## All fixes up to 65b18c3
+
+60109dc and 65b18c3 alternated three times in the same way, without a manager. The vCPUs waited under 0.5 s in each run, and no command failed. Each `bench` load ran for 4 s.
+The overlapping writes are `--files 1 --file-size 256KiB --sizes 64k/1 --read-percent 0 --depth 16`. The tree has 500 files in 25 directories. The last two loads ran after two servers were killed.
+
+| Figure | 60109dc | 65b18c3 | Ratio of the medians | Median against the range of 60109dc |
+|---|---|---|---|---|
+| Lone 4 KiB edit p50, ms | 1.23, 1.20, 1.25 | 1.12, 1.25, 1.33 | 1.02 | inside |
+| - p99, ms | 2.75, 3.13, 3.10 | 2.46, 2.56, 3.20 | 0.83 | below |
+| Studio mix, operations/s | 20793, 20945, 20636 | 22826, 18213, 18522 | 0.89 | below |
+| - write p99, ms | 65.5, 50.7, 73.7 | 67.6, 100.4, 84.0 | 1.28 | above |
+| One client's overlapping writes, /s | 4729, 4806, 4231 | 764, 715, 668 | 0.15 | below |
+| `sync` of the new tree, ms | 245, 238, 247 | 258, 284, 302 | 1.16 | above |
+| `sync` of the unchanged tree, ms | 53, 46, 54 | 66, 63, 66 | 1.24 | above |
+| Mount, first `ls -lR`, ms | 1879, 1902, 1900 | 2125, 2105, 2095 | 1.11 | above |
+| Mount, 2,000 redirected writes of 4 KiB, ms | 232, 237, 260 | 255, 264, 269 | 1.11 | above |
+| Mount, SQLite commit (median of 50), ms | 22.9, 25.0, 26.3 | 38.4, 42.2, 39.5 | 1.58 | above |
+| Two down, `sync --snapshot` of the tree, ms | 371, 399, 414 | 756, 865, 800 | 2.00 | above |
+| Two down, studio mix, operations/s | 20809, 19600, 22114 | 17899, 18421, 18112 | 0.87 | below |
+| - write p99, ms | 87.0, 84.0, 63.5 | 151.6, 128.0, 133.1 | 1.59 | above |
+
+No cause was traced. Bug 346 gives each overlapping write a version of its own, which explains their rate, and probably the mix's, whose offsets are skewed.
+In an outage, a snapshot read fences each file and stores a certificate, for [bug 121](bugs/121-liar-changes-a-snapshot.md) and [bug 293](bugs/293-snapshot-fence-blocks-a-file.md).

@@ -6,7 +6,7 @@
 
 **Cause.** The exception fell between the construction of the file object and its `with`, or inside the object's own locking, so that `__exit__` failed. The finalizer then committed what the object had.
 
-**Fix.** A finalizer commits nothing for an object that has entered a `with` block, or that has had no write. In the second case it prints an error. The finalizers of `io`'s wrappers announce themselves through `_dealloc_warn`, and get the same rule.
+**Fix.** A finalizer commits nothing for an object whose `__exit__` has begun, or that has had no write. In the second case it prints an error. The finalizers of `io`'s wrappers announce themselves through `_dealloc_warn`, and get the same rule.
 
 **Options.** A `write_bytes` without a file object would leave the interval in `with path.open("wb")` and in fsspec's `pipe`.
 

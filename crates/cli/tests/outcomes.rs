@@ -187,10 +187,12 @@ fn resolve_agrees_with_the_contents_after_a_write_to_half_of_the_servers() {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let pending = &runtime.block_on(start_indeterminate_write(&grid, capability, &paused));
     drop(runtime);
-    grid.run_until(&["resolve", capability, pending, "--timeout", "1s"], 5, "");
+    drop(grid.run_until(&["resolve", capability, pending, "--timeout", "1s"], 5, ""));
 
     grid.signal_servers(&paused, Signal::CONT);
-    let is_applied = grid.run(&["resolve", capability, pending]).exit_code == Some(0);
+    let outcome = grid.run(&["resolve", capability, pending]);
+    assert!(matches!(outcome.exit_code, Some(0 | 3)), "{}", outcome.stderr);
+    let is_applied = outcome.exit_code == Some(0);
     grid.assert_contents(capability, &[1 + u8::from(is_applied); 4096]);
     let repetition = grid.run(&["resolve", capability, pending]);
     match is_applied {

@@ -87,8 +87,8 @@ impl Client {
         (capacity, sum_usable_bytes(free_sizes, needed_count))
     }
 
-    /// Returns whether a write quorum of the servers of `file` answers, but none in which each has space
-    /// for its share of `byte_count` bytes. Only an answer of at least 4 GiB free is cached, for 5 s.
+    /// Returns whether every write quorum of the servers of `file` has one that reports no space for its
+    /// share of `byte_count` bytes. Only an answer of at least 4 GiB free is cached, for 5 s.
     pub async fn lacks_space(&self, file: &File, byte_count: u64) -> bool {
         let share_bytes = byte_count.div_ceil(file.get_encoding().needed_shares() as u64);
         let needed_bytes = share_bytes.saturating_mul(SHARE_OVERHEAD_FACTOR);
@@ -130,7 +130,8 @@ impl Client {
                 return false;
             }
         }
-        placement.quorums.is_write_quorum(live_shares)
+        let full_shares = live_shares.difference(ample_shares);
+        !placement.quorums.is_write_quorum(placement.get_all_shares().difference(full_shares))
     }
 
     pub(crate) async fn probe_server(

@@ -123,3 +123,27 @@ def test_text_that_the_collector_drops_leaves_the_old_contents(path: truckee.Pat
     del cycle, stream, wrapper
     gc.collect()
     assert path.read_bytes() in (b"take one", b"take two")
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        "stream.__enter__()",
+        "contextlib.ExitStack().enter_context(stream)",
+        "stream.owner = stream",
+        "stream.report_progress = lambda: None",
+        pytest.param(
+            "stream._owner = stream",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 375"),
+        ),
+    ],
+)
+def test_entered_or_annotated_file_commits_at_the_exit(path: truckee.Path, line: str) -> None:
+    program = f"""
+        import contextlib
+        stream = path.open("wb")
+        {line}
+        stream.write(b"take two")
+    """
+    result = run_program(path, program)
+    assert (result.stderr, path.read_bytes()) == ("", b"take two")

@@ -162,12 +162,14 @@ fn former_members_can_certify_a_losing_body_that_w_members_claim() {
     let scenario = build_mutated_scenario(Mutation::ObsoleteBallotExcludes);
     let scenario = Scenario { max_forged_holder_count: Some(4), mutation: None, ..scenario };
     // Some seeds end with a blocked read instead.
-    let is_violated = |seed| {
-        explore_random_runs(|_| scenario.clone(), seed..seed + 1).is_err_and(|found| {
-            matches!(found.property, Property::SingleWinner | Property::RejectionIsFinal)
-        })
-    };
-    assert!((0..MAX_SEED_COUNT).any(is_violated));
+    let property = (0..MAX_SEED_COUNT)
+        .filter_map(|seed| explore_random_runs(|_| scenario.clone(), seed..seed + 1).err())
+        .map(|found| found.property)
+        .find(|property| *property != Property::ReadProgress);
+    assert!(
+        matches!(property, Some(Property::SingleWinner | Property::RejectionIsFinal)),
+        "{property:?}"
+    );
 }
 
 #[test]

@@ -68,7 +68,6 @@ fn copy_includes_an_append_that_has_landed_past_the_cached_size() {
         (File::open(local.get_path("log")).unwrap(), tempfile::tempfile().unwrap());
     // A page read that overlaps the start of the append can fail with `ESTALE` (bug 243).
     let send_bytes = || Ok(sendfile(&output, &input, None, 1 << 20)?);
-    let copy_rest = || while retry_on_errno(Errno::STALE, send_bytes).unwrap() > 0 {};
     let mut remote_log = open_log(&remote);
     remote_log.lock().unwrap();
     remote_log.write_all(b"remote;").and_then(|()| remote_log.sync_all()).unwrap();
@@ -76,11 +75,11 @@ fn copy_includes_an_append_that_has_landed_past_the_cached_size() {
         scope.spawn(|| log.write_all(b"locals;").unwrap());
         // The first page read must find the append in progress. The test also passes if it does not.
         std::thread::sleep(Duration::from_secs(1));
-        copy_rest();
+        while retry_on_errno(Errno::STALE, send_bytes).unwrap() > 0 {}
         remote_log.unlock().unwrap();
     });
     log.write_all(b"end;").unwrap();
-    copy_rest();
+    while send_bytes().unwrap() > 0 {}
     output.rewind().unwrap();
     assert_eq!(read_to_string(output).unwrap(), "first;remote;locals;end;");
 }

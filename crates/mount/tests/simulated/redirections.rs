@@ -96,6 +96,23 @@ fn output_stays_buffered_if_a_write_quorum_has_space() {
 }
 
 #[test]
+fn stopped_servers_do_not_count_as_full() {
+    run_with_page_cache(async |mounts| {
+        limit_free_space(mounts, 2, 0);
+        let output = redirect_output(mounts, "file").await;
+        let grid = &mounts.fixture.grid;
+        let file = mounts.open_with_library("file").await;
+        let holders = grid.list_holders(&file).into_iter().filter(|server| *server >= 2);
+        holders.take(3).for_each(|server| grid.kill_server(server));
+        output.write_bytes(0, "new").await.unwrap();
+        grid.start_stopped_servers();
+        sleep(20 * SECOND).await;
+        output.close_file().await;
+        assert_eq!(mounts.read_remotely("file").await, "new");
+    });
+}
+
+#[test]
 fn output_on_low_space_outlasts_an_outage() {
     run_with_page_cache(async |mounts| {
         limit_free_space(mounts, usize::MAX, 1 << 30);

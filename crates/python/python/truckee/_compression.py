@@ -9,7 +9,7 @@ from typing import IO, TYPE_CHECKING, Any
 from truckee._streams import Stream
 
 if TYPE_CHECKING:
-    from typing_extensions import Buffer, Self
+    from typing_extensions import Buffer
 
 
 class CompressedStream(io.BufferedIOBase):
@@ -37,14 +37,10 @@ class CompressedStream(io.BufferedIOBase):
             with self._stream, self._stream._defer_commits():
                 self._compressor.close()
 
-    def __enter__(self) -> Self:
-        super().__enter__()
-        self._stream._is_entered = True
-        return self
-
     def __exit__(
         self, exception_type: object, exception: BaseException | None, traceback: object
     ) -> None:
+        self._stream._has_exited = True
         if exception is None:
             self.close()
             return

@@ -23,7 +23,7 @@ from truckee._outcomes import report_discarded_changes, run_steps
 from truckee.errors import ConflictError, ForkError, IndeterminateError, TruckeeError
 
 if TYPE_CHECKING:
-    from typing_extensions import Buffer, Self
+    from typing_extensions import Buffer
 
     from truckee._path import Path
 
@@ -103,8 +103,8 @@ class Stream(io.RawIOBase, Generic[Source]):
         self._defers_commits = False
         # The exception for which a library has ended its `with` block, until a further change.
         self._library_exception: BaseException | None = None
-        # Whether a `with` block owns the object, so that its finalizer follows a failed `__exit__`.
-        self._is_entered = False
+        # Whether an `__exit__` has begun, so that the finalizer follows its failure.
+        self._has_exited = False
         self._is_finalizing = False
         self._has_written = False
         self._outermost_id = id(self)
@@ -226,14 +226,10 @@ class Stream(io.RawIOBase, Generic[Source]):
         """Closes the file object without committing the changes since the last `flush`."""
         self._release_source()
 
-    def __enter__(self) -> Self:
-        super().__enter__()
-        self._is_entered = True
-        return self
-
     def __exit__(
         self, exception_type: object, exception: BaseException | None, traceback: object
     ) -> None:
+        self._has_exited = True
         if exception is None:
             self.close()
             return
@@ -259,14 +255,17 @@ class Stream(io.RawIOBase, Generic[Source]):
 
     def _should_finalizer_commit(self) -> bool:
         has_failed = self._source is None or self._library_exception is not None
-        return not (has_failed or self._is_entered or self._is_inherited())
+        return not (has_failed or self._has_exited or self._is_inherited())
 
     def _dealloc_warn(self, wrapper: object) -> None:
         """The finalizers of the wrappers in `io` call it before they flush and close the stream."""
         self._is_finalizing = True
 
     def __del__(self) -> None:
-        if self._outermost_id == id(self) and self.writable() and self._should_finalizer_commit():
+        # A program's own attribute may refer to the stream, which `LateFinalizer` would then keep.
+        can_wait = all(name == "mode" or name.startswith("_") for name in vars(self))
+        is_outermost = self._outermost_id == id(self)
+        if can_wait and is_outermost and self.writable() and self._should_finalizer_commit():
             self._late_finalizer = LateFinalizer(self)
         else:
             self._finalize_wrapper(self)

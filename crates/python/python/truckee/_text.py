@@ -4,13 +4,10 @@ from __future__ import annotations
 
 import contextlib
 import io
-from typing import TYPE_CHECKING, Any, BinaryIO, cast
+from typing import Any, BinaryIO, cast
 
 from truckee._streams import Stream
 from truckee.errors import TruckeeError
-
-if TYPE_CHECKING:
-    from typing_extensions import Self
 
 
 class TextWrapper(io.TextIOWrapper):
@@ -66,16 +63,12 @@ class TextWrapper(io.TextIOWrapper):
         if self._stream is not None:
             self._stream._finalize_wrapper(self)
 
-    def __enter__(self) -> Self:
-        super().__enter__()
-        if self._stream is not None:
-            self._stream._is_entered = True
-        return self
-
     def __exit__(
         self, exception_type: object, exception: BaseException | None, traceback: object
     ) -> None:
         """Discards the changes after an exception, as a binary file object does."""
+        if self._stream is not None:
+            self._stream._has_exited = True
         if exception is None or self._stream is None:
             self.close()
             return
