@@ -41,3 +41,4 @@ can write the original anyway, and for a link whose own file is recoded or delet
 **Cost.** A copy by release 0.3.0 that has since moved to another directory [stays beside the original](364-restore-trashes-moved-copy-of-old-release.md). A writer of a link's directory can still redirect a link whose file is recoded or deleted, and a restore keeps that.
 
 **Tests.** `false_predecessor_list_redirects_no_file`, `false_predecessor_list_redirects_no_link`.
+The expected failures are `false_predecessor_list_redirects_no_link_to_a_recoded_file` and `false_predecessor_list_redirects_no_link_to_a_deleted_file`.

@@ -39,4 +39,5 @@ Ordinary reads use no certificate, because a reader's rule has no catalog. So be
 No rule of a takeover closes that gap. The same four claims and four fences follow a finished read with two liars, and an acknowledged write that two liars deny.
 The fence must become a ballot that a higher one can preempt, and the read must return only once R members store its certificate. That needs a rank between recovery ballots, and moves and syncs that carry the certificate as they carry a vote. It was not built.
 
-`fences_of_a_failed_read_block_no_write_beside_two_stopped_racks` is the expected failure.
+`fences_of_a_failed_read_block_no_write_beside_two_stopped_racks` is the expected failure for writes, and
+`fenced_file_is_readable_beside_two_liars_and_two_stopped_racks` for ordinary reads. The latter first checks that the same faults block no read without the fences.

@@ -17,3 +17,4 @@ removal, replacement or conditional rename of one file, and keeps the label of `
 **Cost:** None. A `trash restore` of one file still writes its own ID, so the symptom remains if that command is paused across both another restore of the file and a removal of its tree.
 
 **Test:** `restored_file_is_writable_after_a_paused_change_has_overlapped_the_tree_removal`.
+The expected failure for the paused restore is `restored_file_is_writable_after_a_paused_restore_has_overlapped_the_tree_removal`.

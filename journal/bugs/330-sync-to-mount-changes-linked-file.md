@@ -18,3 +18,4 @@ An equal file that a sync merely finds gets a different fingerprint in its recor
 **Cost:** A first sync over an equal copy in a mount needs `--force` where the properties differ, and then copies those files. A record from before this fix, and an export of a mount, are not covered.
 
 **Test:** `sync_to_a_mount_changes_no_property_of_a_linked_file`.
+The expected failure for an export is `sync_to_an_export_of_a_mount_changes_no_property_of_a_linked_file`. It exports the mount with `bindfs`; SMB and NFS are not tested.

@@ -8,4 +8,4 @@
 
 **Next to try.** For a partial copy, exempt only the rewriting descriptor. Fail a pass that ends at a shown size inside another process's unfinished rewrite.
 
-**Expected failure.** `rewrite_by_its_own_process_does_not_mix_a_download`, for the second case.
+**Expected failures.** `download_that_opens_during_a_local_rewrite_gets_a_complete_version` for the first case, and `rewrite_by_its_own_process_does_not_mix_a_download` for the second.

@@ -21,6 +21,6 @@ So the rule works there. Among the R peers of a sync and the W voters of a round
   The writer's, the recovery's, the lease's and the register's machines have already tallied it, and none can take a reply back.
 
 **Restored memory.** Vectors do not help if the server is restored with its memory, because its boot stays the same. It then has the state of a server that was only paused, which must go on voting.
-Only a peer can tell the two apart, so each vote would need an exchange with witnesses first, and a server without them could not vote. We did not build that. It has no test that shows the loss.
+Only a peer can tell the two apart, so each vote would need an exchange with witnesses first, and a server without them could not vote. We did not build that.
 
-**Test.** The model's `rollback_within_a_round_hides_no_write` is the expected failure.
+**Tests.** The model's `rollback_within_a_round_hides_no_write` and `rollback_with_restored_memory_hides_no_write` are the expected failures. Both use 1-of-3 and one rollback.

@@ -26,6 +26,8 @@ pub enum Rollbacks {
     Witnessed,
     /// No witness answers, and over L members are silent in each round that counts its old disk.
     UndetectedInLargeOutage,
+    /// Its memory is restored too, so it neither restarts nor syncs.
+    WithMemory,
 }
 
 /// The bodies that writers create where the placement supports fast proposals.

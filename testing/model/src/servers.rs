@@ -188,11 +188,12 @@ impl Transition<'_> {
                     }
                     Rollbacks::Detected => SyncState::RolledBack,
                     Rollbacks::Witnessed => SyncState::Witnessed,
-                    Rollbacks::Undetected | Rollbacks::UndetectedInLargeOutage => {
-                        SyncState::Restarted
-                    }
+                    _ => SyncState::Restarted,
                 };
-                let restored = node.snapshot.as_ref().map(|share| restart_share(share, sync_state));
+                let restored = node.snapshot.as_ref().map(|share| match scenario.rollbacks {
+                    Rollbacks::WithMemory => MemoryShare::clone(share),
+                    _ => restart_share(share, sync_state),
+                });
                 self.replace_share(server, restored);
                 self.state.get_node_mut(server).was_rolled_back = true;
                 self.state.rollback_count += 1;

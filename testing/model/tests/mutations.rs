@@ -155,6 +155,15 @@ fn rollback_within_a_round_hides_no_write() {
     explore_random_runs(|_| scenario.clone(), 0..1000).unwrap();
 }
 
+/// Open: journal/bugs/new-rollback-within-a-round.md. The rollback occurs between rounds.
+#[test]
+#[should_panic(expected = "Freshness is violated")]
+fn rollback_with_restored_memory_hides_no_write() {
+    let scenario = build_mutated_scenario(Mutation::SyncSkipsProposal);
+    let scenario = Scenario { rollbacks: Rollbacks::WithMemory, mutation: None, ..scenario };
+    explore_random_runs(|_| scenario.clone(), 0..1000).unwrap();
+}
+
 /// A confirmation that a handover has carried is no vote, and no higher threshold keeps a file available
 /// with W servers.
 #[test]

@@ -1,10 +1,12 @@
 //! `truckee sync` between the grid and a mount, or another file system that shows one.
 
-use std::process::Command;
+use std::path::PathBuf;
+use std::process::{Child, Command};
 
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
 
+use crate::common::wait_until;
 use crate::profiles::Fixture;
 
 #[test]
@@ -191,4 +193,40 @@ fn sync_to_a_mount_changes_no_link_to_its_moved_copy() {
         "mv main:copy/file main:private/file",
         "ln main:private/file main:copy",
     ]);
+}
+
+/// A `bindfs` process that exports a mount. Dropping it unmounts the export.
+struct Export {
+    process: Child,
+    mount_point: PathBuf,
+}
+
+impl Drop for Export {
+    fn drop(&mut self) {
+        _ = Command::new("fusermount3").arg("-uz").arg(&self.mount_point).status();
+        _ = self.process.kill();
+        _ = self.process.wait();
+    }
+}
+
+/// Bug 330. As with SMB and NFS, the export's file system type does not identify the grid.
+#[test]
+#[should_panic(expected = "the file outside the destination has another mode")]
+fn sync_to_an_export_of_a_mount_changes_no_property_of_a_linked_file() {
+    let fixture = Fixture::start();
+    fixture.run_script(
+        "mkdir source copy private; echo same > source/file; chmod 600 source/file
+        cp -p source/file private; chmod 666 source/file",
+    );
+    fixture.run_lines(&["ln main:private/file main:copy"]);
+    let mount_point = fixture.grid.get_path("export");
+    std::fs::create_dir(&mount_point).unwrap();
+    let mut command = Command::new("bindfs");
+    command.args(["-f", "--no-allow-other"]).arg(fixture.mount.get_path("")).arg(&mount_point);
+    let export = Export { process: command.spawn().unwrap(), mount_point };
+    wait_until("bindfs has mounted", || export.mount_point.join("copy/file").exists());
+    run_sync(&fixture, "--force main:source export/copy").expect_text();
+    assert_eq!(fixture.run_script("stat -c %a copy/file").trim(), "666");
+    let mode = fixture.run_script("stat -c %a private/file");
+    assert_eq!(mode.trim(), "600", "the file outside the destination has another mode");
 }

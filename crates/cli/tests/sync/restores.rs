@@ -471,6 +471,42 @@ fn false_predecessor_list_redirects_no_link() {
     grid.assert_contents("main:show/plate", b"input");
 }
 
+/// Redirects a link to a false copy of its file, runs `line` on that file, and restores the link.
+fn assert_restore_keeps_no_redirected_link(line: &str) {
+    let grid = start_grid();
+    run_lines(
+        &grid,
+        &["mkdir main:show", "create main:plate --size 1MiB", "ln main:plate main:show"],
+    );
+    create_false_copy(&grid, ("main:", "copy"), "main:plate");
+    run_lines(
+        &grid,
+        &["snapshot create first", "rm main:show/plate", "ln main:copy main:show/plate", line],
+    );
+    let outcome = run_line(&grid, "snapshot restore first main:show");
+    if outcome.exit_code == Some(0) {
+        let [link_id, copy_id] =
+            ["main:show/plate", "main:copy"].map(|it| get_status(&grid, it)["file_id"].clone());
+        assert_ne!(link_id, copy_id, "the restore has kept the redirected link");
+    } else {
+        outcome.expect_failure(1, "the link's file");
+    }
+}
+
+/// Bug 163.
+#[test]
+#[should_panic(expected = "the restore has kept the redirected link")]
+fn false_predecessor_list_redirects_no_link_to_a_recoded_file() {
+    assert_restore_keeps_no_redirected_link("recode main:plate --profile archive");
+}
+
+/// Bug 163.
+#[test]
+#[should_panic(expected = "the restore has kept the redirected link")]
+fn false_predecessor_list_redirects_no_link_to_a_deleted_file() {
+    assert_restore_keeps_no_redirected_link("delete main:plate");
+}
+
 /// A copy by release 0.3.0 has no family, like the one of [`create_false_copy`].
 #[test]
 fn unverified_copy_in_another_directory_stays_for_its_links() {

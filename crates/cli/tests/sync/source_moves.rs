@@ -1,7 +1,13 @@
 //! An entry that moves within the source during a sync is copied, and no other change repeats the walk.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use crate::common::Outcome;
 use crate::harness::*;
 use crate::restores::run_with_pause;
 
@@ -87,4 +93,48 @@ fn file_that_moves_and_is_replaced_during_an_upload_keeps_a_copy() {
     let directories = ["main:show", &format!("main:show/{deep_path}")];
     let has_copy = directories.iter().any(|it| list_names(&grid, it).contains("notes"));
     assert!(has_copy, "the file has no copy");
+}
+
+/// Bug 288. `strace` stops the command whenever it has opened one of two directories, and the file moves to
+/// the other one before the listing.
+#[test]
+#[should_panic(expected = "the file has no copy")]
+fn file_that_moves_during_the_first_scan_and_the_walk_keeps_a_copy() {
+    let grid = start_grid();
+    write_file(&grid, "tree/work/notes", "notes");
+    let root = grid.get_path("tree").canonicalize().unwrap();
+    let (subdirectory, source) = (root.join("work"), root.to_str().unwrap());
+    grid.run(&["sync", source, "main:show"]).expect_text();
+    let sync = grid.build_command(&["sync", "--delete", source, "main:show"]);
+    let mut command = Command::new("strace");
+    command.args(["-f", "-o", "/dev/stdout", "-e", "trace=openat"]);
+    command.args(["-e", "inject=openat:signal=SIGSTOP", "-P", source, "-P"]).arg(&subdirectory);
+    command.arg(sync.get_program()).args(sync.get_args()).current_dir(grid.get_directory());
+    command.envs(sync.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+
+    let (mut file_path, mut move_count) = (subdirectory.join("notes"), 0);
+    let mut pending_move = None;
+    for line in BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap) {
+        let Some(thread_id) = line.split(' ').next().and_then(|it| it.parse().ok()) else {
+            continue;
+        };
+        if line.contains("openat(") {
+            let directory = if line.contains("tree/work\"") { &root } else { &subdirectory };
+            pending_move = Some((thread_id, directory.join("notes")));
+        } else if line.contains("stopped by SIGSTOP")
+            && let Some((_, new_path)) = pending_move.take_if(|(id, _)| *id == thread_id)
+        {
+            move_count += usize::from(new_path != file_path);
+            fs::rename(&file_path, &new_path).unwrap();
+            file_path = new_path;
+            kill(Pid::from_raw(thread_id), Signal::SIGCONT).unwrap();
+        }
+    }
+    let outcome = Outcome::wait_for_child(child);
+    assert!(move_count >= 3, "move_count={move_count}: {}", outcome.stderr);
+    let has_copy =
+        ["main:show", "main:show/work"].iter().any(|it| list_names(&grid, it).contains("notes"));
+    assert!(has_copy || outcome.exit_code != Some(0), "the file has no copy");
+    assert!(has_copy, "a failed run has removed the copy: {}", outcome.stderr);
 }

@@ -294,6 +294,44 @@ fn restored_file_is_writable_after_a_paused_change_has_overlapped_the_tree_remov
     }
 }
 
+/// Bug 307. The first restore is not polled from `delay_ms` until the tree removal has ended.
+#[test]
+#[should_panic(expected = "the restored file refuses writes")]
+fn restored_file_is_writable_after_a_paused_restore_has_overlapped_the_tree_removal() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (_first_client, first_root) = fixture.connect_client(LONG_RETENTION).await;
+        let root = &fixture.root;
+        let bulk_root = open_bulk_root(root, BulkOperation::Mirror).await;
+        for delay_ms in 0.. {
+            let name = format!("shot{delay_ms}");
+            let directory = create_directory(root, &name).await;
+            let file = create_file(&directory, "scene").await;
+            open_path(&bulk_root, &name).await.remove_file(b"scene", Any).await.unwrap();
+            let id = directory.find_restorable_entry(b"scene", None).await.unwrap().unwrap().id;
+            let parent = open_path(&first_root, &name).await;
+            let mut first_restore = Box::pin(parent.restore_entry(id, b"scene"));
+            if timeout(Duration::from_millis(delay_ms), &mut first_restore).await.is_ok() {
+                break;
+            }
+            let second_result = directory.restore_entry(id, b"scene").await;
+            bulk_root.remove_tree(name.as_bytes(), Any).await.unwrap();
+            let first_result = first_restore.await;
+            assert!(first_result.is_ok() || second_result.is_ok(), "delay_ms={delay_ms}");
+
+            restore_name(root, name.as_bytes()).await;
+            assert_eq!(list_names(&directory).await, ["scene"]);
+            let edit = Edit::new().write(0, "saved").retry_on_conflict();
+            let result = root.get_directories().commit_edit(&file, edit).await;
+            assert!(
+                !matches!(result, Err(ClientError::Replaced)),
+                "the restored file refuses writes: delay_ms={delay_ms}"
+            );
+            result.unwrap();
+        }
+    });
+}
+
 #[test]
 fn reader_of_a_marked_file_cannot_commit_the_removal() {
     run_simulation(async {

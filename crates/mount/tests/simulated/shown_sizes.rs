@@ -241,3 +241,21 @@ fn rewrite_by_its_own_process_does_not_mix_a_download() {
         assert_ne!(file.read_bytes(2, 2).await, Ok("bb".into()), "the download mixes two versions");
     });
 }
+
+/// Bug 345: an SMB client reads up to the size that its open has returned.
+#[test]
+#[should_panic(expected = "the download is a part of an unfinished rewrite")]
+fn download_that_opens_during_a_local_rewrite_gets_a_complete_version() {
+    run_on_two_mounts(async |local, _| {
+        let saver = Process::new(local.volume, STRANGER);
+        saver.write_file("f", "aaaa").await.unwrap();
+        let output = saver.open_file("f", O_WRONLY | O_TRUNC).await.unwrap();
+        output.write_bytes(0, "bb").await.unwrap();
+        let file = open_with_status(local).await;
+        let size = file.get_size().await.unwrap();
+        let result = file.read_bytes(0, size as u32).await;
+        output.write_bytes(2, "bb").await.and(output.close_file().await).unwrap();
+        assert_ne!(result, Ok("bb".into()), "the download is a part of an unfinished rewrite");
+        assert!(result == Ok("aaaa".into()) || result == Err(Errno::ESTALE), "{result:?}");
+    });
+}

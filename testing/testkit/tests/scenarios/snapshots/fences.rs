@@ -383,6 +383,42 @@ fn fences_of_a_failed_read_block_no_write_beside_two_stopped_racks() {
     });
 }
 
+/// Two stopped members and two liars hold a fast proposal during an optional snapshot read. All four then
+/// claim it, and two other members stop. Returns the result of an ordinary read.
+async fn read_after_hidden_fast_proposal(reads_snapshot: bool) -> Result<Version> {
+    let writer = RawWriter::start().await;
+    let RawWriter { grid, file, holders, .. } = &writer;
+    drop_requests(grid, &holders[4..], |it| matches!(it, FileRequest::Recover(_)));
+    writer.propose_edit(0..4, &writer.build_edit(1), 1).await;
+    create_snapshot(grid, "cut").await;
+    holders[..2].iter().for_each(|server| grid.kill_server(*server));
+    holders[2..4].iter().for_each(|server| hide_proposals(grid, *server));
+    if reads_snapshot {
+        assert_eq!(fetch_snapshot_version(&writer).await.unwrap(), Version(1));
+    }
+    holders[2..4].iter().for_each(|server| grid.set_interceptor(*server, None));
+    grid.start_stopped_servers();
+    sleep(Duration::from_secs(30)).await;
+    holders[8..].iter().for_each(|server| grid.kill_server(*server));
+    holders[4..8].iter().for_each(|server| grid.set_interceptor(*server, None));
+    let capability = file.get_capability().to_read().unwrap();
+    Ok(grid.create_client().open_file(&capability).await?.get_status().await?.version)
+}
+
+/// Bug 293: an ordinary read uses no certificate, and the fences refuse the recovery that it requests.
+#[test]
+#[should_panic(expected = "the fences block an ordinary read")]
+fn fenced_file_is_readable_beside_two_liars_and_two_stopped_racks() {
+    run_simulation(async {
+        read_after_hidden_fast_proposal(false).await.expect("the file without fences is readable");
+    });
+    run_simulation(async {
+        let result = read_after_hidden_fast_proposal(true).await;
+        assert!(!matches!(result, Err(Error::Unavailable(_))), "the fences block an ordinary read");
+        assert_eq!(result.unwrap(), Version(1));
+    });
+}
+
 /// Bug 343: the holder and the two stopped members are three possible holders, and one is too few for a recovery.
 #[test]
 #[should_panic(expected = "the snapshot is unreadable")]
