@@ -8,7 +8,7 @@
 
 **Fix.** `__exit__` sets that mark itself. An object with a public attribute of the program's is closed at once.
 
-**What remains.** Such a reference in an attribute whose name starts with `_` still keeps the object from committing at the exit.
+**What remains.** Such a reference in an attribute whose name starts with `_` still keeps the object from committing at the exit. An object in an attribute of `sys` does not commit either, as before those fixes; that was not traced. Both are expected failures of the test.
 
 **Cost.** None.
 

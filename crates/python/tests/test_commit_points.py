@@ -439,6 +439,17 @@ def test_exception_discards_the_text_of_a_wrapper_in_an_exit_stack(path: truckee
     assert path.read_bytes() == b"take one"
 
 
+def test_finalizer_of_an_archive_leaves_the_commit_to_its_file(path: truckee.Path) -> None:
+    with pytest.raises(KeyError), path.open("wb") as stream:
+        zipfile.ZipFile(stream, "w").writestr("first", "half")
+        gc.collect()
+        raise KeyError
+    assert path.read_bytes() == b"take one"
+    zipfile.ZipFile(path.open("wb"), "w").writestr("only", "take two")
+    gc.collect()
+    assert zipfile.ZipFile(io.BytesIO(path.read_bytes())).read("only") == b"take two"
+
+
 def test_failed_archive_of_numpy_is_discarded(path: truckee.Path) -> None:
     with pytest.raises(ValueError, match="inhomogeneous"), path.open("wb") as stream:
         numpy.savez(stream, points=[1], ragged=[[1], [2, 3]])

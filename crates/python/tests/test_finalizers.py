@@ -16,6 +16,8 @@ import pytest
 import truckee
 from test_commit_points import run_program
 
+IS_NEVER_FINALIZED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 375")
+
 
 def run_with_interrupt(save: Callable[[], object], event_index: int) -> bool:
     """Raises `KeyboardInterrupt` at the profiler event `event_index`. Returns whether it exists.
@@ -132,10 +134,8 @@ def test_text_that_the_collector_drops_leaves_the_old_contents(path: truckee.Pat
         "contextlib.ExitStack().enter_context(stream)",
         "stream.owner = stream",
         "stream.report_progress = lambda: None",
-        pytest.param(
-            "stream._owner = stream",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 375"),
-        ),
+        pytest.param("stream._owner = stream", marks=IS_NEVER_FINALIZED),
+        pytest.param("import sys; sys.stream = stream", marks=IS_NEVER_FINALIZED),
     ],
 )
 def test_entered_or_annotated_file_commits_at_the_exit(path: truckee.Path, line: str) -> None:

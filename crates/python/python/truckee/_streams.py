@@ -65,6 +65,12 @@ def find_library_exception() -> BaseException | None:
     return None
 
 
+def is_cleanup() -> bool:
+    """Returns whether a finalizer makes the call, or a `finally` such as that of `numpy.savez`."""
+    names = (frame.f_code.co_name for frame, _ in walk_stack(sys._getframe()))
+    return sys.exc_info()[1] is not None or "__del__" in names
+
+
 class LateFinalizer:
     """Closes a stream once it is deallocated, which follows the finalizers of all its wrappers.
 
@@ -188,8 +194,7 @@ class Stream(io.RawIOBase, Generic[Source]):
         """Commits the changes, unless a compressor calls it, or a library after an exception."""
         caller = sys._getframe().f_back
         module = caller and caller.f_globals.get("__name__")
-        # `numpy.savez` closes its archive also after an exception, outside any `__exit__`.
-        is_compressor = module in COMPRESSING_MODULES or (module == "zipfile" and sys.exc_info()[1])
+        is_compressor = module in COMPRESSING_MODULES or (module == "zipfile" and is_cleanup())
         with self._lock_stream():
             super().flush()
             if not self._defers_commits:
