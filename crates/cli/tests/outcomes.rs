@@ -201,6 +201,26 @@ fn resolve_agrees_with_the_contents_after_a_write_to_half_of_the_servers() {
     }
 }
 
+/// The takeover's only quorum includes all five servers that lack the write.
+#[test]
+fn resolve_discards_a_write_that_five_servers_deny() {
+    let grid = Grid::start_with_options(&["--no-manager"]);
+    let capability = &grid.put_data(&[]);
+    let mut holders = grid.list_share_servers(capability);
+    let others = holders.split_off(5);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let pending = &runtime.block_on(start_indeterminate_write(&grid, capability, &others));
+    drop(runtime);
+    drop(grid.run_until(&["resolve", capability, pending, "--timeout", "1s"], 5, ""));
+
+    grid.signal_servers(&holders[..3], Signal::STOP);
+    grid.signal_servers(&others, Signal::CONT);
+    grid.run(&["resolve", capability, pending]).expect_failure(3, "is not applied");
+    grid.signal_servers(&holders[..3], Signal::CONT);
+    grid.run(&["resolve", capability, pending]).expect_failure(3, "is not applied");
+    grid.assert_contents(capability, &[1; 4096]);
+}
+
 #[test]
 fn resolve_decides_an_indeterminate_write() {
     let grid = Grid::start();

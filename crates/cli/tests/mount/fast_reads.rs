@@ -5,10 +5,12 @@ use std::path::Path;
 
 use rustix::io::Errno;
 
-use crate::common::generate_data;
+use crate::common::{generate_data, wait_until};
 use crate::harness::{Mount, assert_errno, read_range, start_grid};
 
 const FILE_BYTES: usize = 1 << 20;
+/// A request for the attributes before each call would take over 100 KiB of replies.
+const MAX_CACHED_READ_BYTES: usize = 32 << 10;
 const HINT: &str = "--read-leases";
 /// The disk cache writes in the background, which [`count_written_bytes`] would include.
 const NO_DISK_CACHE: &str = "--cache-size=0";
@@ -27,13 +29,29 @@ fn assert_contents(path: &Path, expected: &[u8]) {
     }
 }
 
-/// A request for the attributes before each call would take over 100 KiB of replies.
-fn assert_second_read_is_cached(mount: &Mount, path: &Path, expected: &[u8]) {
-    assert_contents(path, expected);
+/// Returns the bytes that the mount writes during one read of `path`.
+fn measure_written_bytes(mount: &Mount, path: &Path, expected: &[u8]) -> usize {
     let first_count = count_written_bytes(mount);
     assert_contents(path, expected);
-    let byte_count = count_written_bytes(mount) - first_count;
-    assert!(byte_count < 32 << 10, "the mount has written {byte_count} bytes");
+    count_written_bytes(mount) - first_count
+}
+
+fn assert_second_read_is_cached(mount: &Mount, path: &Path, expected: &[u8]) {
+    assert_contents(path, expected);
+    let byte_count = measure_written_bytes(mount, path, expected);
+    assert!(byte_count < MAX_CACHED_READ_BYTES, "the mount has written {byte_count} bytes");
+}
+
+/// The disk cache's writes end, whereas each uncached read would exceed the limit.
+#[test]
+fn pinned_file_stays_in_the_page_cache_beside_the_disk_cache() {
+    let (grid, root) = start_grid();
+    let (saver, contents) = (Mount::start(&grid, &root, &[]), generate_data(FILE_BYTES));
+    fs::write(saver.get_path("f"), &contents).unwrap();
+    let reader = Mount::start(&grid, &root, &["--pin", "--read-only"]);
+    wait_until("a read uses only the page cache", || {
+        measure_written_bytes(&reader, &reader.get_path("f"), &contents) < MAX_CACHED_READ_BYTES
+    });
 }
 
 #[test]

@@ -16,8 +16,13 @@ use crate::support::*;
 
 const FILE_BYTES: u64 = 48 << 20;
 
-/// Returns the MiB a second at which one of ten shares catches up while `down_count` others are down.
-fn measure_catch_up_rate(is_busy: bool, down_count: usize) -> f64 {
+/// Returns the MiB a second at which one of ten shares catches up while `down_count` others are down,
+/// and the sorted latencies of a client's reads from its server.
+fn measure_catch_up(
+    is_busy: bool,
+    down_count: usize,
+    bits_per_second: Option<u32>,
+) -> (f64, Vec<Duration>) {
     run_simulation(async {
         let mut options = build_grid_options(10, 10, 0);
         options.latency = Latency { base: Duration::from_millis(2), ..Latency::default() };
@@ -29,7 +34,9 @@ fn measure_catch_up_rate(is_busy: bool, down_count: usize) -> f64 {
         modeled.file.write(0, vec![1; FILE_BYTES as usize]).await.unwrap();
         sleep(Duration::from_secs(1)).await;
         (1..=down_count).for_each(|server| grid.kill_server(server));
+        grid.get_network().set_link_rate(grid.get_node(0), bits_per_second);
         grid.start_server(0);
+        let latencies = Arc::new(Mutex::new(Vec::new()));
         let (client, file_id) = (grid.create_client(), modeled.file.get_capability().get_file_id());
         let request = Request::File(
             file_id,
@@ -41,30 +48,47 @@ fn measure_catch_up_rate(is_busy: bool, down_count: usize) -> f64 {
         let wait_for_bytes = async |byte_count: u64| {
             while grid.get_server_pool(0).unwrap().get_traffic().bytes_received < byte_count {
                 if is_busy {
-                    drop(client.get_pool().send(
-                        grid.get_server_id(0),
-                        Lane::Interactive,
-                        request.clone(),
-                        None,
-                    ));
+                    let (latencies, send_time) = (latencies.clone(), Instant::now());
+                    let server = grid.get_server_id(0);
+                    let response =
+                        client.get_pool().send(server, Lane::Interactive, request.clone(), None);
+                    tokio::spawn(async move {
+                        // The share may answer `Syncing`, which crosses the same link.
+                        drop(response.await.unwrap());
+                        latencies.lock().push(send_time.elapsed());
+                    });
                 }
                 sleep(Duration::from_millis(5)).await;
             }
             Instant::now()
         };
         let start_time = wait_for_bytes(FILE_BYTES / 4).await;
+        latencies.lock().clear();
         let duration = wait_for_bytes(FILE_BYTES).await - start_time;
-        (FILE_BYTES >> 20) as f64 * 0.75 / 3.0 / duration.as_secs_f64()
+        let mut latencies = latencies.lock().clone();
+        latencies.sort();
+        ((FILE_BYTES >> 20) as f64 * 0.75 / 3.0 / duration.as_secs_f64(), latencies)
     })
 }
 
 #[test]
 fn catch_up_yields_to_clients_unless_its_file_has_no_spare_voter() {
     let [idle_rate, busy_rate, urgent_rate] = [(false, 1), (true, 1), (true, 2)]
-        .map(|(is_busy, down_count)| measure_catch_up_rate(is_busy, down_count));
+        .map(|(is_busy, down_count)| measure_catch_up(is_busy, down_count, None).0);
     println!("MiB/s: idle {idle_rate:.1}, busy {busy_rate:.1}, urgent {urgent_rate:.1}");
     assert!((30.0..40.0).contains(&busy_rate), "{busy_rate}");
     assert!(idle_rate.min(urgent_rate) > 3.0 * busy_rate, "{idle_rate}, {urgent_rate}");
+}
+
+/// A read takes 6 ms on an idle link. The copy of a file without a spare voter is not paced.
+#[test]
+fn paced_catch_up_keeps_the_latency_of_reads_on_a_shared_link() {
+    let [paced_p90, urgent_p90] = [1, 2].map(|down_count| {
+        let (_, latencies) = measure_catch_up(true, down_count, Some(1_000_000_000));
+        latencies[latencies.len() * 9 / 10]
+    });
+    assert!(paced_p90 <= Duration::from_millis(13), "{paced_p90:?}");
+    assert!(urgent_p90 > paced_p90, "{urgent_p90:?}, {paced_p90:?}");
 }
 
 #[test]
