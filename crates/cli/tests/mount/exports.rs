@@ -5,6 +5,7 @@ use std::process::{Child, Command};
 
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
+use truckee_directory::Attributes;
 
 use crate::common::wait_until;
 use crate::profiles::Fixture;
@@ -173,11 +174,12 @@ fn assert_replacing_link_keeps_its_mode(lines: &[&str]) {
     );
     run_sync(&fixture, "main:source MOUNT/copy").expect_text();
     fixture.run_lines(lines);
+    assert_eq!(fetch_stored_mode(&fixture, "main:private/file"), 0o600);
     fixture.run_script("chmod 666 source/file");
     run_sync(&fixture, "main:source MOUNT/copy").expect_text();
-    assert_eq!(fixture.run_script("stat -c %a copy/file").trim(), "666");
-    let mode = fixture.run_script("stat -c %a private/file");
-    assert_eq!(mode.trim(), "600", "the file outside the destination has another mode");
+    assert_eq!(fetch_stored_mode(&fixture, "main:copy/file"), 0o666);
+    let mode = fetch_stored_mode(&fixture, "main:private/file");
+    assert_eq!(mode, 0o600, "the file outside the destination has another mode");
 }
 
 #[test]
@@ -209,10 +211,31 @@ impl Drop for Export {
     }
 }
 
+/// Returns the mode of `target` on the servers, which no mount has cached.
+fn fetch_stored_mode(fixture: &Fixture, target: &str) -> u16 {
+    let capability = fixture.run_line(&format!("cap {target} --read")).expect_text();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = fixture.grid.connect_client();
+        let file = client.open_file(&capability.parse().unwrap()).await.unwrap();
+        Attributes::from_metadata(&file.get_status().await.unwrap().metadata).mode
+    })
+}
+
 /// Bug 330. As with SMB and NFS, the export's file system type does not identify the grid.
 #[test]
 #[should_panic(expected = "the file outside the destination has another mode")]
 fn sync_to_an_export_of_a_mount_changes_no_property_of_a_linked_file() {
+    assert_link_keeps_its_mode_in_directory("export/copy");
+}
+
+/// The control for bug 330, which differs only in the destination's path.
+#[test]
+fn sync_to_an_exported_mount_changes_no_property_of_a_linked_file() {
+    assert_link_keeps_its_mode_in_directory("MOUNT/copy");
+}
+
+/// Exports the mount as `export`, and syncs another mode to `destination`, which has a link to `private/file`.
+fn assert_link_keeps_its_mode_in_directory(destination: &str) {
     let fixture = Fixture::start();
     fixture.run_script(
         "mkdir source copy private; echo same > source/file; chmod 600 source/file
@@ -225,8 +248,9 @@ fn sync_to_an_export_of_a_mount_changes_no_property_of_a_linked_file() {
     command.args(["-f", "--no-allow-other"]).arg(fixture.mount.get_path("")).arg(&mount_point);
     let export = Export { process: command.spawn().unwrap(), mount_point };
     wait_until("bindfs has mounted", || export.mount_point.join("copy/file").exists());
-    run_sync(&fixture, "--force main:source export/copy").expect_text();
-    assert_eq!(fixture.run_script("stat -c %a copy/file").trim(), "666");
-    let mode = fixture.run_script("stat -c %a private/file");
-    assert_eq!(mode.trim(), "600", "the file outside the destination has another mode");
+    assert_eq!(fetch_stored_mode(&fixture, "main:private/file"), 0o600);
+    run_sync(&fixture, &format!("--force main:source {destination}")).expect_text();
+    assert_eq!(fetch_stored_mode(&fixture, "main:copy/file"), 0o666);
+    let mode = fetch_stored_mode(&fixture, "main:private/file");
+    assert_eq!(mode, 0o600, "the file outside the destination has another mode");
 }

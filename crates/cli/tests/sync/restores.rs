@@ -471,14 +471,16 @@ fn false_predecessor_list_redirects_no_link() {
     grid.assert_contents("main:show/plate", b"input");
 }
 
-/// Redirects a link to a false copy of its file, runs `line` on that file, and restores the link.
-fn assert_restore_keeps_no_redirected_link(line: &str) {
+/// Redirects a link to another file, runs `line` on its own file, and restores the link. If `is_false_copy`, the
+/// other file lists that one as its predecessor.
+fn assert_restore_keeps_no_redirected_link(line: &str, is_false_copy: bool) {
     let grid = start_grid();
     run_lines(
         &grid,
         &["mkdir main:show", "create main:plate --size 1MiB", "ln main:plate main:show"],
     );
-    create_false_copy(&grid, ("main:", "copy"), "main:plate");
+    let predecessor = if is_false_copy { "main:plate" } else { "main:show" };
+    create_false_copy(&grid, ("main:", "copy"), predecessor);
     run_lines(
         &grid,
         &["snapshot create first", "rm main:show/plate", "ln main:copy main:show/plate", line],
@@ -497,14 +499,22 @@ fn assert_restore_keeps_no_redirected_link(line: &str) {
 #[test]
 #[should_panic(expected = "the restore has kept the redirected link")]
 fn false_predecessor_list_redirects_no_link_to_a_recoded_file() {
-    assert_restore_keeps_no_redirected_link("recode main:plate --profile archive");
+    assert_restore_keeps_no_redirected_link("recode main:plate --profile archive", true);
 }
 
 /// Bug 163.
 #[test]
 #[should_panic(expected = "the restore has kept the redirected link")]
 fn false_predecessor_list_redirects_no_link_to_a_deleted_file() {
-    assert_restore_keeps_no_redirected_link("delete main:plate");
+    assert_restore_keeps_no_redirected_link("delete main:plate", true);
+}
+
+/// The control for bug 163, in which the other file lists an unrelated predecessor.
+#[test]
+fn restore_reports_a_redirected_link_whose_file_is_recoded_or_deleted() {
+    for line in ["recode main:plate --profile archive", "delete main:plate"] {
+        assert_restore_keeps_no_redirected_link(line, false);
+    }
 }
 
 /// A copy by release 0.3.0 has no family, like the one of [`create_false_copy`].

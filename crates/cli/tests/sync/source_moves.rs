@@ -105,8 +105,11 @@ fn file_that_moves_during_the_first_scan_and_the_walk_keeps_a_copy() {
     let root = grid.get_path("tree").canonicalize().unwrap();
     let (subdirectory, source) = (root.join("work"), root.to_str().unwrap());
     grid.run(&["sync", source, "main:show"]).expect_text();
+    grid.assert_contents("main:show/work/notes", b"notes");
     let sync = grid.build_command(&["sync", "--delete", source, "main:show"]);
-    let mut command = Command::new("strace");
+    // `timeout` kills its whole process group, which includes a stopped command.
+    let mut command = Command::new("timeout");
+    command.args(["--signal=KILL", "300", "strace"]);
     command.args(["-f", "-o", "/dev/stdout", "-e", "trace=openat"]);
     command.args(["-e", "inject=openat:signal=SIGSTOP", "-P", source, "-P"]).arg(&subdirectory);
     command.arg(sync.get_program()).args(sync.get_args()).current_dir(grid.get_directory());
@@ -132,6 +135,7 @@ fn file_that_moves_during_the_first_scan_and_the_walk_keeps_a_copy() {
         }
     }
     let outcome = Outcome::wait_for_child(child);
+    assert!(outcome.exit_code.is_some(), "the sync has timed out: {}", outcome.stderr);
     assert!(move_count >= 3, "move_count={move_count}: {}", outcome.stderr);
     let has_copy =
         ["main:show", "main:show/work"].iter().any(|it| list_names(&grid, it).contains("notes"));

@@ -461,7 +461,7 @@ fn assert_crashed_restores_expose_no_recoded_file(feature_level: u32) {
             Fixture::from_options(GridOptions { feature_level, ..GridOptions::default() }).await;
         let recode_root = open_bulk_root(&fixture.root, BulkOperation::Recode).await;
         // `None` kills the restore between its intent and its decision.
-        for write_count in [None].into_iter().chain((0..).step_by(5).map(Some)) {
+        for write_count in [None].into_iter().chain((0..1000).step_by(5).map(Some)) {
             let name = format!("{write_count:?}");
             let directory = create_directory(&fixture.root, &name).await;
             let file = create_file(&directory, "scene").await;
@@ -479,7 +479,11 @@ fn assert_crashed_restores_expose_no_recoded_file(feature_level: u32) {
                         (client.process.get_node(), file.get_status().await.unwrap().version);
                     fixture.grid.get_network().set_extra_delay(node, Duration::from_millis(50));
                     client.process.spawn_task(restore);
-                    while file.get_status().await.unwrap().version == version {}
+                    let wait_for_intent =
+                        async { while file.get_status().await.unwrap().version == version {} };
+                    tokio::time::timeout(Duration::from_secs(60), wait_for_intent)
+                        .await
+                        .expect("the restore has written no intent");
                     client.process.kill_process();
                     false
                 }
@@ -497,9 +501,10 @@ fn assert_crashed_restores_expose_no_recoded_file(feature_level: u32) {
             let edit = Edit::new().write(0, "later").retry_on_conflict();
             directory.get_directories().commit_edit(&file, edit).await.unwrap();
             if has_finished {
-                break;
+                return;
             }
         }
+        panic!("no restore has finished within 1000 writes");
     });
 }
 
