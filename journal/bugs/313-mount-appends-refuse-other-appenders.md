@@ -8,7 +8,7 @@
 
 **Fix.** `File::commit` repeats a refused unconditional append under the lease, for which it queues, if the holder has no locked range. The mount keeps its own wait, which a signal can end. That now lasts 15 s for such a holder in the polls too.
 
-**Options.** Queueing every write would delay the `Leased` of each write to a file that is open on a mount or exported through NBD. So a write at an offset or a truncation still fails beside such appends, as it does beside any other writer on a mount. It can take the lease first.
+**Options.** Queueing every write would delay the `Leased` of each write to a file that is open on a mount or exported through NBD. [374](374-append-queues-behind-a-python-lock.md) has since told appends from other leases.
 
 **Cost.** Such an append takes over 0.5 s. A lock of Python or the library has no ranges, so an append that it refuses fails after the client's timeout instead of 0.5 s.
 

@@ -238,7 +238,7 @@ impl Edit {
         self
     }
 
-    /// Makes an append fail with [`Error::Leased`] like any other edit, for a caller that waits for the lease itself.
+    /// Makes the edit fail with [`Error::Leased`] whatever the holder, for a caller that waits for the lease itself.
     pub fn skip_lease_queue(mut self) -> Self {
         self.skips_lease_queue = true;
         self
@@ -333,10 +333,14 @@ impl Edit {
         self.ignores_leases && self.steps.is_empty() && self.extended_attributes.is_none()
     }
 
-    /// Returns whether it is an unconditional append, which can follow any version that a lease's holder commits.
+    /// Returns whether it is an unconditional change of the contents, which can follow any version that a lease's holder commits.
     pub(crate) fn may_wait_for_lease(&self) -> bool {
         !(self.skips_lease_queue || self.base_version.is_some() || self.steps.is_empty())
-            && self.steps.iter().all(|step| matches!(step, Step::Append(_)))
+            && !self.steps.iter().any(|it| matches!(it, Step::Staged { .. } | Step::Restore(_)))
+    }
+
+    pub(crate) fn is_append_only(&self) -> bool {
+        self.steps.iter().all(|step| matches!(step, Step::Append(_)))
     }
 
     pub(crate) fn ends_at_size_zero(&self) -> bool {

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use truckee_format::{
     Capability, Encoding, Hash, ReadKey, ShareIndex, SignedRoot, Version, WriteKey,
 };
-use truckee_protocol::{LeaseMode, Priority};
+use truckee_protocol::{LeasePurpose, Priority};
 use truckee_transport::Lane;
 
 use crate::client::SharedFile;
@@ -28,6 +28,7 @@ pub struct File {
     pub(crate) cache_scope: CacheScope,
     pub(crate) precondition: Option<VersionPrecondition>,
     pub(crate) is_recode_exempt: bool,
+    pub(crate) lease_purpose: LeasePurpose,
 }
 
 /// One version's attributes.
@@ -115,6 +116,7 @@ impl File {
             capability: Arc::new(capability),
             precondition: None,
             is_recode_exempt: false,
+            lease_purpose: LeasePurpose::Lock,
         }
     }
 
@@ -252,8 +254,8 @@ impl File {
     /// Applies `edit` as one version, and returns once it is durable.
     ///
     /// An unconditional edit is based on the newest version, after any write that an earlier writer
-    /// left half finished has been settled. An unconditional append that an exclusive lease without locked ranges
-    /// refuses waits in the lease's queue, for up to the client's timeout.
+    /// left half finished has been settled. It waits in the lease's queue behind other clients' appends, for up
+    /// to the client's timeout. An append also waits behind any other writer without a lock.
     ///
     /// # Errors
     ///
@@ -263,24 +265,8 @@ impl File {
         edit.check_limits()?;
         edit.check_steps_after_staging(self.get_encoding().segment_bytes() as u64)?;
         let timer = self.shared.observer.start_timer();
-        let append =
-            (self.precondition.is_none() && edit.may_wait_for_lease()).then(|| edit.clone());
-        let result = self.get_writer()?.commit_edit(edit, self.precondition.clone()).await;
-        let result = match (result, append) {
-            (Err(Error::Leased { holder }), Some(append)) if holder.is_unlocked_writer() => {
-                Box::pin(self.commit_under_lease(append)).await
-            }
-            (result, _) => result,
-        };
+        let result = self.commit_with_lease_queue(edit).await;
         timer.record_result(Operation::Write, result)
-    }
-
-    /// Commits `edit` in its turn. Mounts that append in turn leave no gap between their leases.
-    async fn commit_under_lease(&self, edit: Edit) -> Result<WriteReceipt> {
-        let lease = self.wait_for_lease(LeaseMode::Exclusive, Some(self.get_deadline())).await?;
-        let result = self.get_writer()?.commit_edit(edit, None).await;
-        lease.release().await;
-        result
     }
 
     /// Spawns `task`, which outlives its caller, on the client's runtime.

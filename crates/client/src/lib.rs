@@ -90,7 +90,8 @@ pub use truckee_format::{
     ShareIndex, Version,
 };
 pub use truckee_protocol::{
-    BootTime, CACHE_LEASE_TERM, Catalog, LEASE_LIFETIME, LeaseMode, LockedRanges, Snapshot,
+    BootTime, CACHE_LEASE_TERM, Catalog, LEASE_LIFETIME, LeaseMode, LeasePurpose, LockedRanges,
+    Snapshot,
 };
 pub use truckee_quorum::Unavailable;
 pub use versions::{DEFAULT_VERSION_RETENTION, RetainedVersion, SaveLimiter, VersionRecord};

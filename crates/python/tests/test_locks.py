@@ -171,7 +171,6 @@ def test_lock_of_a_recoded_file_is_refused(grid: LocalGrid, directory: truckee.P
         assert lock.is_held()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 374: the append is queued")
 def test_append_does_not_outlast_a_lock_under_which_its_file_is_removed(path: truckee.Path) -> None:
     rival = truckee.Client(timeout=120).get_path(str(path)).open_file()
     with ThreadPoolExecutor(1) as pool, path.open_file().lock():

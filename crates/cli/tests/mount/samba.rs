@@ -343,7 +343,6 @@ fn recursive_deletion_enters_no_linked_directory() {
 }
 
 #[test]
-#[should_panic(expected = "NT_STATUS_FILE_LOCK_CONFLICT")]
 fn read_succeeds_while_another_machine_writes_without_a_lock() {
     let (grid, root) = start_grid();
     let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &["--allow-other"]));

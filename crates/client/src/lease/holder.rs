@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use truckee_format::{Entropy, SignedRoot, Version};
 use truckee_protocol::{
-    BootTime, ClientId, LEASE_LIFETIME, LeaseClaim, LeaseMode, LeaseRevision, LockedRanges,
-    MAX_HOST_NAME_BYTES,
+    BootTime, ClientId, LEASE_LIFETIME, LeaseClaim, LeaseMode, LeasePurpose, LeaseRevision,
+    LockedRanges, MAX_HOST_NAME_BYTES,
 };
 use truckee_transport::Pool;
 
@@ -25,6 +25,8 @@ pub struct LeaseHolder {
     pub mode: LeaseMode,
     /// The bytes that it has locked.
     pub ranges: LockedRanges,
+    /// Why it holds the exclusive lease, if that is known. A shared lease is a lock.
+    pub purpose: Option<LeasePurpose>,
     /// Whether it is the client that asked.
     pub is_own: bool,
 }
@@ -32,7 +34,7 @@ pub struct LeaseHolder {
 impl LeaseHolder {
     /// Returns whether it has the exclusive lease and no locked range, as a mount does during an append.
     pub fn is_unlocked_writer(&self) -> bool {
-        self.mode == LeaseMode::Exclusive && self.ranges.count_ranges() == 0
+        self.mode == LeaseMode::Exclusive && !self.ranges.has_lock()
     }
 }
 
@@ -192,7 +194,12 @@ impl ClientIdentity {
         };
         let (host, is_own) =
             (truncate_host_name(&claim.host), claim.client_id == self.get_client_id());
-        LeaseHolder { credential, host, mode: claim.mode, ranges: claim.ranges.clone(), is_own }
+        let (mode, ranges) = (claim.mode, claim.ranges.clone());
+        let purpose = match mode {
+            LeaseMode::Shared => Some(LeasePurpose::Lock),
+            LeaseMode::Exclusive => LeasePurpose::from_claim(claim.revision, &ranges),
+        };
+        LeaseHolder { credential, host, mode, ranges, purpose, is_own }
     }
 
     pub(crate) fn build_lease_error(&self, claim: &LeaseClaim) -> Error {

@@ -1,12 +1,13 @@
 //! Leases, with which clients take turns on a file.
 //!
 //! `holder` names the clients that servers report, `session` renews and releases one client's lease,
-//! `waiting` queues for one, and `requests` runs the rounds. An exclusive lease is acquired by the
+//! `waiting` queues for one, `edit_queue` does so for an edit, and `requests` runs the rounds. An exclusive lease is acquired by the
 //! writer's promise round, and `fence` acquires a shared one. `cached` is
 //! the interface to cache leases, and `protecting`, `protected_versions`, `lock_fence` and `version_fence`
 //! order the changes and the reads of other files under a lock.
 
 mod cached;
+mod edit_queue;
 mod fence;
 mod holder;
 mod lock_fence;
@@ -24,7 +25,7 @@ use tokio::time::sleep;
 use truckee_format::{SignedRoot, SigningKey};
 use truckee_protocol::machine::lease::{LeaseEvent, LeaseTerms};
 use truckee_protocol::{
-    KnownRivals, LeaseClaim, LeaseMode, LeaseRefusals, LeaseRequest, LockedRanges,
+    KnownRivals, LeaseClaim, LeaseMode, LeasePurpose, LeaseRefusals, LeaseRequest, LockedRanges,
 };
 
 pub(crate) use self::cached::CacheScope;
@@ -114,6 +115,11 @@ impl Lease {
         self.guard.driver.get_expiry_time()
     }
 
+    /// Adds `purpose` to those of the exclusive lease. The next renewal publishes it.
+    pub fn add_purpose(&self, purpose: LeasePurpose) {
+        self.guard.driver.apply_event(LeaseEvent::PurposeAdded(purpose));
+    }
+
     /// Ends the claim, and waits briefly for the servers, so that another client can acquire the
     /// lease at once. Dropping the lease does the same without waiting.
     pub async fn release(self) {
@@ -136,6 +142,14 @@ impl Client {
 }
 
 impl File {
+    /// Returns a handle whose exclusive leases have `lease_purpose` instead of [`LeasePurpose::Lock`]. Other clients
+    /// then see a lock only through [`File::set_locked_ranges`].
+    pub fn to_lease_purpose(&self, lease_purpose: LeasePurpose) -> Self {
+        let mut file = self.clone();
+        file.lease_purpose = lease_purpose;
+        file
+    }
+
     /// Acquires a lease, which makes other clients' writes and conflicting acquisitions fail with
     /// [`Error::Leased`]. An exclusive lease needs a write capability.
     ///
@@ -161,7 +175,7 @@ impl File {
     }
 
     /// Sets the ranges that other clients find in this client's current and later leases. Each
-    /// renewal publishes them, and so does [`Lease::verify_held`] if a shared lease lacks one.
+    /// renewal publishes them, and so does [`Lease::verify_held`] if other clients could miss a lock.
     pub fn set_locked_ranges(&self, ranges: LockedRanges) {
         self.shared.lease_slot.set_locked_ranges(ranges);
     }
@@ -173,7 +187,8 @@ impl File {
         self.get_write_key()?;
         // The creator's ballot names this identifier.
         self.shared.identity.retain_client_id();
-        let guard = SessionGuard::join_session(self, LeaseMode::Exclusive);
+        let writer = self.to_lease_purpose(LeasePurpose::OpenWriter);
+        let guard = SessionGuard::join_session(&writer, LeaseMode::Exclusive);
         // No rival can exist, so a renewal suffices.
         let terms = guard.driver.begin_acquisition(LeaseMode::Exclusive);
         send_once(&self.shared, guard.driver.build_renewal(&terms)?, self.find_signing_key());

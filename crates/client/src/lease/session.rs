@@ -409,6 +409,10 @@ impl SessionGuard {
             for event in [LeaseEvent::Joined(mode), LeaseEvent::RangesChanged(ranges.clone())] {
                 state.machine.handle_event(event, &mut Vec::new());
             }
+            if mode == LeaseMode::Exclusive {
+                let event = LeaseEvent::PurposeAdded(file.lease_purpose);
+                state.machine.handle_event(event, &mut Vec::new());
+            }
             state.key = state.key.take().or_else(|| file.find_signing_key().cloned());
         };
         if let Some(driver) = current.upgrade() {

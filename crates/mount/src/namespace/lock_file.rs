@@ -6,7 +6,7 @@
 use fuser::{Errno, FileHandle, INodeNo, OpenFlags};
 use rustix::fs::OFlags;
 use tokio_util::sync::CancellationToken;
-use truckee_client::{Error, LeaseHolder, LeaseMode};
+use truckee_client::{Error, LeaseHolder, LeaseMode, LeasePurpose};
 
 use crate::errno::Result;
 use crate::kernel::ThreadId;
@@ -14,7 +14,7 @@ use crate::open_file::has_flag;
 use crate::volume::Volume;
 
 fn has_write_lock(holder: &LeaseHolder) -> bool {
-    holder.mode == LeaseMode::Exclusive && holder.ranges.count_ranges() > 0
+    holder.mode == LeaseMode::Exclusive && holder.ranges.has_lock()
 }
 
 impl Volume {
@@ -40,11 +40,11 @@ impl Volume {
                 return result;
             }
             let stop = interrupt.cancelled();
-            let _lease =
-                match node.file.wait_for_lease_until(LeaseMode::Exclusive, false, stop).await {
-                    Err(Error::Leased { .. }) => return Err(Errno::EINTR.into()),
-                    result => result?,
-                };
+            let file = node.file.to_lease_purpose(LeasePurpose::OpenWriter);
+            let _lease = match file.wait_for_lease_until(LeaseMode::Exclusive, false, stop).await {
+                Err(Error::Leased { .. }) => return Err(Errno::EINTR.into()),
+                result => result?,
+            };
             self.open_file(number, flags, caller).await
         })
         .await

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use fuser::{Errno, FileHandle};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
-use truckee_client::{Error, LEASE_LIFETIME, Lease, LeaseMode};
+use truckee_client::{Error, LEASE_LIFETIME, Lease, LeaseMode, LeasePurpose};
 
 use super::batch::{Batch, BatchKind};
 use super::descriptor::{EmptyOpen, Revision};
@@ -373,6 +373,7 @@ impl State {
         // The kernel updates only the size of the inode that is written.
         self.size_versions.retain(|inode, _| *inode == descriptor.inode);
         if has_lease && change.needs_lease() {
+            self.exclusive_lease.as_ref().inspect(|it| it.add_purpose(LeasePurpose::OpenWriter));
             // The other writer of a merged file needs the lease again.
             let is_merged = matches!(change, Change::Pages { merge: PageMerge::Complete(_), .. });
             descriptor.holds_lease |= !(self.locks.needs_lease(LeaseMode::Exclusive) || is_merged);

@@ -9,13 +9,14 @@ use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
-use truckee_client::{Lease, LeaseMode, Result};
+use truckee_client::{Lease, LeaseMode, LeasePurpose, Result};
 
 use super::Session;
 use super::attempt::Attempt;
 use super::batch::{Batch, BatchKind};
 use super::descriptor::{Comparison, Revision};
 use super::event::Event;
+use super::state::State;
 use super::write_back::WriteBack;
 use crate::errno::Failure;
 use crate::kernel::{InodeGuard, Kernel};
@@ -105,8 +106,15 @@ impl UnsavedData {
     }
 }
 
+fn choose_lease_purpose(state: &State) -> LeasePurpose {
+    match state.waiting_changes.iter().any(|waiting| waiting.change.needs_lease()) {
+        true => LeasePurpose::OpenWriter,
+        false => LeasePurpose::SingleEdit,
+    }
+}
+
 async fn acquire_write_lease(session: &Arc<Session>, deadline: Instant) -> Result<Arc<Lease>> {
-    let file = session.get_file();
+    let file = session.get_file().to_lease_purpose(session.inspect_state(choose_lease_purpose));
     let lease = file.wait_for_lease(LeaseMode::Exclusive, Some(deadline)).await?;
     session.observe_status(lease.get_status()).await?;
     session.write_back.directories.check_writable(&file, lease.get_status()).await?;

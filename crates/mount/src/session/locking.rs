@@ -7,7 +7,7 @@ use std::time::Duration;
 use fuser::{Errno, FileHandle, LockOwner, LockType};
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
-use truckee_client::{Error, Lease, LeaseHolder, LeaseMode};
+use truckee_client::{Error, Lease, LeaseHolder, LeaseMode, LeasePurpose};
 
 use super::event::Event;
 use super::state::State;
@@ -149,6 +149,8 @@ impl Session {
             return Err(failure);
         }
         if request.lock_type == LockType::Write {
+            // This publishes a lock under the lease of an unlocked writer, unless its grant has.
+            _ = self.verify_leases().await;
             return Ok(());
         }
         let ends_exclusion = downgraded.is_some()
@@ -210,7 +212,10 @@ impl Session {
     ) -> Result<(), Error> {
         let lease = self.inspect_state(|state| match state.choose_lease_mode(request) {
             _ if has_new_lease || state.locks.find_conflict(request).is_some() => None,
-            LeaseMode::Exclusive => state.exclusive_lease.clone(),
+            LeaseMode::Exclusive => state
+                .exclusive_lease
+                .clone()
+                .inspect(|_| state.update_locked_ranges(Some(*request))),
             LeaseMode::Shared => state.shared_lease.clone(),
         });
         if let Some(lease) = lease {
@@ -292,7 +297,8 @@ impl Session {
         is_upgrade: bool,
         interrupt: Option<&CancellationToken>,
     ) -> Result<Arc<Lease>, Error> {
-        let file = self.get_file();
+        // The locked ranges show the lock, and the lease may outlast it.
+        let file = self.get_file().to_lease_purpose(LeasePurpose::OpenWriter);
         let lease = match interrupt {
             Some(interrupt) => acquire_with_blocking(&file, mode, is_upgrade, interrupt).await?,
             None => self.lock_reservations.acquire_lease(&file, (owner, mode), is_upgrade).await?,
@@ -402,10 +408,14 @@ impl Session {
             return Ok(None);
         }
         let file = self.get_file();
-        let is_conflict = |holder: &LeaseHolder| {
-            holder.mode == LeaseMode::Exclusive
-                || (request.lock_type == LockType::Write
-                    && holder.ranges.has_overlap(&(request.start..=request.end)))
+        let is_conflict = |holder: &LeaseHolder| match (holder.mode, request.lock_type) {
+            (LeaseMode::Exclusive, LockType::Write) => true,
+            // Samba tests a read lock before each read, which a writer without a lock must not refuse.
+            (LeaseMode::Exclusive, _) => holder.purpose.is_none_or(|it| it == LeasePurpose::Lock),
+            (LeaseMode::Shared, lock_type) => {
+                lock_type == LockType::Write
+                    && holder.ranges.has_overlap(&(request.start..=request.end))
+            }
         };
         let mut holders = file.list_leases().await?.into_iter().filter(|holder| !holder.is_own);
         Ok(holders.find(is_conflict).map(|holder| {

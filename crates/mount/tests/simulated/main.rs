@@ -12,6 +12,7 @@ mod history;
 mod indistinguishable_calls;
 mod killed_writers;
 mod large_writes;
+mod lease_purposes;
 mod link_counts;
 mod links;
 mod lock_ends;

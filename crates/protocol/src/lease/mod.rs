@@ -5,6 +5,7 @@
 
 mod cache;
 mod inherited;
+mod purpose;
 mod queue;
 mod ranges;
 mod record;
@@ -21,6 +22,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use truckee_format::{Ballot, ProposalBody, Root, SignedBallot, Version};
 
 pub use self::cache::{CACHE_LEASE_TERM, CacheGrants, CacheLeaseId, CacheLeaseRequest};
+pub use self::purpose::LeasePurpose;
 pub use self::ranges::{LockedRanges, MAX_LOCKED_RANGES};
 pub use self::record::{LeaseRecord, MAX_RECORDED_LEASES, RecordedBreak, RecordedLease};
 pub use self::refusals::LeaseRefusals;
@@ -107,8 +109,8 @@ pub enum LeaseMode {
 pub struct LeaseRevision {
     /// Rises with each acquisition and downgrade.
     pub mode_serial: u64,
-    /// Rises with each change of the locked ranges, and with [`Self::PROTECTION_BIT`]. It also has
-    /// [`Self::VERSION_FENCE_BIT`].
+    /// Rises with each change of the locked ranges, with [`Self::PROTECTION_BIT`], and with the bit of a
+    /// [`LeasePurpose`]. It also has [`Self::VERSION_FENCE_BIT`].
     pub range_serial: u64,
 }
 

@@ -37,6 +37,11 @@ impl LockedRanges {
         self.0.len()
     }
 
+    /// Returns whether any byte is locked.
+    pub fn has_lock(&self) -> bool {
+        !self.0.is_empty()
+    }
+
     /// Returns whether any byte of `range` is locked.
     pub fn has_overlap(&self, range: &RangeInclusive<u64>) -> bool {
         self.0.iter().any(|(start, end)| start <= range.end() && range.start() <= end)

@@ -7,7 +7,7 @@ use truckee_format::Version;
 
 use crate::{
     BootTime, KnownRivals, LEASE_LIFETIME, LEASE_RENEWAL_INTERVAL, LEASE_VALIDITY, LeaseClaim,
-    LeaseMode, LeaseRequest, LeaseRevision, LockedRanges, Reply,
+    LeaseMode, LeasePurpose, LeaseRequest, LeaseRevision, LockedRanges, Reply,
 };
 
 /// Covers clock drift, and the recovery of a proposal that only some shares have accepted.
@@ -62,6 +62,8 @@ pub enum LeaseEvent {
     Left(LeaseMode),
     /// The locked ranges have changed.
     RangesChanged(LockedRanges),
+    /// A caller uses the exclusive lease for this purpose.
+    PurposeAdded(LeasePurpose),
     /// The holder is about to propose a change to another file under the lease.
     ProtectsChange,
     /// A quorum has granted an acquisition or a renewal, and has reported these rivals.
@@ -91,6 +93,9 @@ pub struct LeaseSession {
     /// The highest revision so far.
     revision: LeaseRevision,
     ranges: LockedRanges,
+    /// The last `range_serial` that a request has sent with a purpose other than a lock, until a quorum has
+    /// granted a later one.
+    unlocked_serial: Option<u64>,
     grant: Option<LeaseTerms>,
     grant_count: u64,
     rivals: KnownRivals,
@@ -159,13 +164,28 @@ impl LeaseSession {
 
     /// Returns whether another client could find a locked byte unlocked until the next renewal.
     pub fn has_unpublished_ranges(&self) -> bool {
-        self.grant.as_ref().is_some_and(|grant| {
-            grant.mode == LeaseMode::Shared && !grant.ranges.contains_ranges(&self.ranges)
+        self.grant.as_ref().is_some_and(|grant| match grant.mode {
+            LeaseMode::Shared => !grant.ranges.contains_ranges(&self.ranges),
+            LeaseMode::Exclusive => {
+                self.unlocked_serial.is_some() && self.get_purpose() == Some(LeasePurpose::Lock)
+            }
         })
+    }
+
+    fn get_purpose(&self) -> Option<LeasePurpose> {
+        LeasePurpose::from_claim(self.revision, &self.ranges)
+    }
+
+    /// Precedes a request with the current `range_serial`.
+    fn record_request(&mut self) {
+        if self.get_purpose().is_some_and(|purpose| purpose != LeasePurpose::Lock) {
+            self.unlocked_serial = Some(self.revision.range_serial);
+        }
     }
 
     /// Returns the terms of an acquisition. Only one may be in progress at a time.
     pub fn begin_acquisition(&mut self, mode: LeaseMode, now: BootTime) -> LeaseTerms {
+        self.record_request();
         self.revision.mode_serial += 1;
         let fence_version = match (&self.grant, mode) {
             (Some(grant), _) => grant.fence_version,
@@ -186,6 +206,7 @@ impl LeaseSession {
     ///
     /// They keep the grant's `mode_serial`, so they cannot undo an upgrade that is in progress.
     pub fn build_renewal(&mut self, now: BootTime) -> Option<LeaseTerms> {
+        self.record_request();
         let grant_count = self.is_valid(now).then_some(self.grant_count);
         let grant = self.grant.as_mut()?;
         if grant.revision.range_serial < self.revision.range_serial {
@@ -206,11 +227,13 @@ impl LeaseSession {
                 self.revision.range_serial += u64::from(ranges != self.ranges);
                 self.ranges = ranges;
             }
+            LeaseEvent::PurposeAdded(purpose) => self.revision.range_serial |= purpose.get_bit(),
             LeaseEvent::ProtectsChange => {
                 self.revision.range_serial |= LeaseRevision::PROTECTION_BIT
             }
             LeaseEvent::Granted(terms, rivals) => {
                 self.grant_count += 1;
+                self.unlocked_serial.take_if(|serial| *serial < terms.revision.range_serial);
                 self.rivals.add_rivals(rivals);
                 self.record_grant(terms, actions)
             }
