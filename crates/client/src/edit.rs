@@ -335,8 +335,9 @@ impl Edit {
 
     /// Returns whether it is an unconditional change of the contents, which can follow any version that a lease's holder commits.
     pub(crate) fn may_wait_for_lease(&self) -> bool {
+        let has_own_data = |step: &Step| !matches!(step, Step::Staged { .. } | Step::Restore(_));
         !(self.skips_lease_queue || self.base_version.is_some() || self.steps.is_empty())
-            && !self.steps.iter().any(|it| matches!(it, Step::Staged { .. } | Step::Restore(_)))
+            && self.steps.iter().all(has_own_data)
     }
 
     pub(crate) fn is_append_only(&self) -> bool {
