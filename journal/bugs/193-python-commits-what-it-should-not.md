@@ -8,7 +8,7 @@
 
 **Fix.** The text wrapper defers commits in `tell`, `seek`, `truncate`, `reconfigure` and `detach`. `flush` commits nothing if its direct caller is one of the listed compressing modules. A failed write over uncommitted bytes fails the commit, and its `OSError` has an `errno`. A text file whose last buffered text is refused commits nothing at its `close`. A transaction commits the last write of each path, and a failure after its first commit is indeterminate.
 
-**Options.** Letting fsspec's files commit only at `close` needs no look at the caller. But a log's `flush` would then return without being durable, and `gzip.open` over `Path.open` would stay wrong. A compressor that is missing from the list behaves as before. So does `truncate` through `fsspec.open(url, "r+")`, whose text wrapper is fsspec's own: that case is open, with an expected failure. `fallocate` before each write would not help on a copy-on-write disk.
+**Options.** Letting fsspec's files commit only at `close` needs no look at the caller. But a log's `flush` would then return without being durable, and `gzip.open` over `Path.open` would stay wrong. A compressor that is missing from the list behaves as before. The text wrapper of `fsspec.open` [becomes the package's own](304-exception-still-commits-partial-file.md), which `test_truncation_of_an_fsspec_url_commits_nothing` shows. `fallocate` before each write would not help on a copy-on-write disk.
 
 **Cost.** `GzipFile.flush` no longer makes data durable. The `flush` of the file below it does.
 

@@ -10,9 +10,12 @@
 
 **Failed attempts.** Reporting the discarded changes at a compressor's `flush` first made `sys.exit(0)` in `with fsspec.open(url, "w")` commit: the report is a new exception, which `close` did not recognize. `contextlib.closing` around a `ZipFile` had that fault already.
 
-**What remains.** `tell` and `truncate` of a wrapper that is not the package's own commit. They reach the file as the same call, from the same instruction, as the program's `flush`.
-Committing fsspec's files only at `close` would fix them, but a log's `flush` would then not be durable. Replacing the methods of fsspec's class would change every other file system in the process.
+**fsspec's text wrapper.** `fsspec.open` has no hook for its class. Its constructor calls the file's `seekable`, which makes that one instance the package's own wrapper. Its `tell`, `seek` and `truncate` then commit nothing.
+Committing fsspec's files only at `close` would have made a log's `flush` not durable. Replacing the methods of fsspec's class would change every other file system in the process.
+
+**What remains.** `tell` and `truncate` of a program's own `io.TextIOWrapper` commit. They reach the file as the same call, from the same instruction, as the program's `flush`. The class of that instance cannot be changed, and its constructor has no frame.
+An object that is never closed commits after an exception too, as a local file does.
 
 **Cost.** An archive that an exception's handler writes is committed when its file is flushed or closed.
 
-**Tests.** The tests about exceptions and exits in `test_commit_points.py`. `test_exception_discards_the_text_of_every_fsspec_url` is an expected failure with `tell`.
+**Tests.** The tests about exceptions and exits in `test_commit_points.py`. The expected failures are `test_exception_discards_the_text_of_an_io_wrapper_after_tell` and `test_exception_discards_the_changes_of_an_unclosed_file`.

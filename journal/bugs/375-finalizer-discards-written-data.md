@@ -6,9 +6,10 @@
 
 **Cause.** The finalizer took every entered object for one whose `__exit__` had failed. The late finalizer held the object's attributes, so such a reference kept it alive.
 
-**Fix.** `__exit__` sets that mark itself. An object with a public attribute of the program's is closed at once.
+**Fix.** `__exit__` sets that mark itself. An object with any attribute that is not on the package's own list is closed at once.
 
-**What remains.** Such a reference in an attribute whose name starts with `_` still keeps the object from committing at the exit. An object in an attribute of `sys` does not commit either, as before those fixes; that was not traced. Both are expected failures of the test.
+**What remains.** An object that only an attribute of `sys` refers to does not commit, as before those fixes. It is the test's expected failure. The interpreter clears `sys` last, when the globals of the package, of `os` and of `contextlib` are already `None`, so no finalizer in Python can run its commit.
+An `atexit` handler runs early enough, but before wrappers have flushed, and beside daemon threads that are in the middle of a save. It would publish partial files.
 
 **Cost.** None.
 

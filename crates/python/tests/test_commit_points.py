@@ -431,12 +431,43 @@ def test_archive_in_an_unclosed_file_raises_its_conflict(
     assert path.read_bytes() == b"rival"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exit is that of contextlib")
 def test_exception_discards_the_text_of_a_wrapper_in_an_exit_stack(path: truckee.Path) -> None:
     with pytest.raises(KeyError), contextlib.ExitStack() as stack:
         stack.enter_context(io.TextIOWrapper(stack.enter_context(path.open("wb")))).write("half")
         raise KeyError
     assert path.read_bytes() == b"take one"
+
+
+def test_exception_discards_the_changes_in_a_closing_block(path: truckee.Path) -> None:
+    with pytest.raises(KeyError), contextlib.closing(path.open("w")) as stream:
+        stream.write("half")
+        raise KeyError
+    assert path.read_bytes() == b"take one"
+
+
+def test_exception_handler_saves_through_contextlib(path: truckee.Path) -> None:
+    try:
+        raise KeyError
+    except KeyError:
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(io.TextIOWrapper(path.open("wb"))).write("first")
+        assert path.read_bytes() == b"first"
+        with contextlib.closing(path.open("w")) as stream:
+            stream.write("second")
+    assert path.read_bytes() == b"second"
+
+
+def test_failed_workbook_of_pandas_is_discarded(path: truckee.Path) -> None:
+    url = f"truckee://{path}"
+    with pytest.raises(Exception, match="cannot be used in worksheets"):
+        pandas.DataFrame({"name": ["first", "bell\a"]}).to_excel(url, engine="openpyxl")
+    gc.collect()
+    assert path.read_bytes() == b"take one"
+    try:
+        raise KeyError
+    except KeyError:
+        pandas.DataFrame({"name": ["report"]}).to_excel(url, engine="openpyxl")
+    assert list(pandas.read_excel(url)["name"]) == ["report"]
 
 
 def test_finalizer_of_an_archive_leaves_the_commit_to_its_file(path: truckee.Path) -> None:
@@ -459,25 +490,35 @@ def test_failed_archive_of_numpy_is_discarded(path: truckee.Path) -> None:
     assert numpy.load(io.BytesIO(path.read_bytes()))["points"] == [1]
 
 
-FLUSHES_FIRST = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="fsspec's text wrapper flushes first"
-)
-
-
-@pytest.mark.parametrize("calls_tell", [False, pytest.param(True, marks=FLUSHES_FIRST)])
+@pytest.mark.parametrize("calls_tell", [False, True])
+@pytest.mark.parametrize("mode", ["w", "r+", "a"])
 def test_exception_discards_the_text_of_every_fsspec_url(
-    path: truckee.Path, calls_tell: bool
+    path: truckee.Path, mode: str, calls_tell: bool
 ) -> None:
-    file = fsspec.open(f"truckee://{path}", "w")
+    file = fsspec.open(f"truckee://{path}", mode)
     with pytest.raises(KeyError), file if calls_tell else file.open() as stream:
         stream.write("half")
         raise KeyError(stream.tell() if calls_tell else None)
     assert path.read_bytes() == b"take one"
 
 
-@FLUSHES_FIRST
 def test_truncation_of_an_fsspec_url_commits_nothing(path: truckee.Path) -> None:
     with fsspec.open(f"truckee://{path}", "r+") as stream:
         stream.write("new")
         stream.truncate()
         assert path.read_bytes() == b"take one"
+    assert path.read_bytes() == b"new"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wrapper's tell calls flush")
+def test_exception_discards_the_text_of_an_io_wrapper_after_tell(path: truckee.Path) -> None:
+    with pytest.raises(KeyError), io.TextIOWrapper(path.open("wb")) as stream:
+        stream.write("half")
+        raise KeyError(stream.tell())
+    assert path.read_bytes() == b"take one"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unclosed file commits")
+def test_exception_discards_the_changes_of_an_unclosed_file(path: truckee.Path) -> None:
+    result = run_program(path, "(stream := path.open('w')).write('half')\nraise KeyError")
+    assert (result.returncode, path.read_bytes()) == (1, b"take one")

@@ -134,7 +134,7 @@ def test_text_that_the_collector_drops_leaves_the_old_contents(path: truckee.Pat
         "contextlib.ExitStack().enter_context(stream)",
         "stream.owner = stream",
         "stream.report_progress = lambda: None",
-        pytest.param("stream._owner = stream", marks=IS_NEVER_FINALIZED),
+        "stream._owner = stream",
         pytest.param("import sys; sys.stream = stream", marks=IS_NEVER_FINALIZED),
     ],
 )
@@ -147,3 +147,23 @@ def test_entered_or_annotated_file_commits_at_the_exit(path: truckee.Path, line:
     """
     result = run_program(path, program)
     assert (result.stderr, path.read_bytes()) == ("", b"take two")
+
+
+@pytest.mark.parametrize("mode", ["w", "a"])
+def test_unclosed_text_of_an_fsspec_url_commits_at_the_exit(path: truckee.Path, mode: str) -> None:
+    program = f"""
+        stream = fsspec.open(f"truckee://{{path}}", {mode!r}).open()
+        stream.write("take two")
+    """
+    result = run_program(path, program)
+    expected = b"take two" if mode == "w" else b"take onetake two"
+    assert (result.stderr, path.read_bytes()) == ("", expected)
+
+
+@pytest.mark.parametrize("mode", ["r+b", "ab"])
+def test_stream_sets_only_the_listed_attributes(path: truckee.Path, mode: str) -> None:
+    with path.open(mode) as stream:
+        stream.write(b"take two")
+        stream.seek(0)
+        stream.flush()
+        assert vars(stream).keys() <= truckee._streams.STREAM_ATTRIBUTE_NAMES

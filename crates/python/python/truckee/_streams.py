@@ -7,6 +7,7 @@ import copy
 import dis
 import errno
 import functools
+import inspect
 import io
 import itertools
 import operator
@@ -15,6 +16,7 @@ import sys
 import threading
 from collections.abc import Iterator
 from traceback import walk_stack
+from types import FrameType
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
 from truckee import _native
@@ -38,6 +40,13 @@ COMPRESSING_MODULES = frozenset(
 # The `__exit__` methods of these packages flush or close their file also after an exception.
 CLOSING_PACKAGES = frozenset(["codecs", "fsspec", "h5py", "pandas", "wave", "zipfile"])
 
+# The attributes that the subclasses of `Stream` set. None of them refers to its stream.
+STREAM_ATTRIBUTE_NAMES = frozenset(
+    """mode _path _source _process_id _lock _error _is_in_call _defers_commits _library_exception
+    _has_exited _is_finalizing _has_written _outermost_id _position _has_lost_data _buffer
+    _spill_file _part_offsets _pending_draft _wrapper""".split()  # noqa: SIM905
+)
+
 
 def is_in_chain(candidate: object, exception: BaseException | None) -> bool:
     """Returns whether `exception` is `candidate`, or was raised while that was being handled."""
@@ -46,22 +55,42 @@ def is_in_chain(candidate: object, exception: BaseException | None) -> bool:
     return exception is not None
 
 
+def get_package_name(frame: FrameType) -> str:
+    return str(frame.f_globals.get("__name__", "")).partition(".")[0]
+
+
+def is_cleanup_frame(frame: FrameType, exception: BaseException, is_direct_caller: bool) -> bool:
+    """Returns whether `frame` ends the use of a file because of `exception`.
+
+    An `__exit__` of `io` is written in C and has no frame, so the direct caller is whatever calls
+    that: a `with` statement, or an `__exit__` of `contextlib`.
+    """
+    name, package = frame.f_code.co_name, get_package_name(frame)
+    if is_direct_caller and dis.opname[frame.f_code.co_code[frame.f_lasti]] == "WITH_EXCEPT_START":
+        return True
+    if package not in CLOSING_PACKAGES and not (is_direct_caller and package == "contextlib"):
+        return False
+    if name in ("__exit__", "__aexit__"):
+        names, variadic_name, _, values = inspect.getargvalues(frame)
+        arguments = [*map(values.get, names), *values.get(variadic_name or "", ())]
+        return any(is_in_chain(argument, exception) for argument in arguments)
+    # A library can also call it in its own `finally`, as `DataFrame.to_excel` does.
+    if name != "close" or exception.__traceback__ is None:
+        return False
+    handler = exception.__traceback__.tb_frame
+    return handler is frame.f_back and get_package_name(handler) == package
+
+
 def find_library_exception() -> BaseException | None:
-    """Returns the exception for which an `__exit__` of `io` or a closing package makes the call."""
+    """Returns the exception for which `io`, `contextlib` or a closing package makes the call."""
     if (exception := sys.exc_info()[1]) is None:
         return None
     stack = (frame for frame, _ in walk_stack(sys._getframe()))
     callers = itertools.takewhile(lambda frame: frame.f_code.co_name != "__del__", stack)
-    frames = [frame for frame in callers if frame.f_globals is not globals()]
-    # An `__exit__` of `io` is written in C and has no frame, so the caller is the `with` statement.
-    if frames and dis.opname[frames[0].f_code.co_code[frames[0].f_lasti]] == "WITH_EXCEPT_START":
-        return exception
-    for frame in frames:
-        name, module = frame.f_code.co_name, frame.f_globals.get("__name__", "")
-        if name == "__exit__" and module.partition(".")[0] in CLOSING_PACKAGES:
-            arguments = [*frame.f_locals.values(), *frame.f_locals.get("args", ())]
-            if any(is_in_chain(argument, exception) for argument in arguments):
-                return exception
+    frames = (frame for frame in callers if get_package_name(frame) != __package__)
+    for index, frame in enumerate(frames):
+        if is_cleanup_frame(frame, exception, is_direct_caller=index == 0):
+            return exception
     return None
 
 
@@ -158,6 +187,19 @@ class Stream(io.RawIOBase, Generic[Source]):
                 yield
             finally:
                 self._defers_commits = deferred_commits
+
+    def seekable(self) -> bool:
+        """The constructor of each text wrapper calls it.
+
+        `fsspec.open` has no hook for the class of its wrapper, whose `tell` and `truncate` would
+        commit. So that instance becomes a `TextWrapper`.
+        """
+        caller = sys._getframe().f_back
+        if caller is not None and get_package_name(caller) == "fsspec" and self.writable():
+            from truckee._text import adopt_fsspec_wrapper
+
+            adopt_fsspec_wrapper(caller.f_locals.get("self"), self)
+        return True
 
     def _has_changes(self, source: Source) -> bool:
         return False
@@ -268,7 +310,7 @@ class Stream(io.RawIOBase, Generic[Source]):
 
     def __del__(self) -> None:
         # A program's own attribute may refer to the stream, which `LateFinalizer` would then keep.
-        can_wait = all(name == "mode" or name.startswith("_") for name in vars(self))
+        can_wait = vars(self).keys() <= STREAM_ATTRIBUTE_NAMES
         is_outermost = self._outermost_id == id(self)
         if can_wait and is_outermost and self.writable() and self._should_finalizer_commit():
             self._late_finalizer = LateFinalizer(self)
@@ -283,9 +325,6 @@ class ReadStream(Stream[ReadableSource]):
     _has_lost_data = False
 
     def readable(self) -> bool:
-        return True
-
-    def seekable(self) -> bool:
         return True
 
     @property
@@ -411,12 +450,11 @@ class AppendStream(Stream[_native.File]):
     def writable(self) -> bool:
         return True
 
-    def seekable(self) -> bool:
-        """A text file needs the position, to write a byte order mark only at the start."""
-        return True
-
     def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
-        """Returns the end of the file, which is the only position."""
+        """Returns the end of the file, which is the only position.
+
+        A text file needs it, to write a byte order mark only at the start.
+        """
         with self._lock_source() as source:
             return int(source.get_status()["size"]) + self._part_offsets[-1] + len(self._buffer)
 

@@ -76,3 +76,11 @@ class TextWrapper(io.TextIOWrapper):
         with self._defer_commits(), contextlib.suppress(TruckeeError, OSError, ValueError):
             self.flush()
         self._stream.__exit__(exception_type, exception, traceback)
+
+
+def adopt_fsspec_wrapper(wrapper: Any, stream: Stream[Any]) -> None:
+    """Makes `wrapper` a `TextWrapper`, if it is fsspec's text wrapper directly around `stream`."""
+    is_fsspec_wrapper = type(wrapper).__name__ == "PickleableTextIOWrapper"
+    if is_fsspec_wrapper and getattr(wrapper, "args", [None])[0] is stream:
+        wrapper.__class__ = TextWrapper
+        wrapper._stream, stream._outermost_id = stream, id(wrapper)
