@@ -140,6 +140,42 @@ def test_copy_of_a_name_with_brackets_has_the_usual_destination(
     assert contents == {f"{root}/scene": b"final", f"{root}/{expected}": b"take"}
 
 
+@pytest.mark.parametrize(
+    ("source", "destination", "expected"),
+    [
+        ("take[1]", "new", {"new/scene": "take[1]/scene"}),
+        ("take[1]", "", {"take[1]/scene": "take[1]/scene"}),
+        ("take[1]/", "new/", {"new/scene": "take[1]/scene"}),
+        ("plate[1]", "new", {"new": "plate[1]"}),
+        ("plate[1]", "new/", {"new/plate[1]": "plate[1]"}),
+        ("take[1]/s*", "new", {"new/scene": "take[1]/scene"}),
+        ("plate[12]", "new", {"new/plate1": "plate1"}),
+        (["only[1]", "plate1"], "new/", {"new/only[1]": "only[1]", "new/plate1": "plate1"}),
+    ],
+)
+@pytest.mark.parametrize("working_directory", ["shot", "shot[1]"])
+def test_existing_local_name_is_no_pattern(
+    filesystem: TruckeeFileSystem,
+    directory: truckee.Path,
+    tmp_path: pathlib.Path,
+    monkeypatch: pytest.MonkeyPatch,
+    working_directory: str,
+    source: str | list[str],
+    destination: str,
+    expected: dict[str, str],
+) -> None:
+    for name in ["take[1]/scene", "take1/scene", "plate[1]", "plate1", "only[1]"]:
+        (local_path := tmp_path / working_directory / name).parent.mkdir(
+            parents=True, exist_ok=True
+        )
+        local_path.write_text(name)
+    monkeypatch.chdir(tmp_path / working_directory)
+    root = f"studio/{directory.name}"
+    filesystem.put(source, f"{root}/{destination}", recursive=True)
+    contents = {name: filesystem.cat_file(name).decode() for name in filesystem.find(root)}
+    assert contents == {f"{root}/{name}": text for name, text in expected.items()}
+
+
 def test_exclusive_creation_does_not_rely_on_its_check(
     filesystem: TruckeeFileSystem, path: truckee.Path, tmp_path: pathlib.Path
 ) -> None:

@@ -2,11 +2,9 @@
 
 from __future__ import annotations
 
-import contextlib
 import datetime
 import errno
 import functools
-import glob
 import os
 import posixpath
 import re
@@ -15,7 +13,6 @@ import weakref
 from pathlib import PurePosixPath
 from typing import IO, Any, cast
 
-from fsspec import AbstractFileSystem
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
 from fsspec.core import get_compression, has_magic
@@ -26,6 +23,7 @@ from truckee._client import Client
 from truckee._compression import CompressedStream
 from truckee._outcomes import run_steps
 from truckee._path import BinaryMode, Path
+from truckee._patterns import LiteralNameFileSystem, LocalSourceFileSystem
 from truckee._records import Status
 from truckee._text import TextWrapper
 from truckee._transaction import FileTransaction, TransactionStream
@@ -75,7 +73,7 @@ def check_renames(renames: list[tuple[str, str]]) -> None:
         used_paths.add(destination)
 
 
-class TruckeeFileSystem(AbstractFileSystem):  # type: ignore[misc]
+class TruckeeFileSystem(LiteralNameFileSystem):
     """A grid as an fsspec file system. The first name of a path is an alias or a capability.
 
     `config` and `timeout` are those of `truckee.Client`. `version` and `pin` are the defaults of
@@ -132,47 +130,6 @@ class TruckeeFileSystem(AbstractFileSystem):  # type: ignore[misc]
             build_info(f"{prefix}/{name}", status, follow_links)
             for name, status in statuses.items()
         ]
-
-    def _escape_existing_names(self, pattern: str) -> str:
-        """Makes the names that exist match only themselves, as `take[1]` would not."""
-        names = pattern.split("/")
-        escaped_names, follows_pattern = names.copy(), False
-        for index, name in enumerate(names):
-            if index == 0 or not has_magic(name):
-                continue
-            if follows_pattern:
-                # A name without brackets matches itself, and needs no search.
-                prefix = "/".join([*escaped_names[:index], glob.escape(name)])
-                is_literal = "[" in name and bool(super().glob(prefix))
-            else:
-                is_literal = self.exists("/".join(names[: index + 1]))
-            follows_pattern |= not is_literal
-            if is_literal:
-                escaped_names[index] = glob.escape(name)
-        return "/".join(escaped_names)
-
-    def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
-        """The names that exist are no patterns."""
-        suffix = "/" if str(path).endswith("/") else ""
-        pattern = self._escape_existing_names(self._strip_protocol(path))
-        return super().glob(pattern + suffix, maxdepth, **options)
-
-    def expand_path(
-        self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any
-    ) -> list[str]:
-        """A path that exists is no pattern."""
-        if options.get("assume_literal"):
-            return cast(list[str], super().expand_path(path, recursive, maxdepth, **options))
-        paths = self._strip_protocol([path] if isinstance(path, str | os.PathLike) else list(path))
-        literals = {item for item in paths if has_magic(item) and self.exists(item)}
-        patterns = [item for item in paths if item not in literals]
-        matches: set[str] = set()
-        find_options = {"withdirs": True, **options}
-        for literal in literals:
-            matches.update(self.find(literal, maxdepth, **find_options) if recursive else [literal])
-        with contextlib.suppress(FileNotFoundError) if literals else contextlib.nullcontext():
-            matches.update(super().expand_path(patterns, recursive, maxdepth, **options))
-        return sorted(matches)
 
     # The base class answers these three with False after any error, an outage included.
     def exists(self, path: str, **options: Any) -> bool:
@@ -326,6 +283,47 @@ class TruckeeFileSystem(AbstractFileSystem):  # type: ignore[misc]
     ) -> None:
         paths = self._plan_literal_copy(rpath, lpath, True, recursive, maxdepth)
         super().get(*paths, recursive, callback, maxdepth, **options)
+
+    def _plan_upload(
+        self, source: Any, destination: Any, recursive: bool, maxdepth: int | None
+    ) -> tuple[Any, Any]:
+        """Returns lists of both if the local `source` has wildcard characters.
+
+        The base class would take a name that exists for a pattern, also in the working directory.
+        """
+        if isinstance(source, list) and isinstance(destination, list):
+            return source, destination
+        local, is_list = LocalSourceFileSystem(), not isinstance(stringify_path(source), str)
+        source = [local._strip_protocol(item) for item in source] if is_list else source
+        items = source if is_list else [make_path_posix(source)]
+        if not any(map(has_magic, items)):
+            return source, destination
+        sources = local.expand_path(items, recursive, maxdepth)
+        if not is_list and (not recursive or maxdepth is not None):
+            sources = [item for item in sources if not local.isdir(item)]
+        if not sources or isinstance(destination, list):
+            return sources, sources and other_paths(sources, self._strip_protocol(destination))
+        if is_list:
+            keeps_name = False
+        elif local.exists(items[0]):
+            is_directory = str(destination).endswith("/") or self.isdir(destination)
+            keeps_name = is_directory and not items[0].endswith("/")
+        else:
+            keeps_name = len(sources) == 1
+        target = self._strip_protocol(destination)
+        return sources, other_paths(sources, target, exists=keeps_name, flatten=is_list)
+
+    def put(
+        self,
+        lpath: Any,
+        rpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **options: Any,
+    ) -> None:
+        paths = self._plan_upload(lpath, rpath, recursive, maxdepth)
+        super().put(*paths, recursive, callback, maxdepth, **options)
 
     def cp_file(
         self,
