@@ -7,15 +7,16 @@
 **Cause.** Those programs unlink their output if its `open` fails. The mount refused such an `unlink` only after a refused backup rename.
 
 **Fix.** After a process's `O_TRUNC` has failed with `ESTALE`, `EBUSY` or `EIO`, its next `unlink` of that name fails with `EBUSY`, unless it has opened the file since.
-`gcc` cleans up in the parent process, so the parent's `unlink` is refused while another client has the exclusive lease, or its own base is stale.
-The child's next `open` first ended that guard too, and with it the one of the parent's own refused backup rename, which has the same key. It now lasts until the parent's `unlink` passes the check.
+`gcc` cleans up in the parent process, so the parent gets the same guard. It ends when the parent opens the file, or a child rewrites it.
+
+**Failed attempt.** The parent's `unlink` was first refused only while another client had the exclusive lease, or its own base was stale. It passed if the colleague closed the file just before it.
+That guard also shared its key with the one of the parent's own refused backup rename, so the child's next `open` ended both.
 
 **Options.** Checking the conflict again at the process's own `unlink` would miss a colleague who closes the file in between. Linux repeats an `unlink` after `ESTALE`, so that error would not hold.
 Refusing every `unlink` until a read would keep the user of a long SMB connection from deleting the file.
 
-**What remains.** A parent's cleanup succeeds if the colleague closes the file between the child's `open` and that `unlink`. The file is then in the trash. The expected failure is `cleanup_by_a_parent_keeps_a_file_that_was_closed_after_the_refusal`.
-A save that fails at its lookup [sets no guard](363-save-in-outage-removes-the-file.md).
+**What remains.** A save that fails in its path walk is [bug 363](363-save-in-outage-removes-the-file.md).
 
-**Cost.** `cp -f` no longer replaces such a file. A deliberate removal by the refused process takes a second attempt. The mount remembers 4,096 refusals.
+**Cost.** `cp -f` no longer replaces such a file. A deliberate removal by the refused process or its parent takes a second attempt. The mount remembers 4,096 refusals.
 
-**Tests.** `cleanup_after_a_stale_save_keeps_the_file`, `cleanup_after_a_busy_save_keeps_the_file`, `open_by_a_child_keeps_the_guard_of_its_parents_backup_rename` and `removal_after_a_refused_save_succeeds_after_a_read_or_in_another_process`.
+**Tests.** `cleanup_after_a_stale_save_keeps_the_file`, `cleanup_after_a_busy_save_keeps_the_file`, `cleanup_by_a_parent_keeps_a_file_that_was_closed_after_the_refusal`, `removal_by_a_parent_succeeds_after_its_child_has_repeated_the_save`, `open_by_a_child_keeps_the_guard_of_its_parents_backup_rename` and `removal_after_a_refused_save_succeeds_after_a_read_or_in_another_process`.

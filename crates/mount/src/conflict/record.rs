@@ -75,6 +75,9 @@ pub(crate) enum SaveKind {
     Edit(u64),
 }
 
+/// An extension depends on the size, so it counts as an edit of the first byte.
+pub(crate) const EXTENSION: SaveKind = SaveKind::Edit(0);
+
 /// The record that applies to one save.
 #[derive(Clone)]
 pub(crate) struct SaveBase {
@@ -111,6 +114,9 @@ impl SaveBase {
             status.size == 0 || Attributes::from_metadata(&status.metadata).is_blind_write;
         match (self.record.origin, kind) {
             (Origin::Save, _) if is_replaceable || base.size == 0 => false,
+            // An extension can precede an overwrite, whose refusal would leave its zeros in the file.
+            (Origin::Save, EXTENSION) if base.rewrite_time != current.rewrite_time => true,
+            (Origin::Read, EXTENSION) => true,
             // The creator of a file with records must be able to edit its own beside other clients.
             (Origin::Save, SaveKind::Edit(offset)) => {
                 offset < base.size && (base.file_id, base.size) != (file_id, status.size)

@@ -16,7 +16,8 @@ fn build_path(index: usize) -> BasePath {
 }
 
 fn read_entry(table: &mut BaseTable, reader: ProcessId, index: usize) {
-    let contents = Contents { file_id: FILE_ID, content_id: ContentId::EMPTY, size: 0 };
+    let contents =
+        Contents { file_id: FILE_ID, content_id: ContentId::EMPTY, size: 0, rewrite_time: None };
     let base = table.share_base(&build_path(index), contents);
     table.record_read(reader, (&build_path(index), 0), base, true);
 }

@@ -220,7 +220,8 @@ impl Volume {
             parent.record_lease_outcome();
         }
         // A failed walk is not repeated again, also if it ends with a creation or a rename.
-        let fetched_entry = result.inspect_err(|_| {
+        let fetched_entry = result.inspect_err(|failure| {
+            self.record_failed_walk(caller, *failure);
             if self.refused_opens.lock().pop(&caller.0).is_some() {
                 self.repeated_changes.lock().put(caller.0, ());
             }

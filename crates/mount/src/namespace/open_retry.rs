@@ -169,6 +169,13 @@ impl Volume {
             Ok(max_depth) => self.open_node(&node, (flags, access), caller, max_depth).await,
             Err(failure) => Err(failure),
         };
+        // It can fail before its truncation, as in its check of a cached lookup.
+        if let Err(failure @ Failure(Errno::EIO)) = result
+            && has_flag(flags, OFlags::TRUNC)
+        {
+            let opener = (self.kernel.get_process_id(caller), &location.entry);
+            self.record_refused_rewrite(opener, failure);
+        }
         let next_refusal = match result {
             Err(Failure(Errno::ESTALE)) if can_repeat => {
                 Some(RefusedOpen { file_id, parent: location.parent })

@@ -8,16 +8,13 @@ use parking_lot::Mutex;
 use truckee_client::{ContentId, File, FileId, FileStatus, VersionView};
 
 use crate::conflict::path::BasePath;
-use crate::conflict::record::{Base, Origin, SaveKind};
+use crate::conflict::record::{Base, EXTENSION, Origin, SaveKind};
 use crate::conflict::table::BaseTable;
 use crate::errno::Result;
 use crate::inode::contents::Contents;
 use crate::inode::{EntryKey, Node};
 use crate::kernel::ProcessId;
 use crate::session::write_back::WriteBack;
-
-/// An extension depends on the size, so it is checked like an edit of the first byte.
-const EXTENSION: SaveKind = SaveKind::Edit(0);
 
 /// The reads of a descriptor since its last one at offset 0.
 struct ReadPass {

@@ -333,7 +333,8 @@ impl State {
         let reader = pages.pinned_reader.clone().filter(|_| !needs_latest)?;
         let is_fixed = !self.is_changing() && self.can_keep_pages(read.inode);
         let Revision { content_id, size, .. } = pages.revision;
-        let contents = Contents { file_id: self.get_file_id(), content_id, size };
+        let contents =
+            Contents { content_id, size, ..Contents::new(self.get_file_id(), &self.base) };
         (is_fixed || self.has_stale_pages(read.inode)).then_some((contents, reader))
     }
 

@@ -352,7 +352,8 @@ fn creation_without_exclusive_flag_opens_the_file_of_a_faster_client() {
 fn extension_does_not_cover_a_later_overwrite() {
     run_on_two_mounts(async |local, remote| {
         local.write_file("f", "base").await.unwrap();
-        edit_file(remote, "f", "edit").await;
+        remote.read_file("f").await;
+        remote.write_at("f", O_WRONLY, 0, "edit").await.unwrap();
         let file = local.open_file("f", O_WRONLY).await.unwrap();
         file.set_size(5).await.unwrap();
         assert_eq!(file.write_bytes(0, "stale").await, STALE);
