@@ -481,6 +481,50 @@ def test_finalizer_of_an_archive_leaves_the_commit_to_its_file(path: truckee.Pat
     assert zipfile.ZipFile(io.BytesIO(path.read_bytes())).read("only") == b"take two"
 
 
+def write_unclosed_sound(stream: Any) -> None:
+    sound = wave.open(stream, "wb")  # noqa: SIM115
+    sound.setparams((1, 2, 48000, 0, "NONE", ""))
+    sound.writeframes(b"half")
+
+
+def write_unclosed_dataset(stream: Any) -> None:
+    h5py.File(stream, "w")["points"] = [1]
+
+
+HAS_NO_FRAME = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 389")
+
+
+@pytest.mark.parametrize(
+    "write_part", [write_unclosed_sound, pytest.param(write_unclosed_dataset, marks=HAS_NO_FRAME)]
+)
+def test_finalizer_of_a_library_leaves_the_commit_to_its_file(
+    path: truckee.Path, write_part: Callable[[Any], None]
+) -> None:
+    with pytest.raises(KeyError), path.open("w+b") as stream:
+        write_part(stream)
+        gc.collect()
+        raise KeyError
+    assert path.read_bytes() == b"take one"
+    write_part(path.open("w+b"))
+    gc.collect()
+    assert path.read_bytes() != b"take one"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 390")
+def test_transaction_has_more_files_than_descriptors(path: truckee.Path) -> None:
+    program = """
+        import resource
+        resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128))
+        with (file_system := fsspec.filesystem("truckee")).transaction:
+            for index in range(128):
+                file_system.pipe_file(f"{path}{index}", b"x")
+    """
+    result = run_program(path, program)
+    if result.returncode != 0 and "Too many open files" not in result.stderr:
+        raise RuntimeError(result.stderr)
+    assert result.returncode == 0
+
+
 def test_failed_archive_of_numpy_is_discarded(path: truckee.Path) -> None:
     with pytest.raises(ValueError, match="inhomogeneous"), path.open("wb") as stream:
         numpy.savez(stream, points=[1], ragged=[[1], [2, 3]])

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import contextlib
+import sys
 import threading
 from collections.abc import Callable, Sequence
 
@@ -34,6 +36,9 @@ def report_discarded_changes(exception: BaseException, path: object) -> None:
         # `threading` ignores every `SystemExit`, and prints other exceptions.
         if threading.current_thread() is not threading.main_thread():
             raise TruckeeError(message) from exception
-        raise SystemExit(f"error: {message}") from exception
+        # h5py keeps calling its file after an error, and can replace the exception and its text.
+        with contextlib.suppress(OSError, ValueError):
+            print(f"error: {message}", file=sys.stderr)
+        raise SystemExit(1) from exception
     if isinstance(exception, GeneratorExit):
         raise TruckeeError(message) from exception

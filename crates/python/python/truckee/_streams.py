@@ -94,10 +94,14 @@ def find_library_exception() -> BaseException | None:
     return None
 
 
-def is_cleanup() -> bool:
-    """Returns whether a finalizer makes the call, or a `finally` such as that of `numpy.savez`."""
-    names = (frame.f_code.co_name for frame, _ in walk_stack(sys._getframe()))
-    return sys.exc_info()[1] is not None or "__del__" in names
+def is_implicit_flush(caller: FrameType) -> bool:
+    """Returns whether a library flushes from `caller` although its data may be incomplete."""
+    module = caller.f_globals.get("__name__")
+    # `numpy.savez` and others close their archive in a `finally`.
+    if module in COMPRESSING_MODULES or (module == "zipfile" and sys.exc_info()[1] is not None):
+        return True
+    names = (frame.f_code.co_name for frame, _ in walk_stack(caller))
+    return get_package_name(caller) in CLOSING_PACKAGES and "__del__" in names
 
 
 class LateFinalizer:
@@ -235,14 +239,13 @@ class Stream(io.RawIOBase, Generic[Source]):
     def flush(self) -> None:
         """Commits the changes, unless a compressor calls it, or a library after an exception."""
         caller = sys._getframe().f_back
-        module = caller and caller.f_globals.get("__name__")
-        is_compressor = module in COMPRESSING_MODULES or (module == "zipfile" and is_cleanup())
+        is_implicit = caller is not None and is_implicit_flush(caller)
         with self._lock_stream():
             super().flush()
             if not self._defers_commits:
                 self._library_exception = find_library_exception()
                 if self._library_exception is None:
-                    if not is_compressor:
+                    if not is_implicit:
                         self._run_commit(is_final=False)
                 elif self._has_unsaved_changes():
                     report_discarded_changes(self._library_exception, self._path)
