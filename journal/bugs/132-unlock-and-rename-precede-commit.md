@@ -9,17 +9,27 @@
 **Fix.** `publish_changes` writes mappings back and commits. The end of a write lock runs it, while the lock still holds, for each file that the holder, an ancestor or a descendant has changed.
 It ends no rewrite of another file ([239](239-unlock-commits-half-written-rewrite.md)), and skips the mappings of ancestors ([241](241-unlock-fails-for-unrelated-mapping.md)).
 
-**What remains.** The next holder reads the old contents of a rewrite that is still open at the unlock. A complete and a half-written rewrite send the same requests, so no commit can satisfy both this bug and 239.
+**A rewrite that is still open.** A complete and a half-written rewrite send the same requests, so no commit can satisfy both this bug and 239. The next holder's read waits instead.
+The unlock adds a mark to the lease of the rewritten file, and returns once a quorum has it. The mark is a range above all locks, at the hash of the lock file, and another at that of its directory, for programs that remove their lock file.
+A holder on another mount lists a file's leases before its first `open`, `stat` or `read` under the lock. It waits while it finds its mark, and gets `EBUSY` after the busy timeout. No other process waits, and no lock does.
 
-For a time the lock's lease outlasted such an unlock by up to 2 s. That was a guess from timing: it hid the fault if the `close` was quick, and showed it under load. It is deleted, since no exact form of it is safe:
+These were rejected:
 
-- A wait until the rewrite's end or next write has no bound. A daemon whose output is `> log`, and which logs a line under the lock, would block all other machines while it is idle.
+- The lock's lease outlasting the unlock by 2 s was a guess from timing, and is deleted. Without a bound, a daemon whose output is `> log` would block all other machines.
 - An error at the unlock fails the same programs.
-- A wait in the next holder's read of that file is exact. But each `open`, `stat` and read under a lock would need a round for a new mark on the file's lease, in mounts and in the library, and would fail if that round did. That is a change of the protocol, and was not built.
+- A check in the client's freshness round would cover the library, but a mount's other processes would wait too, and each directory under a cache lease would need a round for each lock.
+- A mark on the lock file would make the check free. But a job that locks 10,000 HDF5 files with its log open would keep 10,000 leases.
+
+**What remains.** The next holder reads the old contents:
+
+- of an open rewrite, if it is in Python or the library, uses an earlier mapping or pin, or the grid is below feature level 1. Also if the rewritten file has a lock of its own, because a daemon's PID file would otherwise fail `open` for its rivals. Servers forget a mark at a restart, for up to 2 s.
+- of an ancestor's mapping. Its write-back failed unrelated unlocks in 241.
+- of a mapped file that still has a lock, or has had one if the unlocked file is mapped too. See the quadratic cost below.
 
 **Options.** Committing all files of the mount would make each SQLite transaction wait for any bulk copy. The first version also committed mapped files with locks of their own, which made `many_releases_do_not_block_the_write_back` quadratic: 1,200 unlocks each committed 200 files.
 Ending every rewrite of the holder would publish half of a save whenever a library takes an unrelated lock.
 
-**Cost.** An unlock takes a further commit for each such file, and can fail with its error.
+**Cost.** An unlock takes a further commit for each such file, and can fail with its error. It takes a renewal for each new mark.
+Under a lock, a holder's first use of each other file takes one more round trip. A holder cannot read the `> log` of a running program on another machine that has used the same lock, or one in its directory.
 
-**Test.** `publications.rs`. Expected failures: `unlock_commits_the_open_rewrite_that_its_lock_protects` and `next_holder_reads_a_rewrite_that_is_closed_just_after_the_unlock`.
+**Test.** `publications.rs` and `rewrite_marks.rs`. Expected failures: `next_holder_in_the_library_does_not_read_the_old_contents`, `unlock_commits_the_mappings_of_an_ancestor` and `unlock_commits_a_mapped_file_that_is_still_locked`.

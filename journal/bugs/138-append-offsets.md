@@ -19,4 +19,4 @@ The first version dropped an `O_SYNC` append whose lease an outage had refused, 
 **Cost.** Such an append takes two round trips, where a series took one each. On a loaded machine, appends of 300 bytes fell from 273 and 346 to 133 and 177 a second, and those of three mounts together from 155 and 239 to 94 and 123. Shorter ones are unchanged.
 After a crash in an append, other mounts' appends wait for 12 s. An append behind an unlocked writer fails after 15 s instead of 5.
 
-**Test.** `positional_write_is_not_appended`, `positional_write_is_not_appended_after_a_truncating_open`, `append_of_hundreds_of_tiny_buffers_is_not_interleaved` and `appends_continue_after_a_partition_at_any_point_of_one`. `unlocked_append_reports_its_offset` is an expected failure.
+**Test.** `positional_write_is_not_appended`, `positional_write_is_not_appended_after_a_truncating_open`, `append_of_hundreds_of_tiny_buffers_is_not_interleaved` and `appends_continue_after_a_partition_at_any_point_of_one`. `unlocked_append_reports_its_offset` and `positional_write_at_the_cached_size_is_not_appended` are expected failures.

@@ -11,7 +11,7 @@ A launcher's unlock committed its child's empty output, and the rename of a dire
 
 **Options.** Recording the lock's owner and grant fixes the first case only. A holder may open its output under a lock, release the lock and keep writing, and no request tells that from a complete rewrite.
 
-**Cost.** A holder that rewrites a file, and unlocks a lock file before `close` or `fsync`, leaves the next holder the old contents. That part of 132 is open again, as the expected failure `unlock_commits_the_open_rewrite_that_its_lock_protects`.
+**Cost.** A holder that rewrites a file, and unlocks a lock file before `close` or `fsync`, makes the next holder's read wait, as 132 describes.
 
 **Test.** `publications.rs`: `unlock_leaves_a_rewrite_that_began_under_the_lock_of_another_process` and `rename_of_a_directory_commits_the_files_below_it_but_ends_no_rewrite`.
 

@@ -30,6 +30,19 @@ fn positional_write_is_not_appended() {
     assert_eq!(fs::read(mount.get_path("log")).unwrap(), b"count=0;record");
 }
 
+/// Bug 138: this request equals that of an append. It needs Linux 6.9, since earlier ones refuse the flag.
+#[test]
+#[should_panic(expected = "the positional write is appended")]
+fn positional_write_at_the_cached_size_is_not_appended() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    let [mut first, mut second] = mounts.each_ref().map(open_log);
+    first.write_all(b"one").and_then(|()| second.write_all(b"two")).unwrap();
+    _ = pwritev2(&first, &[IoSlice::new(b"TWO")], 3, RWF_NOAPPEND);
+    let contents = fs::read(mounts[1].get_path("log")).unwrap();
+    assert_ne!(contents, b"onetwoTWO", "the positional write is appended");
+}
+
 /// A known bug: the reply to a write has only a count, which Linux adds to its cached size.
 #[test]
 #[should_panic(expected = "the offset lacks the other mount's append")]

@@ -284,6 +284,11 @@ impl Lease {
 }
 
 impl File {
+    /// Returns whether the grid's feature level allows a [mark](crate::LockedRanges::compute_mark) on a lease.
+    pub fn supports_rewrite_marks(&self) -> bool {
+        supports_lock_fences(&self.shared)
+    }
+
     /// Returns the locks on other files for which this one may need a fence after `fenced_generation`.
     fn list_unfenced_locks(&self, fenced_generation: u64) -> Vec<Arc<HeldLock>> {
         let is_unfenced = |lock: &Arc<HeldLock>| {

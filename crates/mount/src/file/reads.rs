@@ -30,6 +30,9 @@ impl Volume {
         let OpenFile { session, reader, base, .. } = &*open_file;
         let bytes = offset..offset.saturating_add(length.into());
         open_file.check_pin()?;
+        if !reader.is_pinned() {
+            self.wait_for_marked_rewrite(&open_file.node, caller).await?;
+        }
         session.inspect_state(|state| state.check_reader(handle, false))?;
         let drop_flag = open_file.find_rewrite_drop_flag();
         let (view, data) = match reader.is_pinned() {

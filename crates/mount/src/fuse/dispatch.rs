@@ -279,7 +279,7 @@ impl Filesystem for Dispatcher {
             });
         }
         self.run_request(async move |volume| {
-            match volume.get_attributes(number, handle, caller).await {
+            match volume.get_attributes_under_locks(number, handle, caller).await {
                 result if volume.is_snapshot() => snapshot_replies::send_attributes(reply, result),
                 Ok(file_attr) => reply.attr(&volume.get_attribute_timeout(handle), &file_attr),
                 Err(Failure(errno)) => reply.error(errno),

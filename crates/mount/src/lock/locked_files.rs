@@ -9,14 +9,17 @@ use std::sync::Arc;
 use fuser::Errno;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use truckee_client::{Error, Expiry, FileId, Lease};
+use truckee_client::{Error, Expiry, FileId, Lease, LockedRanges};
 
+use super::rewrite_waits::CheckedFiles;
 use crate::errno::Failure;
 
 /// The locks that this mount has granted on one file.
 pub(crate) struct LockedFile {
     pub(crate) file_id: FileId,
     pub(crate) path: String,
+    /// The directory in which one holder has found it.
+    pub(crate) directory_id: Option<FileId>,
     /// It is `None` if the session knows it to be lost.
     pub(crate) lease: Option<Arc<Lease>>,
     /// One holder, for messages.
@@ -117,7 +120,10 @@ pub(crate) fn build_expiry(files: &[Arc<LockedFile>]) -> Option<Expiry> {
 }
 
 #[derive(Default)]
-pub(crate) struct LockedFiles(Mutex<BTreeMap<FileId, Arc<LockedFile>>>);
+pub(crate) struct LockedFiles {
+    files: Mutex<BTreeMap<FileId, Arc<LockedFile>>>,
+    pub(super) checked: CheckedFiles,
+}
 
 impl LockedFiles {
     pub(crate) fn insert_file(&self, file: LockedFile, is_read_only: bool) {
@@ -126,21 +132,30 @@ impl LockedFiles {
             Some(lease) => lease.protect_reads(),
             None => {}
         }
-        self.0.lock().insert(file.file_id, Arc::new(file));
+        self.files.lock().insert(file.file_id, Arc::new(file));
     }
 
     pub(crate) fn remove_file(&self, file_id: FileId) {
-        self.0.lock().remove(&file_id);
+        self.files.lock().remove(&file_id);
+    }
+
+    pub(crate) fn list_files(&self) -> Vec<Arc<LockedFile>> {
+        self.files.lock().values().cloned().collect()
+    }
+
+    /// Returns the marks of the locks on `file_id`.
+    pub(crate) fn compute_marks(&self, file_id: FileId) -> LockedRanges {
+        self.files.lock().get(&file_id).map(|file| file.compute_marks()).unwrap_or_default()
     }
 
     /// Returns the files whose locks may protect `scope`.
     pub(crate) fn select_files(&self, scope: ChangeScope) -> Vec<Arc<LockedFile>> {
-        self.0.lock().values().filter(|file| file.may_protect(scope)).cloned().collect()
+        self.files.lock().values().filter(|file| file.may_protect(scope)).cloned().collect()
     }
 
     /// Returns the files that have a write lock, and on which the process `pid` holds a lock.
     pub(crate) fn list_write_locked_ids(&self, pid: u32) -> Vec<FileId> {
-        let files = self.0.lock();
+        let files = self.files.lock();
         let locked_files = files.values().filter(|it| it.has_write_lock && it.pids.contains(&pid));
         locked_files.map(|file| file.file_id).collect()
     }
@@ -148,7 +163,7 @@ impl LockedFiles {
     /// Describes a lock that may protect `scope` and is known to be lost. It asks no server.
     pub(crate) fn find_loss(&self, scope: ChangeScope) -> Option<String> {
         let is_lost = |file: &LockedFile| file.lease.as_ref().is_none_or(|lease| lease.is_lost());
-        let files = self.0.lock();
+        let files = self.files.lock();
         Some(files.values().find(|file| file.may_protect(scope) && is_lost(file))?.describe_loss())
     }
 }

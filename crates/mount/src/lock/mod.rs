@@ -3,5 +3,6 @@
 pub(crate) mod contention;
 pub(crate) mod locked_files;
 pub(crate) mod reservation;
+pub(crate) mod rewrite_waits;
 pub(crate) mod table;
 pub(crate) mod waits;

@@ -76,8 +76,9 @@ impl State {
         Ok(None)
     }
 
-    fn update_locked_ranges(&self, pending: Option<LockRequest>) {
-        self.file.set_locked_ranges(self.locks.list_ranges(pending));
+    pub(super) fn update_locked_ranges(&self, pending: Option<LockRequest>) {
+        let (ranges, marks) = (self.locks.list_ranges(pending), &self.rewrite_marks.ranges);
+        self.file.set_locked_ranges(ranges.list_ranges().chain(marks.list_ranges()).collect());
     }
 
     pub(super) fn remove_locks(&mut self, removal: LockRemoval) -> Result<bool> {

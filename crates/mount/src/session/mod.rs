@@ -37,6 +37,7 @@ mod publication;
 mod reading;
 mod retention;
 mod rewrite;
+mod rewrite_marks;
 mod save_checks;
 mod split_calls;
 mod state;

@@ -1,13 +1,15 @@
 //! Commits the changes that an unlock, a rename or a pinning `open` makes visible to others.
 //!
 //! Those include the stores into mappings, which Linux has not sent yet. A write lock may protect any file
-//! of its holder, so its end also commits those. It ends no rewrite of another file, which may be half written.
+//! of its holder, so its end also commits those. It ends no rewrite of another file, which may be half written, and
+//! [marks](super::rewrite_marks) that instead.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use fuser::{Errno, FileHandle, INodeNo};
 use futures::future::join_all;
+use truckee_client::LockedRanges;
 
 use super::state::State;
 use super::{FlushScope, Session};
@@ -46,7 +48,11 @@ impl Session {
 
     /// Commits the changes that an unlock of another file by `holder_pids` acknowledges. It reports another
     /// client's lease to them only once for the same changes, which stay buffered.
-    async fn flush_for_unlock(self: &Arc<Self>, holder_pids: &BTreeSet<u32>) -> Result<()> {
+    async fn flush_for_unlock(
+        self: &Arc<Self>,
+        holder_pids: &BTreeSet<u32>,
+        marks: &LockedRanges,
+    ) -> Result<()> {
         for inode in self.inspect_state(State::list_mapped_inodes) {
             let permit = self.write_back.invalidations.acquire().await;
             let result = self.write_back.kernel.write_back_pages(inode).await;
@@ -64,6 +70,7 @@ impl Session {
         if result.is_err_and(|failure| failure.0 == Errno::EBUSY) {
             self.state.lock().busy_unlock = Some((epoch, holder_pids.clone()));
         }
+        let result = result.and(self.publish_rewrite_marks(marks).await);
         self.release_mapping_leases().await;
         self.acknowledge_publication(result).await
     }
@@ -95,9 +102,14 @@ impl Session {
         });
         let is_descendant =
             |pid| list_ancestor_pids(kernel, pid).any(|it| holder_pids.contains(&it));
+        let is_mapped = self.inspect_state(State::has_writable_mapping);
         let is_protected = |session: &Session| {
-            // A mapped file with locks of its own is committed at their unlocks.
-            if session.was_locked() && session.inspect_state(State::has_writable_mapping) {
+            // A mapped file with locks of its own is committed at their unlocks. Otherwise a program that
+            // locks each of its mapped files in turn would commit all of them each time.
+            if session.was_locked()
+                && session
+                    .inspect_state(|it| it.has_writable_mapping() && (is_mapped || it.has_locks()))
+            {
                 return false;
             }
             let (writer_pids, mapping_pids) = session
@@ -108,7 +120,8 @@ impl Session {
         let sessions = self.write_back.list_sessions();
         let others = sessions.iter().filter(|other| !Arc::ptr_eq(other, self));
         let protected = Vec::from_iter(others.filter(|other| is_protected(other)));
-        let commits = protected.iter().map(|other| other.flush_for_unlock(&holder_pids));
+        let marks = self.write_back.locked_files.compute_marks(self.file_id);
+        let commits = protected.iter().map(|other| other.flush_for_unlock(&holder_pids, &marks));
         let results = join_all(Vec::from_iter(commits)).await;
         for other in sessions.iter().filter(|other| !Arc::ptr_eq(other, self)) {
             other.finish_protected_saves(|pid| ancestor_pids.contains(&pid) || is_descendant(pid));

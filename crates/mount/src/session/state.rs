@@ -24,6 +24,7 @@ use super::event::Event;
 use super::job::Job;
 use super::page_merges::PageOrigin;
 use super::pages::CachedPages;
+use super::rewrite_marks::RewriteMarks;
 use super::split_calls::EndedCalls;
 use super::write_back::WriteBack;
 use crate::errno::Result;
@@ -70,6 +71,7 @@ pub(crate) struct State {
     pub(super) exclusive_lease: Option<Arc<Lease>>,
     pub(super) shared_lease: Option<Arc<Lease>>,
     pub(super) locks: LockTable,
+    pub(super) rewrite_marks: RewriteMarks,
     /// Whether the lease under `locks` was lost. It is cleared with the last of them.
     pub(super) are_locks_lost: bool,
     pub(super) pages: BTreeMap<INodeNo, CachedPages>,
@@ -126,6 +128,7 @@ impl State {
             exclusive_lease: None,
             shared_lease: None,
             locks: LockTable::default(),
+            rewrite_marks: RewriteMarks::default(),
             are_locks_lost: false,
             pages: BTreeMap::new(),
             forgotten_pages: BTreeMap::new(),
@@ -154,6 +157,7 @@ impl State {
         self.admit_changes();
         self.start_commit(self.commits.is_in_doubt() && !self.deferred_events.is_empty());
         self.limit_large_append();
+        self.remove_rewrite_marks();
         self.upload_next_batch();
         self.advance_page_base();
         self.pin_pages();

@@ -36,6 +36,7 @@ mod redirections;
 mod refused_saves;
 mod retained_versions;
 mod rewrite_ends;
+mod rewrite_marks;
 mod round_trips;
 mod scans;
 mod sequential_reads;

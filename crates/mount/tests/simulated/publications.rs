@@ -1,15 +1,12 @@
 //! An unlock or a rename returns only once the changes that it publishes are committed.
 
-use std::time::Duration;
-
 use fuser::LockType::{Read, Unlock, Write};
 use fuser::{Errno, INodeNo, OpenFlags, Owner};
 use libc::{O_CREAT, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
-use tokio::time::{Instant, sleep};
 use truckee_mount::LockKind::{Flock, Posix};
 use truckee_mount::{Creation, ThreadId};
 
-use crate::page_cache::{SECOND, TwoMounts, run_with_page_cache, set_lock};
+use crate::page_cache::{TwoMounts, run_with_page_cache, set_lock};
 use crate::process::Process;
 use crate::support::Descriptor;
 
@@ -101,21 +98,6 @@ fn unlock_leaves_a_rewrite_that_began_under_the_lock_of_another_process() {
     }
 }
 
-/// A known bug: the mount cannot tell a complete rewrite from a half-written one before its `close` or `fsync`.
-#[test]
-#[should_panic(expected = "the next holder reads the old contents")]
-fn unlock_commits_the_open_rewrite_that_its_lock_protects() {
-    run_with_page_cache(async |mounts| {
-        let lock_file = open_lock_file(mounts).await;
-        set_lock(&lock_file, (Flock, 1), Write).await.unwrap();
-        let file = mounts.open_file("file", O_RDWR | O_TRUNC).await;
-        file.write_bytes(0, "new").await.unwrap();
-        set_lock(&lock_file, (Flock, 1), Unlock).await.unwrap();
-        let contents = mounts.read_remotely("file").await;
-        assert_eq!(contents, "new", "the next holder reads the old contents");
-    });
-}
-
 #[test]
 fn unlock_reports_a_refused_store_into_another_file() {
     run_with_page_cache(async |mounts| {
@@ -149,6 +131,45 @@ async fn unlock_beside_mapping(mounts: &TwoMounts, pid: u32) -> Result<(), Errno
 #[test]
 fn unlock_ignores_the_mappings_of_an_ancestor() {
     run_with_page_cache(async |mounts| assert_eq!(unlock_beside_mapping(mounts, 2).await, Ok(())));
+}
+
+/// Bug 132: that write-back would delay or fail the unlocks of every child, as in bug 241.
+#[test]
+#[should_panic(expected = "the next holder reads the old contents")]
+fn unlock_commits_the_mappings_of_an_ancestor() {
+    run_with_page_cache(async |mounts| {
+        mounts.pages.parent_pids.lock().insert(2, 1);
+        mounts.create_file("lock", "").await;
+        let lock_file = Process::new(&mounts.local, 2).open_file("lock", O_RDWR).await.unwrap();
+        lock_file.lock_file().await;
+        mounts.pages.store_bytes(&mounts.open_file("file", O_RDWR).await, 0, "new").await;
+        lock_file.unlock_file().await;
+        let contents = mounts.read_remotely("file").await;
+        assert_eq!(contents, "new", "the next holder reads the old contents");
+    });
+}
+
+/// Stores into a mapping of `file` under a lock of `lock`. `file` has earlier had a lock, last set to `lock_type`.
+async fn assert_store_is_published(mounts: &TwoMounts, lock_type: fuser::LockType) {
+    let (lock_file, file) = (open_lock_file(mounts).await, mounts.open_file("file", O_RDWR).await);
+    set_lock(&file, (Flock, 1), Write).await.unwrap();
+    set_lock(&file, (Flock, 1), lock_type).await.unwrap();
+    set_lock(&lock_file, (Flock, 1), Write).await.unwrap();
+    mounts.pages.store_bytes(&file, 0, "new").await;
+    set_lock(&lock_file, (Flock, 1), Unlock).await.unwrap();
+    assert_eq!(mounts.read_remotely("file").await, "new", "the next holder reads the old contents");
+}
+
+#[test]
+fn unlock_commits_a_mapped_file_whose_own_lock_has_ended() {
+    run_with_page_cache(async |mounts| assert_store_is_published(mounts, Unlock).await);
+}
+
+/// Bug 132: each unlock of a program with many locked mappings would commit all of them.
+#[test]
+#[should_panic(expected = "the next holder reads the old contents")]
+fn unlock_commits_a_mapped_file_that_is_still_locked() {
+    run_with_page_cache(async |mounts| assert_store_is_published(mounts, Write).await);
 }
 
 /// A known bug: the mount cannot tell which of the holder's mappings a lock protects.
@@ -186,63 +207,6 @@ fn unlock_reports_a_store_that_an_earlier_write_back_has_lost() {
         set_lock(&lock_file, (Flock, 1), Write).await.unwrap();
         assert_eq!(set_lock(&lock_file, (Flock, 1), Unlock).await, Ok(()));
     });
-}
-
-/// Returns what the next holder on another mount reads, and how long its lock has waited. The local holder has
-/// rewritten `file` under the lock, and runs `continue_rewrite` just after its unlock.
-async fn lock_after_rewrite(
-    mounts: &TwoMounts,
-    (lock_file, file): (&Descriptor<'_>, &Descriptor<'_>),
-    continue_rewrite: impl Future,
-) -> (bytes::Bytes, Duration) {
-    set_lock(lock_file, (Flock, 1), Write).await.unwrap();
-    file.write_bytes(0, "new").await.unwrap();
-    set_lock(lock_file, (Flock, 1), Unlock).await.unwrap();
-    let read_under_lock = async {
-        let remote_lock = Descriptor::open_file(&mounts.remote, "lock", O_RDWR).await;
-        let start_time = Instant::now();
-        set_lock(&remote_lock, (Flock, 1), Write).await.unwrap();
-        let (duration, contents) = (start_time.elapsed(), mounts.read_remotely("file").await);
-        set_lock(&remote_lock, (Flock, 1), Unlock).await.unwrap();
-        (contents, duration)
-    };
-    let continue_later = async {
-        sleep(SECOND / 2).await;
-        continue_rewrite.await
-    };
-    tokio::join!(read_under_lock, continue_later).0
-}
-
-/// Bug 132: at the unlock, the mount cannot know that the `close` follows.
-#[test]
-#[should_panic(expected = "the next holder reads the old contents")]
-fn next_holder_reads_a_rewrite_that_is_closed_just_after_the_unlock() {
-    run_with_page_cache(async |mounts| {
-        let lock_file = open_lock_file(mounts).await;
-        let file = mounts.open_file("file", O_RDWR | O_TRUNC).await;
-        let (contents, _) =
-            lock_after_rewrite(mounts, (&lock_file, &file), file.close_file()).await;
-        assert_eq!(contents, "new", "the next holder reads the old contents");
-    });
-}
-
-#[test]
-fn rewrite_that_stays_open_delays_no_holder() {
-    for has_later_write in [false, true] {
-        run_with_page_cache(async |mounts| {
-            let lock_file = open_lock_file(mounts).await;
-            let file = mounts.open_file("file", O_RDWR | O_TRUNC).await;
-            for _ in 0..2 {
-                let write = async {
-                    if has_later_write {
-                        file.write_bytes(3, "er").await.unwrap();
-                    }
-                };
-                let (contents, wait) = lock_after_rewrite(mounts, (&lock_file, &file), write).await;
-                assert!(contents == "old" && wait < SECOND / 4, "{contents:?} after {wait:?}");
-            }
-        });
-    }
 }
 
 #[test]

@@ -3,11 +3,14 @@
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use truckee_format::{FileId, hash_record};
 
 /// The most ranges in [`LockedRanges`].
 pub const MAX_LOCKED_RANGES: usize = 16;
+/// No lock reaches this offset. Each offset from it on is a mark of [`LockedRanges::compute_mark`].
+const MIN_MARK_OFFSET: u64 = 1 << 63;
 
-/// Ascending, disjoint ranges with inclusive ends. They only answer `F_GETLK` on other clients: a
+/// Ascending, disjoint ranges with inclusive ends. They only inform other clients: a
 /// lease always excludes writers from the whole file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct LockedRanges(Vec<(u64, u64)>);
@@ -39,7 +42,20 @@ impl LockedRanges {
 
     /// Returns whether any byte is locked.
     pub fn has_lock(&self) -> bool {
-        !self.0.is_empty()
+        self.has_overlap(&(0..=MIN_MARK_OFFSET - 1))
+    }
+
+    /// Returns the range that stands for `file_id`. With it, the holder states that it has ended a lock of that
+    /// file, or of one in that directory, and has not yet committed an earlier rewrite of the leased file.
+    pub fn compute_mark(file_id: FileId) -> RangeInclusive<u64> {
+        let hash = hash_record("rewrite-mark", &file_id).0;
+        let offset = MIN_MARK_OFFSET | u64::from_le_bytes(std::array::from_fn(|index| hash[index]));
+        offset..=offset
+    }
+
+    /// Returns the ranges in ascending order.
+    pub fn list_ranges(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
+        self.0.iter().map(|(start, end)| *start..=*end)
     }
 
     /// Returns whether any byte of `range` is locked.

@@ -1,0 +1,137 @@
+//! Keeps the holder of a lock from reading a file whose rewrite an earlier holder has left unfinished.
+//!
+//! That holder has marked the file's lease before its unlock. So one listing serves for as long as this mount's
+//! lease of the lock lasts.
+
+use std::num::NonZeroUsize;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use fuser::{Errno, FileAttr, FileHandle, INodeNo};
+use lru::LruCache;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use truckee_client::{Error, FileId, Lease, LeaseHolder, LockedRanges};
+use truckee_directory::FileKind;
+
+use super::locked_files::LockedFile;
+use crate::errno::Result;
+use crate::inode::Node;
+use crate::interrupt::Arrival;
+use crate::kernel::{ThreadId, list_ancestor_pids};
+use crate::volume::Volume;
+
+const MAX_CHECKED_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The recent pairs of a locked file and a file without its mark, each with the lock's lease at the listing.
+pub(crate) struct CheckedFiles(Mutex<LruCache<(FileId, FileId), Weak<Lease>>>);
+
+impl Default for CheckedFiles {
+    fn default() -> Self {
+        Self(Mutex::new(LruCache::sparse(MAX_CHECKED_FILE_COUNT)))
+    }
+}
+
+impl CheckedFiles {
+    fn needs_check(&self, lock: &LockedFile, file_id: FileId) -> bool {
+        let checked_lease = self.0.lock().get(&(lock.file_id, file_id)).map(Weak::as_ptr);
+        lock.file_id != file_id
+            && lock.lease.as_ref().is_some_and(|lease| checked_lease != Some(Arc::as_ptr(lease)))
+    }
+}
+
+impl LockedFile {
+    /// Returns the marks of its locks. That of the directory outlasts a lock file that each holder removes.
+    pub(crate) fn compute_marks(&self) -> LockedRanges {
+        self.directory_id
+            .into_iter()
+            .chain([self.file_id])
+            .map(LockedRanges::compute_mark)
+            .collect()
+    }
+}
+
+impl Volume {
+    /// Like [`Self::get_attributes`], but a lock's holder first waits for a marked rewrite. The kernel also
+    /// asks before each `open`, to check the permissions.
+    pub async fn get_attributes_under_locks(
+        &self,
+        number: INodeNo,
+        handle: Option<FileHandle>,
+        caller: ThreadId,
+    ) -> Result<FileAttr> {
+        if let Ok(node) = self.get_node(number) {
+            self.wait_for_marked_rewrite(&node, caller).await?;
+        }
+        self.get_attributes(number, handle, caller).await
+    }
+
+    /// Precedes a read or a `stat` of `node` by `caller`. If that or an ancestor has a lock, it waits for the end of
+    /// a marked rewrite, and fails with `EBUSY` after the busy timeout.
+    pub(crate) async fn wait_for_marked_rewrite(
+        &self,
+        node: &Node,
+        caller: ThreadId,
+    ) -> Result<()> {
+        let (file_id, checked_files) = (node.get_file_id(), &self.write_back.locked_files.checked);
+        if node.kind != FileKind::File {
+            return Ok(());
+        }
+        let mut locks = self.write_back.locked_files.list_files();
+        locks.retain(|lock| checked_files.needs_check(lock, file_id));
+        let session = || self.write_back.find_session(file_id);
+        if locks.is_empty()
+            || node.get_pin().is_some()
+            || !node.file.supports_rewrite_marks()
+            || session().is_some_and(|it| it.inspect_state(|state| state.has_lease()))
+        {
+            return Ok(());
+        }
+        let pid = self.kernel.get_process_id(caller).pid;
+        let pids = Vec::from_iter(list_ancestor_pids(&*self.kernel, pid));
+        locks.retain(|lock| pids.iter().any(|pid| lock.pids.contains(pid)));
+        if locks.is_empty() {
+            return Ok(());
+        }
+        let marks = Vec::from_iter(locks.iter().map(|lock| lock.compute_marks()));
+        // The wait must not keep the lease of a lock that ends meanwhile.
+        let leases = Vec::from_iter(locks.into_iter().map(|lock| {
+            (lock.file_id, lock.lease.as_ref().map(Arc::downgrade).unwrap_or_default())
+        }));
+        Box::pin(self.wait_for_marks(node, &marks)).await?;
+        for (lock_file_id, lease) in leases {
+            checked_files.0.lock().put((lock_file_id, file_id), lease);
+        }
+        Ok(())
+    }
+
+    /// Returns once no other client's lease of `node` has one of `marks`.
+    async fn wait_for_marks(&self, node: &Node, marks: &[LockedRanges]) -> Result<()> {
+        let arrival = Arrival::from_current_request();
+        let is_marked = |holder: &LeaseHolder| {
+            let mut ranges = marks.iter().flat_map(LockedRanges::list_ranges);
+            !holder.is_own && ranges.any(|range| holder.ranges.has_overlap(&range))
+        };
+        loop {
+            let holders = match node.file.list_leases().await {
+                Err(Error::Deleted) => return Ok(()),
+                result => result?,
+            };
+            let Some(holder) = holders.into_iter().find(is_marked) else { return Ok(()) };
+            let duration = arrival.time.elapsed();
+            if arrival.is_interrupted() {
+                return Err(Errno::EINTR.into());
+            } else if duration >= self.directories.get_options().busy_timeout {
+                tracing::warn!(
+                    "cannot read {} under a lock: {holder} has rewritten it before an unlock, and has \
+                     not closed it or called fsync",
+                    node.get_location().path
+                );
+                return Err(Errno::EBUSY.into());
+            }
+            sleep((duration / 2).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! The next holder of a lock never reads the contents that an earlier holder's unfinished rewrite replaces.
+
+use bytes::Bytes;
+use fuser::LockType::{Read, Unlock, Write};
+use fuser::{Errno, INodeNo, LockType};
+use libc::{O_RDONLY, O_RDWR, O_TRUNC};
+use tokio::join;
+use tokio::time::{Instant, sleep};
+use truckee_mount::LockKind::Flock;
+use truckee_mount::ThreadId;
+
+use crate::page_cache::{SECOND, TwoMounts, run_with_page_cache, set_lock};
+use crate::process::Process;
+use crate::support::{Descriptor, ROUND_TRIP};
+
+/// Rewrites `file` under a lock of `lock`, and ends that with `lock_type`. Returns both descriptors.
+async fn rewrite_under_lock(mounts: &TwoMounts, lock_type: LockType) -> [Descriptor<'_>; 2] {
+    mounts.create_file("lock", "").await;
+    let lock_file = mounts.open_file("lock", O_RDWR).await;
+    set_lock(&lock_file, (Flock, 1), Write).await.unwrap();
+    let file = mounts.open_file("file", O_RDWR | O_TRUNC).await;
+    file.write_bytes(0, "newer").await.unwrap();
+    set_lock(&lock_file, (Flock, 1), lock_type).await.unwrap();
+    [lock_file, file]
+}
+
+/// Locks `lock` for process 1 of the remote mount, which must not take long.
+async fn lock_remotely(mounts: &TwoMounts, lock_type: LockType) -> Descriptor<'_> {
+    let lock_file = Descriptor::open_file(&mounts.remote, "lock", O_RDWR).await;
+    let start_time = Instant::now();
+    set_lock(&lock_file, (Flock, 1), lock_type).await.unwrap();
+    assert!(start_time.elapsed() < SECOND / 4, "the lock has taken {:?}", start_time.elapsed());
+    lock_file
+}
+
+async fn read_as_process(file: &Descriptor<'_>, pid: u32) -> Result<Bytes, Errno> {
+    file.volume.read_file(file.handle, 0, 4096, ThreadId(pid)).await.map_err(|failure| failure.0)
+}
+
+#[test]
+fn next_holder_reads_a_rewrite_that_is_closed_just_after_the_unlock() {
+    for (end_type, next_type) in [(Unlock, Write), (Unlock, Read), (Read, Read)] {
+        run_with_page_cache(async |mounts| {
+            let reader = Descriptor::open_file(&mounts.remote, "file", O_RDONLY).await;
+            assert_eq!(reader.read_bytes(0, 4096).await, "old");
+            let [_, file] = rewrite_under_lock(mounts, end_type).await;
+            lock_remotely(mounts, next_type).await;
+            let close_later = async {
+                sleep(3 * SECOND).await;
+                file.close_file().await;
+                file.release_file().await;
+            };
+            assert_eq!(join!(read_as_process(&reader, 1), close_later).0, Ok("newer".into()));
+        });
+    }
+}
+
+#[test]
+fn next_holder_finds_the_size_of_a_rewrite_that_is_synced_after_the_unlock() {
+    run_with_page_cache(async |mounts| {
+        let ([_, file], caller) = (rewrite_under_lock(mounts, Unlock).await, ThreadId(1));
+        lock_remotely(mounts, Write).await;
+        let entry = mounts.remote.look_up_entry(INodeNo::ROOT, b"file", caller).await.unwrap();
+        let sync_later = async {
+            sleep(SECOND).await;
+            file.sync_file().await.unwrap();
+        };
+        let (attributes, ()) =
+            join!(mounts.remote.get_attributes_under_locks(entry.ino, None, caller), sync_later);
+        assert_eq!(attributes.unwrap().size, 5);
+    });
+}
+
+#[test]
+fn rewrite_that_stays_open_fails_only_the_reads_of_a_holder() {
+    run_with_page_cache(async |mounts| {
+        let [_, file] = rewrite_under_lock(mounts, Unlock).await;
+        let reader = Descriptor::open_file(&mounts.remote, "file", O_RDONLY).await;
+        for _ in 0..2 {
+            let lock_file = lock_remotely(mounts, Write).await;
+            assert_eq!(read_as_process(&reader, 1).await, Err(Errno::EBUSY));
+            assert_eq!(read_as_process(&reader, 2).await, Ok("old".into()));
+            set_lock(&lock_file, (Flock, 1), Unlock).await.unwrap();
+            assert_eq!(read_as_process(&reader, 1).await, Ok("old".into()));
+            file.write_bytes(5, " still").await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn holder_of_a_recreated_lock_file_does_not_read_the_old_contents() {
+    run_with_page_cache(async |mounts| {
+        let _files = rewrite_under_lock(mounts, Unlock).await;
+        Process::new(&mounts.local, 1).rename_file("lock", "old lock").await.unwrap();
+        mounts.create_file("lock", "").await;
+        lock_remotely(mounts, Write).await;
+        let reader = Descriptor::open_file(&mounts.remote, "file", O_RDONLY).await;
+        assert_eq!(read_as_process(&reader, 1).await, Err(Errno::EBUSY));
+    });
+}
+
+#[test]
+fn each_lock_checks_a_file_once() {
+    run_with_page_cache(async |mounts| {
+        mounts.create_file("lock", "").await;
+        let reader = Descriptor::open_file(&mounts.remote, "file", O_RDONLY).await;
+        let remote_lock = lock_remotely(mounts, Write).await;
+        assert_eq!(read_as_process(&reader, 1).await, Ok("old".into()));
+        let start_time = Instant::now();
+        assert_eq!(read_as_process(&reader, 1).await, Ok("old".into()));
+        assert!(start_time.elapsed() < 2 * ROUND_TRIP);
+        set_lock(&remote_lock, (Flock, 1), Unlock).await.unwrap();
+
+        let lock_file = mounts.open_file("lock", O_RDWR).await;
+        set_lock(&lock_file, (Flock, 1), Write).await.unwrap();
+        mounts.open_file("file", O_RDWR | O_TRUNC).await;
+        set_lock(&lock_file, (Flock, 1), Unlock).await.unwrap();
+        set_lock(&remote_lock, (Flock, 1), Write).await.unwrap();
+        assert_eq!(read_as_process(&reader, 1).await, Err(Errno::EBUSY));
+    });
+}
+
+/// Bug 132: only mounts look for the mark.
+#[test]
+#[should_panic(expected = "the next holder reads the old contents")]
+fn next_holder_in_the_library_does_not_read_the_old_contents() {
+    run_with_page_cache(async |mounts| {
+        let _files = rewrite_under_lock(mounts, Unlock).await;
+        let client = (*mounts.fixture.grid.create_client()).clone();
+        let directories = truckee_directory::Directories::new(client, Default::default());
+        let root = directories.open_root(&mounts.fixture.root).await.unwrap();
+        let open_file =
+            async |name| root.open_file(&root.get_entry(name).await.unwrap()).await.unwrap();
+        let lease = open_file(b"lock")
+            .await
+            .acquire_lease(truckee_client::LeaseMode::Exclusive)
+            .await
+            .unwrap();
+        lease.protect_reads();
+        let result = open_file(b"file").await.read(0, 4096).await;
+        assert!(!result.is_ok_and(|it| it.data == "old"), "the next holder reads the old contents");
+    });
+}
