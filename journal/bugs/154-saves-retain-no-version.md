@@ -41,6 +41,6 @@ I expected 512 failed saves to evict it, but thinning always keeps the oldest ve
 **Cost.** Each rewrite keeps a whole copy until it expires, up to 128 in place of 4. Emptying a file on a mount frees no space until its version expires or is deleted; `truckee truncate --size 0` does.
 A listing of `.versions/NAME` asks for the status of each trashed file whose name extends `NAME`. `trash restore f` still needs the name `f~`.
 
-**Tests.** `missing_versions.rs`, with the expected failure `whole_replacements_past_the_limit_stay_until_they_expire`; the properties `whole_replacements_stay_until_they_expire` and `edits_in_place_evict_no_whole_replacement`;
+**Tests.** `missing_versions.rs`, with the expected failures `whole_replacements_past_the_limit_stay_until_they_expire` and `rapid_save_past_the_limit_of_its_descriptor_retains_its_parent`; the properties `whole_replacements_stay_until_they_expire` and `edits_in_place_evict_no_whole_replacement`;
 `test_each_save_through_one_object_retains`; `save_through_an_appending_descriptor_retains_the_old_contents`, `ftruncate_on_a_full_grid_is_restorable` and `removed_backup_of_a_save_is_listed_under_the_saved_name`.
 The tests of the protections run at feature level 0, where a short history reaches the limit.

@@ -82,6 +82,21 @@ fn steady_overwrites_stop_retaining_until_a_pause() {
     });
 }
 
+/// A known bug: the requests equal those of a database, whose steady edits must not copy their segments.
+#[test]
+#[should_panic(expected = "a save has retained no version")]
+fn rapid_save_past_the_limit_of_its_descriptor_retains_its_parent() {
+    run_with_page_cache(async |mounts| {
+        let file = Process::new(&mounts.local, 1).open_file("file", O_RDWR).await.unwrap();
+        for index in 0..=16 {
+            file.write_bytes(0, &format!("{index:03}")).await.unwrap();
+            mounts.local.sync_file(file.handle).await.unwrap();
+        }
+        let versions = read_versions(mounts, "file").await;
+        assert_eq!(versions[0], "015", "a save has retained no version");
+    });
+}
+
 /// Overwrites `file` twice, each time under a lock of process `locker_pid` on another file that lasts
 /// for `lock_duration`, and asserts that `expected` is retained.
 fn assert_versions_under_a_lock_file(locker_pid: u32, lock_duration: Duration, expected: &[&str]) {
