@@ -176,6 +176,27 @@ def test_existing_local_name_is_no_pattern(
     assert contents == {f"{root}/{name}": text for name, text in expected.items()}
 
 
+def test_recursive_copy_fails_if_its_destination_is_removed(
+    filesystem: TruckeeFileSystem, grid: LocalGrid, directory: truckee.Path
+) -> None:
+    names = ["library/assets/old", "film/notes", "delivery/assets/tree"]
+    filesystem.pipe({f"{directory}/{name}": b"data" for name in names})
+    grid.run_command("ln", f"{directory}/library/assets", f"{directory}/film/assets")
+    filesystem.rm(f"{directory}/library/assets", recursive=True)
+    with pytest.raises(FileNotFoundError):
+        filesystem.copy(f"{directory}/delivery/", f"{directory}/film", recursive=True)
+
+
+def test_recursive_copy_skips_a_missing_source(
+    filesystem: TruckeeFileSystem, path: truckee.Path
+) -> None:
+    sources, destinations = [f"{path}.absent", str(path)], [f"{path}.1", f"{path}.2"]
+    with pytest.raises(FileNotFoundError):
+        filesystem.copy(sources, destinations)
+    filesystem.copy(sources, destinations, recursive=True)
+    assert [filesystem.exists(destination) for destination in destinations] == [False, True]
+
+
 def test_exclusive_creation_does_not_rely_on_its_check(
     filesystem: TruckeeFileSystem, path: truckee.Path, tmp_path: pathlib.Path
 ) -> None:

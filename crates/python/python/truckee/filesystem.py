@@ -270,7 +270,9 @@ class TruckeeFileSystem(LiteralNameFileSystem):
         **options: Any,
     ) -> None:
         paths = self._plan_literal_copy(path1, path2, False, recursive, maxdepth)
-        super().copy(*paths, recursive, maxdepth, on_error, **options)
+        # The base class would also ignore the `FileNotFoundError` of a destination.
+        options["skips_missing_source"] = recursive if on_error is None else on_error != "raise"
+        super().copy(*paths, recursive, maxdepth, "raise", **options)
 
     def get(
         self,
@@ -331,15 +333,19 @@ class TruckeeFileSystem(LiteralNameFileSystem):
         path2: str,
         mode: str = "overwrite",
         version: int | None = None,
+        skips_missing_source: bool = False,
         **options: Any,
     ) -> None:
         if self.isdir(path1):
             self.makedirs(path2, exist_ok=True)
             return
-        with (
-            self.open(path1, "rb", version=version, pin=True) as reader,
-            self.open(path2, "xb" if is_creation(mode) else "wb") as writer,
-        ):
+        try:
+            reader = self.open(path1, "rb", version=version, pin=True)
+        except FileNotFoundError:
+            if skips_missing_source:
+                return
+            raise
+        with reader, self.open(path2, "xb" if is_creation(mode) else "wb") as writer:
             shutil.copyfileobj(reader, writer, COPY_CHUNK_BYTES)
 
     # The base class tests for the name, and then opens it in mode "wb".
