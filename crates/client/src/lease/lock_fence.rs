@@ -15,7 +15,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
-use truckee_format::{Hash, ShareIndex, Version, hash_record};
+use truckee_format::{FileId, Hash, ShareIndex, Version, hash_record};
 use truckee_protocol::machine::Timer;
 use truckee_protocol::{
     Epoch, FileRequest, LeaseMode, MembershipState, Reply, ShareReport, SignedPlacement,
@@ -49,6 +49,7 @@ pub(super) struct HeldLock {
     mode: LeaseMode,
     /// Whether a fence for this lock may commit a version.
     allows_commits: bool,
+    pub(super) waits_for_rewrites: bool,
     requirement: OnceCell<FenceRequirement>,
 }
 
@@ -83,12 +84,15 @@ pub(crate) struct LockFenceState {
     fenced_generation: AtomicU64,
     fence_mutex: tokio::sync::Mutex<()>,
     pub(super) version_fence: Mutex<Weak<HeldVersionFence>>,
+    /// The locks under which the file's leases have shown no mark.
+    pub(super) checked_locks: Mutex<Vec<Weak<HeldLock>>>,
 }
 
 impl LockFenceState {
     pub(crate) fn new(registry: Arc<LockRegistry>) -> Self {
         let (unreleased, fenced_generation, fence_mutex, version_fence) = Default::default();
-        Self { registry, unreleased, fenced_generation, fence_mutex, version_fence }
+        let checked_locks = Mutex::default();
+        Self { registry, unreleased, fenced_generation, fence_mutex, version_fence, checked_locks }
     }
 
     fn get_fenced_generation(&self) -> u64 {
@@ -157,6 +161,10 @@ pub(super) fn supports_lock_fences(shared: &SharedFile) -> bool {
 }
 
 impl HeldLock {
+    pub(super) fn get_file_id(&self) -> FileId {
+        self.driver.get_shared_file().remote.get_file_id()
+    }
+
     /// Returns whether R shares report the counts in `known`, which it updates. An honest one of so many has
     /// recorded each earlier protecting lease. `reported` gets the counts of this round alone.
     async fn confirm_counts(&self, known: &mut ShareCounts, reported: &mut ShareCounts) -> bool {
@@ -249,6 +257,9 @@ impl Lease {
     /// and has not released its lease, each file also gets an empty version, unless its latest is such a fence. Without its write capability
     /// or a write quorum, the client instead holds a lease on it that excludes no other client.
     ///
+    /// Each file's first read also lists its leases. It waits for a rewrite that a mount has left unfinished at its
+    /// unlock of the same file, and fails with [`Error::Leased`] after the client's timeout.
+    ///
     /// Call it for each new holder of the lock, which also fences the client's own failed writes under the lease.
     pub fn protect_reads(&self) {
         self.register_lock(true)
@@ -272,6 +283,7 @@ impl Lease {
                     driver: driver.clone(),
                     mode,
                     allows_commits,
+                    waits_for_rewrites: !self.skips_rewrite_waits.load(Ordering::SeqCst),
                     requirement,
                 });
                 let mut locks = registry.locks.lock();
@@ -291,19 +303,30 @@ impl File {
 
     /// Returns the locks on other files for which this one may need a fence after `fenced_generation`.
     fn list_unfenced_locks(&self, fenced_generation: u64) -> Vec<Arc<HeldLock>> {
-        let is_unfenced = |lock: &Arc<HeldLock>| {
-            (lock.requirement.get().is_none_or(|it| it.generation > fenced_generation)
-                || lock.get_failure_generation(self) > fenced_generation)
+        self.list_other_locks(|lock| {
+            lock.requirement.get().is_none_or(|it| it.generation > fenced_generation)
+                || lock.get_failure_generation(self) > fenced_generation
+        })
+    }
+
+    /// Returns the locks on other files that may protect this one, and that `is_selected` accepts.
+    pub(super) fn list_other_locks(
+        &self,
+        is_selected: impl Fn(&HeldLock) -> bool,
+    ) -> Vec<Arc<HeldLock>> {
+        let is_listed = |lock: &Arc<HeldLock>| {
+            is_selected(lock)
                 && !std::ptr::eq(lock.driver.get_shared_file(), &*self.shared)
                 && !lock.driver.is_lost()
                 && self.shared.snapshot.is_none()
         };
         let locks = self.shared.lock_fence.registry.locks.lock();
-        locks.iter().filter_map(Weak::upgrade).filter(is_unfenced).collect()
+        locks.iter().filter_map(Weak::upgrade).filter(is_listed).collect()
     }
 
     pub(super) fn may_need_fence(&self) -> bool {
         !self.list_unfenced_locks(self.shared.lock_fence.get_fenced_generation()).is_empty()
+            || !self.list_unchecked_locks().is_empty()
     }
 
     /// Runs the freshness round `read`. If one of the client's locks requires a fence, it sets that and
@@ -312,6 +335,9 @@ impl File {
         &self,
         read: impl Fn() -> F,
     ) -> Result<LatestRead> {
+        if !self.list_unchecked_locks().is_empty() {
+            Box::pin(self.wait_for_marked_rewrite()).await?;
+        }
         let fenced_generation = self.shared.lock_fence.get_fenced_generation();
         let locks = self.list_unfenced_locks(fenced_generation);
         if locks.is_empty() {

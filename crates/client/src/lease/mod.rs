@@ -3,8 +3,8 @@
 //! `holder` names the clients that servers report, `session` renews and releases one client's lease,
 //! `waiting` queues for one, `edit_queue` does so for an edit, and `requests` runs the rounds. An exclusive lease is acquired by the
 //! writer's promise round, and `fence` acquires a shared one. `cached` is
-//! the interface to cache leases, and `protecting`, `protected_versions`, `lock_fence` and `version_fence`
-//! order the changes and the reads of other files under a lock.
+//! the interface to cache leases, and `protecting`, `protected_versions`, `lock_fence`, `version_fence` and
+//! `rewrite_waits` order the changes and the reads of other files under a lock.
 
 mod cached;
 mod edit_queue;
@@ -14,10 +14,12 @@ mod lock_fence;
 mod protected_versions;
 mod protecting;
 mod requests;
+mod rewrite_waits;
 mod session;
 mod version_fence;
 mod waiting;
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use tokio::task::JoinHandle;
@@ -69,11 +71,12 @@ pub struct Lease {
     guard: SessionGuard,
     status: FileStatus,
     held_lock: OnceLock<Arc<HeldLock>>,
+    skips_rewrite_waits: AtomicBool,
 }
 
 impl Lease {
     fn new(guard: SessionGuard, status: FileStatus) -> Self {
-        Self { guard, status, held_lock: OnceLock::new() }
+        Self { guard, status, held_lock: OnceLock::new(), skips_rewrite_waits: false.into() }
     }
 
     /// Returns the mode that was acquired.

@@ -127,6 +127,8 @@ pub(crate) struct LockedFiles {
 
 impl LockedFiles {
     pub(crate) fn insert_file(&self, file: LockedFile, is_read_only: bool) {
+        // Only the holder's processes wait.
+        file.lease.as_ref().inspect(|lease| lease.skip_rewrite_waits());
         match &file.lease {
             Some(lease) if is_read_only => lease.protect_reads_without_commits(),
             Some(lease) => lease.protect_reads(),

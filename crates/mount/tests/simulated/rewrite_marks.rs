@@ -6,6 +6,8 @@ use fuser::{Errno, INodeNo, LockType};
 use libc::{O_RDONLY, O_RDWR, O_TRUNC};
 use tokio::join;
 use tokio::time::{Instant, sleep};
+use truckee_client::{Error, File, Lease, LeaseMode};
+use truckee_directory::Directories;
 use truckee_mount::LockKind::Flock;
 use truckee_mount::ThreadId;
 
@@ -120,24 +122,42 @@ fn each_lock_checks_a_file_once() {
     });
 }
 
-/// Bug 132: only mounts look for the mark.
+/// Returns a lock of `lock` and the file `file`, both of one new client of the library.
+async fn lock_with_library(mounts: &TwoMounts) -> (Lease, File) {
+    let client = (*mounts.fixture.grid.create_client()).clone();
+    let root = Directories::new(client, Default::default()).open_root(&mounts.fixture.root).await;
+    let root = root.unwrap();
+    let open_file =
+        async |name| root.open_file(&root.get_entry(name).await.unwrap()).await.unwrap();
+    let lease = open_file(b"lock").await.acquire_lease(LeaseMode::Exclusive).await.unwrap();
+    lease.protect_reads();
+    (lease, open_file(b"file").await)
+}
+
 #[test]
-#[should_panic(expected = "the next holder reads the old contents")]
 fn next_holder_in_the_library_does_not_read_the_old_contents() {
     run_with_page_cache(async |mounts| {
+        let [_, writer] = rewrite_under_lock(mounts, Unlock).await;
+        let (_lease, file) = lock_with_library(mounts).await;
+        assert!(matches!(file.read(0, 4096).await, Err(Error::Leased { .. })));
+        let close_later = async {
+            sleep(SECOND).await;
+            writer.close_file().await;
+        };
+        assert_eq!(join!(file.read(0, 4096), close_later).0.unwrap().data, "newer");
+    });
+}
+
+/// Bug 132: a mark would fail each `open` of a daemon's PID file by its rivals.
+#[test]
+#[should_panic(expected = "the next holder reads the old contents")]
+fn next_holder_does_not_read_the_old_contents_of_a_file_with_its_own_lock() {
+    run_with_page_cache(async |mounts| {
+        set_lock(&mounts.open_file("file", O_RDWR).await, (Flock, 1), Write).await.unwrap();
         let _files = rewrite_under_lock(mounts, Unlock).await;
-        let client = (*mounts.fixture.grid.create_client()).clone();
-        let directories = truckee_directory::Directories::new(client, Default::default());
-        let root = directories.open_root(&mounts.fixture.root).await.unwrap();
-        let open_file =
-            async |name| root.open_file(&root.get_entry(name).await.unwrap()).await.unwrap();
-        let lease = open_file(b"lock")
-            .await
-            .acquire_lease(truckee_client::LeaseMode::Exclusive)
-            .await
-            .unwrap();
-        lease.protect_reads();
-        let result = open_file(b"file").await.read(0, 4096).await;
-        assert!(!result.is_ok_and(|it| it.data == "old"), "the next holder reads the old contents");
+        lock_remotely(mounts, Write).await;
+        let reader = Descriptor::open_file(&mounts.remote, "file", O_RDONLY).await;
+        let result = read_as_process(&reader, 1).await;
+        assert_ne!(result, Ok("old".into()), "the next holder reads the old contents");
     });
 }
