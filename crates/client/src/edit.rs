@@ -92,7 +92,7 @@ pub enum Retention {
 pub struct Edit {
     pub(crate) steps: Vec<Step>,
     pub(crate) metadata: Option<MetadataUpdate>,
-    pub(crate) replaces_metadata: bool,
+    pub(crate) has_ordered_metadata_update: bool,
     pub(crate) allows_later_edits: bool,
     pub(crate) extended_attributes: Option<ExtendedAttributeUpdate>,
     pub(crate) base_version: Option<Version>,
@@ -164,8 +164,7 @@ impl Edit {
     }
 
     /// Replaces the file's encrypted metadata, which holds up to [`MAX_METADATA_BYTES`].
-    pub fn set_metadata(mut self, metadata: impl Into<Vec<u8>>) -> Self {
-        self.replaces_metadata = true;
+    pub fn set_metadata(self, metadata: impl Into<Vec<u8>>) -> Self {
         let metadata = metadata.into();
         self.update_metadata(move |_| Ok(metadata.clone()))
     }
@@ -178,7 +177,19 @@ impl Edit {
         update: impl Fn(&[u8]) -> Result<Vec<u8>> + Send + Sync + 'static,
     ) -> Self {
         self.metadata = Some(MetadataUpdate(Arc::new(update)));
+        self.set_metadata_commutative(false)
+    }
+
+    /// States whether the latest [`Self::update_metadata`] only checks the metadata or records the write,
+    /// as a modification time does. Disjoint writes with such updates may share a version.
+    pub fn set_metadata_commutative(mut self, is_commutative: bool) -> Self {
+        self.has_ordered_metadata_update = !is_commutative;
         self
+    }
+
+    /// Returns whether the edit has no metadata update, or a [commutative](Self::set_metadata_commutative) one.
+    pub fn is_metadata_commutative(&self) -> bool {
+        !self.has_ordered_metadata_update
     }
 
     /// The reason in the [`Error::Rejected`] of an edit from [`Self::require_direct_successor`]. That edit is
@@ -368,13 +379,12 @@ impl Edit {
         offset + data.len() as u64 <= *start || start + other.len() as u64 <= *offset
     }
 
-    /// Returns whether either edit can count as the last one of a version that has both. A metadata
-    /// update beside a write is taken to record that write, as a modification time does.
+    /// Returns whether either edit can count as the last one of a version that has both.
     fn commutes_with(&self, other: &Self) -> bool {
         let has_metadata_conflict = self.metadata.is_some()
             && other.metadata.is_some()
-            && (self.replaces_metadata
-                || other.replaces_metadata
+            && (self.has_ordered_metadata_update
+                || other.has_ordered_metadata_update
                 || (self.steps.is_empty() && other.steps.is_empty()));
         !has_metadata_conflict
             && (self.steps.is_empty() || other.steps.is_empty() || self.is_disjoint_write(other))

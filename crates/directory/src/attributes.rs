@@ -246,6 +246,7 @@ pub(crate) fn raise_change_time(metadata: Vec<u8>, server_time: Option<SystemTim
 /// Makes `edit` apply [`check_modifiable`] and [`touch_metadata`]. It costs no round trip.
 pub fn mark_modified(edit: Edit) -> Edit {
     edit.update_metadata(|metadata| check_modifiable(metadata).map(|()| touch_metadata(metadata)))
+        .set_metadata_commutative(true)
 }
 
 /// Makes `edit`, which replaces all contents, set [`Attributes::rewrite_time`] after its other changes

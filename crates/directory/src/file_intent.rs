@@ -351,7 +351,10 @@ impl Directories {
                     Ok(state.append_to(body.to_vec()))
                 }
             });
-            match file.commit(attempt).await {
+            match file
+                .commit(attempt.set_metadata_commutative(edit.is_metadata_commutative()))
+                .await
+            {
                 Err(Error::Replaced) => {}
                 result => return result,
             }

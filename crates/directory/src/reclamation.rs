@@ -25,6 +25,11 @@ fn is_discarded(cause: &Unavailable) -> bool {
     4 * silent_count <= cause.failures.len()
 }
 
+/// Returns whether a repetition would meet one of the failures again, such as that of a missing share.
+fn has_permanent_failure(cause: &Unavailable) -> bool {
+    cause.failures.iter().any(|(_, failure)| !failure.is_transient())
+}
+
 impl Directory {
     /// Frees the unfinished creations in this directory whose creators are dead, and returns their
     /// number. If there is any, it waits 15 s for their renewals.
@@ -94,9 +99,9 @@ impl Directory {
             Err(ClientError::Deleted) => Ok(()),
             Ok(file) if file.is_creation_abandoned().await => Ok(()),
             Ok(file) => match delete_file(&file).await {
-                // Servers that were down at its creation have no share, so it can never get a version.
+                // Servers that were down at its creation have no share, so its deletion may never get a quorum.
                 Err(Error::Client(ClientError::Unavailable(cause)))
-                    if is_discarded(&cause) && file.has_no_version().await =>
+                    if has_permanent_failure(&cause) && file.has_no_version().await =>
                 {
                     Ok(())
                 }

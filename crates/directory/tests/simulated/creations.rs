@@ -266,8 +266,8 @@ fn creator_without_its_record_deletes_no_file() {
     });
 }
 
-#[test]
-fn record_of_a_file_that_lacks_a_write_quorum_of_shares_is_removed() {
+/// Of the file's servers, `missing_count` have no share, and `stopped_count` others are down.
+fn assert_record_is_removed(missing_count: usize, stopped_count: usize) {
     run_simulation(async {
         let fixture = Fixture::start(0).await;
         let (client, root) = fixture.connect_client(LONG_RETENTION).await;
@@ -281,12 +281,25 @@ fn record_of_a_file_that_lacks_a_write_quorum_of_shares_is_removed() {
                 Request::File(id, _) if id == file_id => Outcome::Ready(Err(Refusal::NoSuchShare)),
                 request => handler.handle_request(caller, request),
             });
-        holders[..4]
+        holders[..missing_count]
             .iter()
             .for_each(|it| fixture.grid.set_interceptor(*it, Some(deny_share.clone())));
+        holders[missing_count..][..stopped_count]
+            .iter()
+            .for_each(|it| fixture.grid.kill_server(*it));
         assert_eq!(fixture.root.reclaim_creations().await.unwrap(), 1);
         assert!(list_creations(&fixture.root).await.is_empty());
     });
+}
+
+#[test]
+fn record_of_a_file_that_lacks_a_write_quorum_of_shares_is_removed() {
+    assert_record_is_removed(4, 0);
+}
+
+#[test]
+fn record_of_a_file_with_missing_shares_is_removed_during_an_outage() {
+    assert_record_is_removed(2, 2);
 }
 
 #[test]

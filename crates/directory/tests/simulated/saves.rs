@@ -1,7 +1,10 @@
 //! The guards of the path on which every interface saves.
 
+use std::collections::BTreeSet;
+
+use futures::future::join_all;
 use truckee_client::{Edit, Error, File, Retention, Version};
-use truckee_directory::Precondition;
+use truckee_directory::{Precondition, mark_modified};
 
 use crate::support::{Fixture, LONG_RETENTION, assert_error, create_file};
 
@@ -58,4 +61,20 @@ async fn replaced_file_refuses_changes_of_its_versions() {
     assert_error!(directories.delete_versions(&file, Some(version)).await, Error::Replaced);
     assert_error!(directories.delete_versions(&file, None).await, Error::Replaced);
     assert_eq!(list_retained_versions(&file).await, [version]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn disjoint_saves_share_a_version_unless_they_update_their_own_metadata() {
+    let fixture = Fixture::start(1).await;
+    let (directories, file) =
+        (fixture.root.get_directories(), create_file(&fixture.root, "scene").await);
+    let count_versions = async |edit: Edit| {
+        let commit = |index| directories.commit_edit(&file, edit.clone().write(index, "x"));
+        let receipts = join_all((0..8).map(commit)).await;
+        BTreeSet::from_iter(receipts.into_iter().map(|receipt| receipt.unwrap().version)).len()
+    };
+    assert!(count_versions(Edit::new()).await <= 2);
+    assert!(count_versions(mark_modified(Edit::new())).await <= 2);
+    let edit = mark_modified(Edit::new()).update_metadata(|metadata| Ok(metadata.to_vec()));
+    assert_eq!(count_versions(edit).await, 8);
 }

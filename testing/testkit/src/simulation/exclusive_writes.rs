@@ -1,7 +1,7 @@
-//! Derives the base version that the checker demands of an exclusive handle's write.
+//! Derives the base version that the checker demands of a conditional or exclusive write.
 //!
-//! After a lease refusal or a full disk, the handle commits an empty version, which its write may then
-//! follow. It may skip no other version.
+//! A writer replaces its refused proposal with an empty version, which its write may then follow. It may
+//! skip no other version.
 
 use truckee_checker::{Action, History, WriteOutcome};
 use truckee_format::Version;
@@ -9,11 +9,11 @@ use truckee_format::Version;
 use super::World;
 
 impl World {
-    /// Returns the history so far. The base of each exclusive write is advanced over the consecutive
+    /// Returns the history so far. The base of each write is advanced over the consecutive
     /// versions that its own client has proposed, and that change nothing.
     pub(super) fn build_history(&self) -> History {
         let mut history = self.recorder.copy_history();
-        let authors = self.state.lock().exclusive_write_authors.clone();
+        let authors = self.state.lock().write_authors.clone();
         for operation in &mut history.operations {
             let (Some(author), Action::Write(write)) =
                 (authors.get(&operation.start_ns), &mut operation.action)

@@ -77,6 +77,10 @@ fn only_disjoint_writes_share_a_version() {
             ("zero", Edit::new().zero(0, 1).write(index.into(), vec![index])),
             ("replaced metadata", write_own_byte(index).set_metadata([index])),
             ("updated metadata", Edit::new().update_metadata(move |_| Ok(vec![index]))),
+            (
+                "update beside a write",
+                write_own_byte(index).update_metadata(move |_| Ok(vec![index])),
+            ),
         ]
     };
     run_simulation(async {
