@@ -33,6 +33,7 @@ use crate::lock::contention::RELEASE_DELAY;
 use crate::lock::table::LockTable;
 use crate::page_cache::overwrites::Overwrites;
 use crate::unsaved::writer::RecoveryFiles;
+use crate::write::attribute_change::TimeChange;
 
 pub(crate) struct State {
     pub(super) write_back: Arc<WriteBack>,
@@ -271,6 +272,10 @@ impl State {
                 reply.send(Ok(pause));
             }
             Event::AttributesCommitted(change) => {
+                // A later write must not take this time for another client's.
+                if let Some(TimeChange::Explicit(time)) = change.modification_time {
+                    self.base_time = time;
+                }
                 self.queue
                     .batches
                     .iter_mut()

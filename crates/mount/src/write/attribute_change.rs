@@ -105,9 +105,12 @@ impl AttributeChange {
         store_group(attributes, self.own_group_id);
         attributes.access_time = self.access_time.unwrap_or(attributes.access_time);
         match self.modification_time {
-            // Another client has set the time after the write, and before its commit.
+            // Another client has set the time after the write, and before its commit. A rewrite takes
+            // effect only at its commit, so it follows any such change.
             Some(TimeChange::Written(time))
-                if attributes.modification_time != base_time && attributes.change_time > time => {}
+                if self.rewrite_time.is_none()
+                    && attributes.modification_time != base_time
+                    && attributes.change_time > time => {}
             Some(TimeChange::Written(time) | TimeChange::Explicit(time)) => {
                 attributes.modification_time = time;
             }

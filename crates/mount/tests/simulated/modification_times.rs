@@ -2,11 +2,11 @@
 
 use std::time::SystemTime;
 
-use fuser::INodeNo;
-use libc::O_WRONLY;
+use fuser::{INodeNo, Mode, SetAttr, TimeOrNow};
+use libc::{O_TRUNC, O_WRONLY};
 use tokio::join;
 use tokio::time::sleep;
-use truckee_mount::ThreadId;
+use truckee_mount::{ThreadId, Volume};
 
 use crate::page_cache::{TwoMounts, run_with_page_cache};
 use crate::support::ROUND_TRIP;
@@ -73,4 +73,46 @@ fn commit_of_several_batches_keeps_the_time_that_stat_has_shown() {
             assert_eq!(fetch_local_time(mounts).await, shown_time, "{delay:?}");
         }
     });
+}
+
+/// Applies `request` to `file` through `volume`, in a process that has no descriptor of it.
+async fn set_attributes(volume: &Volume, request: SetAttr) {
+    let number = volume.look_up_entry(INodeNo::ROOT, b"file", ThreadId(7)).await.unwrap().ino;
+    Box::pin(volume.set_attributes(number, request, None, ThreadId(7))).await.unwrap();
+}
+
+/// Opens `file` with `flags`, and makes a write, a `touch`, a write and a `chmod`.
+fn assert_write_replaces_earlier_time(flags: i32, is_remote_touch: bool) {
+    run_with_page_cache(async |mounts| {
+        let (mut touch, mut chmod) = (SetAttr::default(), SetAttr::default());
+        touch.mtime = Some(TimeOrNow::SpecificTime(SystemTime::UNIX_EPOCH));
+        chmod.mode = Some(Mode::from_bits_truncate(0o664));
+        let file = mounts.open_file("file", flags).await;
+        file.write_bytes(0, "n").await.unwrap();
+        set_attributes(if is_remote_touch { &mounts.remote } else { &mounts.local }, touch).await;
+        let write_time = SystemTime::now();
+        file.write_bytes(1, "ew").await.unwrap();
+        set_attributes(&mounts.local, chmod).await;
+        file.close_file().await;
+        let time = fetch_local_time(mounts).await;
+        assert!(time > write_time, "the file has the time of a touch before its last write");
+    });
+}
+
+#[test]
+fn rewrite_replaces_the_time_of_an_earlier_touch() {
+    assert_write_replaces_earlier_time(O_WRONLY | O_TRUNC, true);
+    assert_write_replaces_earlier_time(O_WRONLY | O_TRUNC, false);
+}
+
+#[test]
+fn edit_replaces_the_time_of_an_earlier_local_touch() {
+    assert_write_replaces_earlier_time(O_WRONLY, false);
+}
+
+/// A known bug: the attributes equal those after a `touch` that has followed the write.
+#[test]
+#[should_panic(expected = "the file has the time of a touch before its last write")]
+fn edit_replaces_the_time_of_an_earlier_remote_touch() {
+    assert_write_replaces_earlier_time(O_WRONLY, true);
 }
