@@ -150,3 +150,30 @@ fn remote_chmod_gives_other_users_a_new_inode() {
         }
     });
 }
+
+/// Linux checks the `open` by the first reply for a new inode, and repeats it on the inode with the mapping.
+#[test]
+fn remote_chmod_of_a_mapped_file_is_checked_on_a_new_inode() {
+    run_simulation(async {
+        let fixture = Fixture::start().await;
+        let kernel = std::sync::Arc::new(crate::support::EmptyKernel);
+        let shared =
+            fixture.start_configured_volume(kernel, |it| it.allows_other_users = true).await;
+        let (remote, other_user) = (fixture.start_volume().await, Process::new(&shared, 3));
+        let caller = other_user.caller;
+        Process::new(&remote, 2).write_file("f", "secret").await.unwrap();
+        let mapped_file = Process::new(&shared, 1).open_file("f", libc::O_RDWR).await.unwrap();
+        mapped_file.read_pages(0, 4096).await.unwrap();
+        let look_up_file = async |volume: &truckee_mount::Volume| {
+            volume.look_up_entry(INodeNo::ROOT, b"f", caller).await.unwrap().ino
+        };
+        let mut request = fuser::SetAttr::default();
+        request.mode = Some(fuser::Mode::from_bits_truncate(0o600));
+        remote.set_attributes(look_up_file(&remote).await, request, None, caller).await.unwrap();
+        for _ in 0..2 {
+            assert_ne!(look_up_file(&shared).await, mapped_file.number);
+            let file = other_user.open_file("f", libc::O_RDWR).await.unwrap();
+            assert_eq!(file.number, mapped_file.number);
+        }
+    });
+}
