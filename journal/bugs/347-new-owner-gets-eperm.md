@@ -7,5 +7,6 @@
 **Cause.** With `default_permissions`, `fuse_do_setattr` calls `setattr_prepare` on the cached owner without refreshing it. No request reaches the mount.
 
 **Why it stays.** Without that option the mount would have to decide, and a request has neither the caller's capabilities nor its supplementary groups. The mount also learns of no `chown` while a descriptor is idle. Nothing is changed by the refused call.
+A notification would not help either: it only marks the attributes as outdated, and that function does not look at the mark.
 
 **Expected failure.** `new_owner_sets_the_times_through_an_open_descriptor`.

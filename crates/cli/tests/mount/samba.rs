@@ -309,6 +309,49 @@ fn reopened_descriptor_inherits_each_size_that_its_thread_was_shown() {
     assert_eq!(file.read_at(&mut [0; 7], 0).unwrap(), 7);
 }
 
+/// Opens `path` for reading with the calls of `smbd`. Also returns the size that its client gets.
+fn reopen_file(path: &std::path::Path) -> (fs::File, usize) {
+    let path_file = fs::File::options().read(true).custom_flags(libc::O_PATH).open(path).unwrap();
+    let size = path_file.metadata().unwrap().len() as usize;
+    (fs::File::open(format!("/proc/self/fd/{}", path_file.as_raw_fd())).unwrap(), size)
+}
+
+#[test]
+fn reopened_descriptor_reads_no_unfinished_rewrite_of_another_process() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start_in_shared_namespace(&grid, &root);
+    let path = mount.get_path("scene");
+    fs::write(&path, "aaaa").unwrap();
+    let mut saver =
+        Command::new("tee").arg(&path).stdout(Stdio::null()).stdin(Stdio::piped()).spawn().unwrap();
+    let mut input = saver.stdin.take().unwrap();
+    input.write_all(b"bb").unwrap();
+    wait_until("the first write is visible", || fs::read(&path).is_ok_and(|it| it == b"bb"));
+    let (file, size) = reopen_file(&path);
+    for length in [size, 1] {
+        assert_errno(file.read_at(&mut vec![0; length], 0), rustix::io::Errno::STALE);
+    }
+    input.write_all(b"bb").unwrap();
+    drop(input);
+    assert!(saver.wait().unwrap().success());
+    assert_errno(file.read_at(&mut vec![0; size], 0), rustix::io::Errno::STALE);
+    assert_eq!(file.read_at(&mut [0; 4], 0).unwrap(), 4);
+}
+
+#[test]
+fn reopened_descriptor_reads_a_rewrite_of_its_own_process_only_with_a_later_size() {
+    let (grid, root) = start_grid();
+    let mount = Mount::start_in_shared_namespace(&grid, &root);
+    let path = mount.get_path("scene");
+    fs::write(&path, "old").unwrap();
+    let (earlier_file, old_size) = reopen_file(&path);
+    let mut output = fs::File::create(&path).unwrap();
+    output.write_all(b"larger").unwrap();
+    assert_errno(earlier_file.read_at(&mut vec![0; old_size], 0), rustix::io::Errno::STALE);
+    let (later_file, new_size) = reopen_file(&path);
+    assert_eq!(later_file.read_at(&mut vec![0; new_size], 0).unwrap(), 6);
+}
+
 #[test]
 fn copy_continues_after_the_commit_of_its_own_rewrite() {
     let (grid, root) = start_grid();

@@ -57,8 +57,9 @@ impl OpenFile {
         let is_emptied = matches!(change, Change::Truncate(0));
         let is_rewrite = is_emptied || matches!(change, Change::Rewrite);
         // A read can see the change before this call returns, and a pass can start before the change.
-        let mark_rewrite =
-            || is_rewrite.then(|| self.session.add_rewrite_barrier(self.base.process.pid));
+        let mark_rewrite = || {
+            is_rewrite.then(|| self.session.add_rewrite_barrier(self.handle, self.base.process.pid))
+        };
         mark_rewrite();
         self.session.apply_change((self.handle, caller), change).await?;
         mark_rewrite();

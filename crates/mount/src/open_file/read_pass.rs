@@ -268,7 +268,8 @@ impl OpenFile {
     }
 
     /// Returns whether another local process has rewritten the file since the last request of `pass`, or has written
-    /// another client's rewrite. A lock that orders the two exempts it.
+    /// another client's rewrite. For a partial copy, another descriptor of its own process counts too, since one
+    /// `smbd` serves a whole connection. A lock that orders the two exempts it.
     fn has_local_rewrite(&self, pass: &Pass, reader: Option<ThreadId>) -> bool {
         let (session, pid) = (&self.session, self.base.process.pid);
         let is_ordered = || match pass.is_partial_copy() {
@@ -280,7 +281,11 @@ impl OpenFile {
                 && self.is_rewritten(&pass.view)
                 && session.has_bystander_write(pass.epoch, (pid, reader))
         };
-        (session.has_other_rewrite(pass.epoch, pid) || has_written_rewrite()) && !is_ordered()
+        let has_rewrite = match pass.is_partial_copy() {
+            true => session.has_rewrite_through_other_handle(pass.epoch, self.handle),
+            false => session.has_other_rewrite(pass.epoch, pid),
+        };
+        (has_rewrite || has_written_rewrite()) && !is_ordered()
     }
 
     /// Fails `pass` if it is unfinished, and would continue in such a rewrite.
@@ -475,7 +480,9 @@ impl OpenFile {
         let is_at_end = |it: &&Pass| it.has_data && !it.has_remainder && it.end == bytes.start;
         let finished_pass =
             self.passes.current.lock().as_ref().filter(is_at_end).cloned().map(Box::new);
+        self.check_unfinished_rewrite()?;
         let result = self.continue_pass(thread, bytes).await?;
+        self.check_unfinished_rewrite()?;
         if let Some(mut pass) = finished_pass
             && self.has_local_rewrite(&pass, Some(thread))
             && !Box::pin(self.has_same_start(&pass)).await?
@@ -518,7 +525,11 @@ impl OpenFile {
             pass.shown_size = self.passes.shown_sizes.get_last_size();
         }
         let shown_size = self.passes.shown_sizes.find_reopened_size(bytes.end).or(pass.shown_size);
-        self.check_shown_size(shown_size, bytes.end, &pass.view).inspect_err(|_| {
+        // Linux would replace the error of the call's last request with a short count.
+        let call_end = (shown_size.filter(|_| is_maximal_request(length)))
+            .and_then(|it| it.find_unread_size())
+            .map_or(bytes.end, |size| size.max(bytes.end));
+        self.check_shown_size(shown_size, call_end, &pass.view).inspect_err(|_| {
             // The request succeeds once its program has asked for the size again.
             let shown_size = self.passes.shown_sizes.get_last_size();
             self.passes.current.lock().iter_mut().for_each(|it| it.shown_size = shown_size);
@@ -531,8 +542,8 @@ impl OpenFile {
         }
         pass.add_bytes(&data);
         pass.has_remainder = !data.is_empty() && pass.end < session.get_visible_size(&pass.view);
-        self.passes.shown_sizes.record_read(pass.end);
         let is_split = is_maximal_request(length) && data.len() as u64 == length;
+        self.passes.shown_sizes.record_read(pass.end, is_split);
         (pass.epoch, pass.split_caller) = (epoch, is_split.then_some(thread));
         let view = pass.view.clone();
         self.store_pass(pass);

@@ -26,13 +26,28 @@ pub(crate) struct ShownSize {
     version: Version,
     rewrite_time: Option<SystemTime>,
     epoch: Epoch,
+    /// The process whose rewrite was unfinished at `epoch`.
+    rewriter_pid: Option<u32>,
+    /// Whether a maximal request has succeeded since.
+    has_split_read: bool,
 }
 
 impl ShownSize {
     /// `base_version` stands for that of a `snapshot` with buffered changes.
-    pub(crate) fn new(snapshot: &InodeAttributes, base_version: Version, epoch: Epoch) -> Self {
+    pub(crate) fn new(
+        snapshot: &InodeAttributes,
+        base_version: Version,
+        epoch: Epoch,
+        rewriter_pid: Option<u32>,
+    ) -> Self {
         let (size, rewrite_time) = (snapshot.size, snapshot.attributes.rewrite_time);
-        Self { size, version: snapshot.version.unwrap_or(base_version), rewrite_time, epoch }
+        let version = snapshot.version.unwrap_or(base_version);
+        Self { size, version, rewrite_time, epoch, rewriter_pid, has_split_read: false }
+    }
+
+    /// Returns the size, unless a call that may have relied on it has already begun.
+    pub(super) fn find_unread_size(&self) -> Option<u64> {
+        (!self.has_split_read).then_some(self.size)
     }
 }
 
@@ -59,9 +74,10 @@ impl ShownSizes {
         self.find_size(end).filter(|_| self.is_reopened.load(Ordering::Relaxed))
     }
 
-    /// Follows a read up to `end`. The program's next one may start with no `fstat`.
-    pub(super) fn record_read(&self, end: u64) {
+    /// Follows a read up to `end`, by a maximal request if `is_split`. The program's next one may start with no `fstat`.
+    pub(super) fn record_read(&self, end: u64, is_split: bool) {
         let sizes = &mut *self.sizes.lock();
+        sizes.iter_mut().for_each(|it| it.has_split_read |= is_split);
         if sizes.back().is_some_and(|last| last.size <= end) {
             sizes.clear();
         }
@@ -89,6 +105,28 @@ impl OpenFile {
         }
     }
 
+    fn is_reopened(&self) -> bool {
+        self.passes.shown_sizes.is_reopened.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether the descriptor is reopened and read-only, and `rewriter_pid` is another process. After an
+    /// `open` by path, a program may follow an unfinished rewrite, as `tail` does.
+    fn must_exclude_rewriter(&self, rewriter_pid: Option<u32>) -> bool {
+        self.is_reopened()
+            && !self.can_write
+            && rewriter_pid.is_some_and(|it| it != self.base.process.pid)
+    }
+
+    /// Fails with `ESTALE` if the descriptor must not read the unfinished rewrite.
+    pub(super) fn check_unfinished_rewrite(&self) -> Result<()> {
+        if !(self.is_reopened() && self.must_exclude_rewriter(self.session.find_rewriter_pid())) {
+            return Ok(());
+        }
+        let (pid, path) = (self.base.process.pid, &self.node.get_location().path);
+        tracing::warn!("process {pid} must read {path} again: another process is rewriting it");
+        Err(Errno::ESTALE.into())
+    }
+
     /// Fails with `ESTALE` if a read or copy from `view` that stops at `end` may rely on `shown`, and
     /// another client or process has since rewritten the file with a larger size.
     pub(super) fn check_shown_size(
@@ -102,8 +140,14 @@ impl OpenFile {
         let is_foreign_rewrite = get_rewrite_time(view) != shown.rewrite_time
             && shown.version < view.get_status().version
             && shown.version < session.inspect_state(|state| state.get_foreign_version());
+        let is_local_rewrite = match self.is_reopened() {
+            true => session.has_rewrite_through_other_handle(shown.epoch, self.handle),
+            false => session.has_other_rewrite(shown.epoch, pid),
+        };
         if end >= session.get_visible_size(view)
-            || !(is_foreign_rewrite || session.has_other_rewrite(shown.epoch, pid))
+            || !(is_foreign_rewrite
+                || is_local_rewrite
+                || self.must_exclude_rewriter(shown.rewriter_pid))
             || session.has_own_lock_after(shown.epoch, pid)
         {
             return Ok(());

@@ -14,6 +14,7 @@
 use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use fuser::FileHandle;
 use lru::LruCache;
 use parking_lot::Mutex;
 use truckee_client::{FileId, Version};
@@ -98,8 +99,8 @@ pub(super) struct FileBarriers {
     last_lock: Epoch,
     last_write: Epoch,
     writing_threads: EpochTable,
-    /// The openers of the descriptors that have emptied the file.
-    rewriting_processes: EpochTable,
+    /// The openers of the descriptors that have emptied the file, each with the last such descriptor.
+    rewriting_processes: EpochTable<FileHandle>,
     /// Each has the newest version that its process's barriers have shown.
     status_processes: EpochTable<Version>,
 }
@@ -133,16 +134,33 @@ impl Session {
         file.writing_threads.0.put(caller.0, (file.last_write, ()));
     }
 
-    /// Precedes and follows a truncation to 0 through a descriptor that process `opener_pid` has opened.
-    pub(crate) fn add_rewrite_barrier(&self, opener_pid: u32) {
+    /// Precedes and follows a truncation to 0 through `handle`, which process `opener_pid` has opened.
+    pub(crate) fn add_rewrite_barrier(&self, handle: FileHandle, opener_pid: u32) {
         let processes = &mut self.barriers.lock().rewriting_processes.0;
-        processes.put(opener_pid, (self.write_back.barriers.advance_epoch(), ()));
+        processes.put(opener_pid, (self.write_back.barriers.advance_epoch(), handle));
     }
 
     /// Returns whether a process other than `pid` has begun a rewrite on this mount after `epoch`.
     pub(crate) fn has_other_rewrite(&self, epoch: Epoch, pid: u32) -> bool {
-        let pids = self.barriers.lock().rewriting_processes.list_later_ids(epoch, |()| true);
+        let pids = self.barriers.lock().rewriting_processes.list_later_ids(epoch, |_| true);
         pids.is_none_or(|pids| pids.iter().any(|it| *it != pid))
+    }
+
+    /// Returns whether a descriptor other than `handle` has begun a rewrite on this mount after `epoch`.
+    pub(crate) fn has_rewrite_through_other_handle(
+        &self,
+        epoch: Epoch,
+        handle: FileHandle,
+    ) -> bool {
+        let table = &self.barriers.lock().rewriting_processes;
+        table.list_later_ids(epoch, |it| *it != handle).is_none_or(|pids| !pids.is_empty())
+    }
+
+    /// Returns the opener of the descriptor that has begun the unfinished rewrite, if there is one.
+    pub(crate) fn find_rewriter_pid(&self) -> Option<u32> {
+        self.inspect_state(|state| {
+            Some(state.get_descriptor(state.find_rewrite_state()?.handle).ok()?.process.pid)
+        })
     }
 
     /// Returns whether process `pid` has locked the file, and it was locked or unlocked after `epoch`.

@@ -204,17 +204,40 @@ fn buffered_read_of_the_shown_size_has_one_version() {
     });
 }
 
-/// Bug 339: Linux replaces the error of a call's last request with a short count.
+/// Linux replaces the error of a call's last request with a short count, so the first one fails.
 #[test]
-#[should_panic(expected = "the call returns a part of the new contents")]
 fn split_read_of_the_shown_size_returns_no_part_of_a_larger_version() {
-    run_on_two_mounts(async |local, remote| {
-        remote.write_file("f", &"a".repeat((1 << 20) + 5)).await.unwrap();
-        let file = open_with_status(local).await;
-        remote.write_file("f", &"b".repeat(2 << 20)).await.unwrap();
-        let is_cut = file.read_bytes(0, MIB as u32).await.is_ok_and(|data| data[0] == b'b');
-        assert!(!is_cut, "the call returns a part of the new contents");
-    });
+    for is_local in [false, true] {
+        run_on_two_mounts(async |local, remote| {
+            let saver = if is_local { Process::new(local.volume, STRANGER) } else { remote };
+            saver.write_file("f", &"a".repeat((1 << 20) + 5)).await.unwrap();
+            let file = open_with_status(local).await;
+            saver.write_file("f", &"b".repeat(2 << 20)).await.unwrap();
+            for _ in 0..2 {
+                assert_eq!(file.read_bytes(0, MIB as u32).await.err(), Some(Errno::ESTALE));
+            }
+            assert_eq!(file.get_size().await, Ok(2 * MIB));
+            assert_eq!(file.read_bytes(0, MIB as u32).await.unwrap()[0], b'b');
+        });
+    }
+}
+
+/// Python's buffer has 1 MiB, so each reload of a header is a maximal request.
+#[test]
+fn maximal_request_succeeds_unless_its_call_may_end_at_an_outdated_size() {
+    for (old_size, new_size, is_reload) in
+        [(4, 2 << 20, false), (3 << 19, 5 << 18, false), (3 << 19, 2 << 20, true)]
+    {
+        run_on_two_mounts(async |local, remote| {
+            remote.write_file("f", &"a".repeat(old_size)).await.unwrap();
+            let file = open_with_status(local).await;
+            if is_reload {
+                file.read_bytes(0, MIB as u32).await.unwrap();
+            }
+            remote.write_file("f", &"b".repeat(new_size)).await.unwrap();
+            assert_eq!(file.read_bytes(0, MIB as u32).await.unwrap()[0], b'b');
+        });
+    }
 }
 
 /// Bug 354: `curl` takes a failed read for the end of the file.
@@ -229,20 +252,32 @@ fn read_of_the_shown_size_succeeds_after_a_larger_save() {
     });
 }
 
-/// Bug 345: one `smbd` serves all handles of a connection.
+/// One `smbd` serves all handles of a connection.
 #[test]
-#[should_panic(expected = "the download mixes two versions")]
 fn rewrite_by_its_own_process_does_not_mix_a_download() {
     run_on_two_mounts(async |local, _| {
         local.write_file("f", "aaaa").await.unwrap();
         let file = open_with_status(local).await;
         file.read_bytes(0, 2).await.unwrap();
         local.write_file("f", "bbbb").await.unwrap();
-        assert_ne!(file.read_bytes(2, 2).await, Ok("bb".into()), "the download mixes two versions");
+        assert_eq!(file.read_bytes(2, 2).await, Err(Errno::ESTALE));
+        assert_eq!(file.read_bytes(0, 4).await.unwrap(), "bbbb");
     });
 }
 
-/// Bug 345: an SMB client reads up to the size that its open has returned.
+#[test]
+fn pass_continues_in_a_rewrite_through_its_own_descriptor() {
+    run_on_two_mounts(async |local, _| {
+        local.write_file("f", "aaaa").await.unwrap();
+        let file = local.open_file("f", O_RDWR).await.unwrap();
+        file.get_size().await.and(file.get_size().await).unwrap();
+        file.read_bytes(0, 2).await.unwrap();
+        file.set_size(0).await.and(file.write_bytes(0, "bbbb").await).unwrap();
+        assert_eq!(file.read_bytes(2, 2).await.unwrap(), "bb");
+    });
+}
+
+/// Bug 345: after an `open` by path, `tail` sends the same requests for the log of a running program.
 #[test]
 #[should_panic(expected = "the download is a part of an unfinished rewrite")]
 fn download_that_opens_during_a_local_rewrite_gets_a_complete_version() {
