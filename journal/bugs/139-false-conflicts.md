@@ -12,10 +12,13 @@ That fixed only the appends: 18 of 360 saves still failed, because a read of the
 
 **Options.** Failing that `open` makes Linux repeat the lookup, but only once, and misses a rename that is still in flight. A hold from the lookup on would block purges for as long as Linux caches the inode.
 
-**What remains.** 2 of 1,440 saves still got `ESTALE` beside the appender, for an unknown reason, so that has no test. One guess was an append by a session that starts after the rename has paused the target's commits.
-With such an `open` waiting for the rename, 1 of 2,880 failed. That was not kept.
-In the simulation, two savers and an appender on one mount made 480 saves at staggered delays with no failure, so there is no expected failure yet. They fail at once without Linux's lock of the directory, because a rename moves the bases only after its reply.
+**The last cause.** 7 of 4,500 saves still failed. Linux revalidates a cached target without the directory's lock, so a lookup can find the source under its new name before the rename returns.
+That counted as another client's rename, and got a new node, which Linux forgot at once. The rename then found no node for its source, and moved no base. Such a lookup now waits for the rename.
+The check for a lookup that a rename has overtaken also directly precedes the node's registration now, and covers its own repetition.
 
-**Cost.** One base for each of the last 4,096 removals.
+**Wrong guesses.** An append by a session that starts after the rename has paused the target's commits, and the limit of 16 bases for each file. A log showed neither: the base was of an earlier file.
+Random schedules in the simulation found nothing, because they looked up only under the directory's lock and forgot no inode.
 
-**Test.** `write_succeeds_if_the_bytes_changed_before_the_descriptor_first_read_them`. `open_of_a_file_that_this_mount_has_replaced_since_the_lookup_gives_no_false_conflict` and `read_of_a_file_that_this_mount_has_replaced_since_the_lookup_refuses_only_a_stale_save`.
+**Cost.** One base for each of the last 4,096 removals. The waiting lookup would have waited for the directory's lock anyway.
+
+**Test.** `write_succeeds_if_the_bytes_changed_before_the_descriptor_first_read_them`. `open_of_a_file_that_this_mount_has_replaced_since_the_lookup_gives_no_false_conflict` and `read_of_a_file_that_this_mount_has_replaced_since_the_lookup_refuses_only_a_stale_save`. `lookup_that_overtakes_a_local_rename_causes_no_conflict` forces the last schedule.

@@ -11,6 +11,7 @@ use crate::inode::attributes::InodeAttributes;
 use crate::inode::directory_link::{is_directory_link, parse_target_name};
 use crate::inode::{Content, Location, Node, ShownVersions};
 use crate::kernel::ThreadId;
+use crate::namespace::rename::MAX_ATTEMPT_COUNT;
 use crate::session::kernel_cache::MAX_PROBE_WAIT;
 use crate::versions::node::VersionNode;
 use crate::versions::table::is_version_number;
@@ -159,18 +160,32 @@ impl Volume {
         Ok(self.fetch_entry(directory, name).await?)
     }
 
-    /// Like [`Self::fetch_child`], but repeats a lookup that this mount's own rename has overtaken. Its
-    /// node would have the old name, and take that rename for another client's.
-    async fn fetch_current_child(
+    /// Returns `fetched_entry`, the result for `name` of a lookup that has begun at `namespace_sequence_number`,
+    /// or repeats that if this mount's own rename has overtaken it. Its node would have the old name, and take that
+    /// rename for another client's. Nothing may be awaited between this and [`Self::register_node`].
+    async fn order_lookup(
         &self,
-        directory: &Directory,
-        name: &[u8],
+        (parent, directory, name): (&Node, &Directory, &[u8]),
+        mut fetched_entry: FetchedEntry,
+        mut namespace_sequence_number: u64,
     ) -> Result<FetchedEntry> {
-        let (bases, key) = (&self.write_back.bases, (directory.get_file_id(), name.to_vec()));
-        let namespace_sequence_number = bases.lock().namespace_sequence_number;
-        let fetched_entry = self.fetch_child(directory, name).await?;
-        if bases.lock().is_reassigned(&key, fetched_entry.0.file_id, namespace_sequence_number) {
-            return Box::pin(self.fetch_child(directory, name)).await;
+        let (bases, location) = (&self.write_back.bases, parent.locate_child(name));
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let entry = &fetched_entry.0;
+            // The servers show a rename before it returns. A new node would hide the source's from it.
+            let node = self.find_entry_node(parent, entry);
+            if node.is_some_and(|it| it.is_renamed_to(&location, entry.is_owner)) {
+                Box::pin(self.write_back.entry_changes.wait_for_changes(&location.entry)).await;
+            }
+            if !bases.lock().is_reassigned(
+                &location.entry,
+                entry.file_id,
+                namespace_sequence_number,
+            ) {
+                break;
+            }
+            namespace_sequence_number = bases.lock().namespace_sequence_number;
+            fetched_entry = Box::pin(self.fetch_child(directory, name)).await?;
         }
         Ok(fetched_entry)
     }
@@ -214,9 +229,10 @@ impl Volume {
         let needs_lease = !has_round || confirming_node.is_some() || !parent.has_cache_lease();
         let directory = if needs_lease { &directory.to_cached() } else { directory };
         let start_time = self.directories.get_client().get_pool().get_boot_time();
+        let namespace_sequence_number = self.write_back.bases.lock().namespace_sequence_number;
         let (result, (), ()) = tokio::join!(
             biased;
-            self.fetch_current_child(directory, name),
+            self.fetch_child(directory, name),
             self.renew_path(caller, &parent, unleased_entry.as_ref().map(|entry| entry.file_id)),
             self.lease_scanned_entries(&parent, unleased_entry),
         );
@@ -226,15 +242,20 @@ impl Volume {
         if needs_lease {
             parent.record_lease_outcome();
         }
+        let finish_lookup = async {
+            let fetched_entry = result?;
+            // A working directory may be in a tree that went to the trash with all its entries.
+            directory.check_active().await?;
+            let lookup = (&*parent, directory, name);
+            self.order_lookup(lookup, fetched_entry, namespace_sequence_number).await
+        };
         // A failed walk is not repeated again, also if it ends with a creation or a rename.
-        let fetched_entry = result.inspect_err(|failure| {
+        let fetched_entry = Box::pin(finish_lookup).await.inspect_err(|failure| {
             self.record_failed_walk(caller, *failure);
             if self.refused_opens.lock().pop(&caller.0).is_some() {
                 self.repeated_changes.lock().put(caller.0, ());
             }
         })?;
-        // A working directory may be in a tree that went to the trash with all its entries.
-        directory.check_active().await?;
         let may_alias = self.can_repeat_open(caller, parent.number, fetched_entry.0.file_id);
         if caller == ThreadId::UNMAPPED {
             self.detach_closed_node(&parent, &fetched_entry.0);

@@ -28,7 +28,7 @@ impl EntryChanges {
     }
 
     /// Waits for the changes of `key` that have begun.
-    fn wait_for_changes(&self, key: &EntryKey) -> impl Future + use<> {
+    pub(crate) fn wait_for_changes(&self, key: &EntryKey) -> impl Future + use<> {
         let changes = self.0.lock();
         let matches = changes.iter().filter(|(other_key, _)| other_key == key);
         join_all(matches.map(|(_, end)| end.clone().cancelled_owned()))

@@ -177,3 +177,40 @@ fn remote_chmod_of_a_mapped_file_is_checked_on_a_new_inode() {
         }
     });
 }
+
+/// Linux revalidates the cached target of a rename without the directory's lock, and forgets a reply with another inode.
+#[test]
+fn lookup_that_overtakes_a_local_rename_causes_no_conflict() {
+    run_on_two_mounts(async |saver, _| {
+        let reader @ Process { volume, caller } = Process::new(saver.volume, 7);
+        let mut overtaking_count = 0;
+        for step in 0..40 {
+            let [name, first, second] = ["f", "first", "second"].map(|it| format!("{it}{step}"));
+            for name in [&name, &first, &second] {
+                saver.write_file(name, name).await.unwrap();
+            }
+            reader.read_file(&name).await;
+            let look_up_file =
+                || Box::pin(volume.look_up_entry(INodeNo::ROOT, name.as_bytes(), caller));
+            let old_number = look_up_file().await.unwrap().ino;
+            let mut rename = Box::pin(saver.rename_file(&first, &name));
+            if timeout(ROUND_TRIP / 2 * step, &mut rename).await.is_ok() {
+                break;
+            }
+            let revalidate_entry = async {
+                let number = look_up_file().await.unwrap().ino;
+                if number != old_number {
+                    overtaking_count += 1;
+                    volume.forget_lookups(number, 1);
+                }
+            };
+            let resume_rename = async {
+                sleep(10 * ROUND_TRIP).await;
+                rename.await.unwrap();
+            };
+            join!(revalidate_entry, resume_rename);
+            assert_eq!(reader.rename_file(&second, &name).await, Ok(()), "step={step}");
+        }
+        assert!(overtaking_count > 0);
+    });
+}
