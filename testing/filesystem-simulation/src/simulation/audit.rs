@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use futures::TryStreamExt;
 use truckee_client::FileId;
 use truckee_directory::{Directory, Entry, FileKind, Owner};
-use truckee_protocol::{Reply, Request, Role};
+use truckee_protocol::{Reply, Request, Role, ShareSummary};
 use truckee_testkit::SimulatedGrid;
 use truckee_transport::Lane;
 
@@ -15,10 +15,12 @@ use crate::checker::{Call, Name, Outcome};
 
 const TRASH_SUFFIX: &str = " (trash)";
 
-/// Returns the files whose newest version on any server is not a deletion.
-async fn list_live_files(grid: &SimulatedGrid) -> anyhow::Result<BTreeSet<FileId>> {
+/// Returns the shares of each file by their servers.
+pub(super) async fn list_shares(
+    grid: &SimulatedGrid,
+) -> anyhow::Result<BTreeMap<FileId, BTreeMap<usize, ShareSummary>>> {
     let manager = grid.create_client_with_role(Role::Manager);
-    let mut newest_versions = BTreeMap::<FileId, (u64, bool)>::new();
+    let mut files = BTreeMap::<FileId, BTreeMap<usize, ShareSummary>>::new();
     for server in grid.list_servers() {
         let (server_id, mut after) = (grid.get_server_id(server), None);
         loop {
@@ -32,14 +34,22 @@ async fn list_live_files(grid: &SimulatedGrid) -> anyhow::Result<BTreeSet<FileId
             }
             for share in shares {
                 let file_id = share.placement.content.file_id;
-                let newest = newest_versions.entry(file_id).or_default();
-                *newest = (share.latest_version.0, share.deleted).max(*newest);
+                files.entry(file_id).or_default().insert(server, share);
                 after = Some(file_id);
             }
         }
     }
-    newest_versions.retain(|_, (version, is_deleted)| *version > 0 && !*is_deleted);
-    Ok(newest_versions.into_keys().collect())
+    Ok(files)
+}
+
+/// Returns the files whose newest version on any server is not a deletion.
+async fn list_live_files(grid: &SimulatedGrid) -> anyhow::Result<BTreeSet<FileId>> {
+    let mut files = list_shares(grid).await?;
+    files.retain(|_, shares| {
+        let newest = shares.values().map(|share| (share.latest_version.0, share.deleted)).max();
+        newest.is_some_and(|(version, is_deleted)| version > 0 && !is_deleted)
+    });
+    Ok(files.into_keys().collect())
 }
 
 /// Checks that each live file has exactly one owner below `roots`, and each owned file is live.

@@ -3,7 +3,7 @@
 use rustix::io::Errno;
 use truckee_client::{Edit, File};
 use truckee_directory::{
-    Attributes, Directory, Entry, Error, FileKind, NewEntry, Precondition, TrashId,
+    Attributes, Directory, Entry, Error, FileKind, NewEntry, Precondition, TrashId, TrashedEntry,
 };
 use truckee_mount::Failure;
 
@@ -34,6 +34,26 @@ pub(super) async fn fetch_object_id(
     let status = parent.open_file(entry).await?.get_status().await?;
     let group_id = Attributes::from_metadata(&status.metadata).group_id;
     Ok(group_id.and_then(decode_object_id).expect("every file keeps the group of its creation"))
+}
+
+/// Runs `change` with the identifier of `trashed`. The model knows only its file, so `change` is repeated if that is
+/// in the trash of `parent` under another identifier, as after a removal that has committed late.
+async fn change_trashed_entry<T, F: Future<Output = truckee_directory::Result<T>>>(
+    parent: &Directory,
+    trashed: &TrashedEntry,
+    change: impl Fn(TrashId) -> F,
+) -> truckee_directory::Result<T> {
+    let result = change(trashed.id).await;
+    if trashed.entry.is_link() || !matches!(result, Err(Error::NotFound(_))) {
+        return result;
+    }
+    let trash = parent.list_trash().await.unwrap_or_default();
+    let is_owner =
+        |it: &&TrashedEntry| it.entry.file_id == trashed.entry.file_id && !it.entry.is_link();
+    match trash.iter().find(is_owner).filter(|it| it.id != trashed.id) {
+        Some(current) => change(current.id).await,
+        None => result,
+    }
 }
 
 impl CommandClient {
@@ -103,8 +123,13 @@ impl CommandClient {
         self.record_change(Call::Put((parent.0, name), blocks), request).await
     }
 
-    async fn purge_entry(&self, parent: &OpenDirectory, object: Id, id: TrashId) -> Result<()> {
-        let request = |_| async {
+    async fn purge_entry(
+        &self,
+        parent: &OpenDirectory,
+        object: Id,
+        trashed: &TrashedEntry,
+    ) -> Result<()> {
+        let purge_entry = |id| async move {
             match parent.1.purge_entry(id).await {
                 // In the model a purge takes effect when it begins, and frees its files at any later time.
                 Ok(true) | Err(Error::Incomplete(_)) => Ok(()),
@@ -112,6 +137,7 @@ impl CommandClient {
                 Err(error) => Err(error),
             }
         };
+        let request = |_| change_trashed_entry(&parent.1, trashed, purge_entry);
         self.record_change(Call::Purge(object, parent.0), request).await
     }
 
@@ -121,7 +147,7 @@ impl CommandClient {
         let trashed = random.find_item(&trash).ok_or(Errno::NOENT)?;
         let object = fetch_object_id(&parent.1, &trashed.entry).await.map_err(convert_error)?;
         let build_call = match (random.generate_bool(50), trashed.entry.is_link()) {
-            (true, false) => return self.purge_entry(parent, object, trashed.id).await,
+            (true, false) => return self.purge_entry(parent, object, &trashed).await,
             // Purging a link must change nothing in the model.
             (true, true) => {
                 return parent.1.purge_entry(trashed.id).await.map(drop).map_err(convert_error);
@@ -130,7 +156,8 @@ impl CommandClient {
             (false, true) => Call::RestoreLink,
         };
         let name = Name(Name::from_bytes(&trashed.entry.name).0, random.generate_in(0..=2) as u32);
-        let request = |_| async { parent.1.restore_entry(trashed.id, &name.to_bytes()).await };
+        let restore_entry = |id| async move { parent.1.restore_entry(id, &name.to_bytes()).await };
+        let request = |_| change_trashed_entry(&parent.1, &trashed, restore_entry);
         self.record_change(build_call(object, (parent.0, name)), request).await
     }
 

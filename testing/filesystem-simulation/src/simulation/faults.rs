@@ -6,6 +6,7 @@ use strum::VariantArray;
 use tokio::time::sleep;
 use truckee_testkit::{PowerLoss, SimulatedGrid};
 
+use super::audit::list_shares;
 use super::machine::Machine;
 use crate::workload::Random;
 
@@ -25,6 +26,9 @@ pub(super) enum Fault {
     /// The clocks skip two hours, and a collector frees the files that live clients are creating.
     ExpireCreations,
 }
+
+/// The write quorum of the simulation's files, and so the fewest servers on which a creation succeeds.
+const MIN_SHARE_COUNT: usize = 7;
 
 /// The faults that interrupt one client.
 pub(super) const CLIENT_FAULTS: &[Fault] = &[
@@ -103,7 +107,59 @@ pub(super) async fn apply_fault(
     tracing::info!("fault {fault:?} has ended");
 }
 
+/// Kills two servers, preferably `servers`, but at most one holder of each file that has only [`MIN_SHARE_COUNT`] shares.
+/// No manager has given those the others, and their reads need six (bug 386).
+pub(super) async fn kill_two_servers(
+    grid: &SimulatedGrid,
+    servers: Vec<usize>,
+) -> anyhow::Result<()> {
+    let mut files = list_shares(grid).await?;
+    files.retain(|_, shares| shares.len() == MIN_SHARE_COUNT);
+    let candidates = [servers, grid.list_servers()].concat();
+    let mut pairs =
+        candidates.iter().flat_map(|first| candidates.iter().map(|second| [*first, *second]));
+    let is_tolerated = |pair: &[usize; 2]| {
+        pair[0] != pair[1]
+            && !files.values().any(|shares| pair.iter().all(|it| shares.contains_key(it)))
+    };
+    // If every pair is among the holders of some file, one server is the limit.
+    let pair = pairs.find(is_tolerated);
+    let killed_servers = pair.as_ref().map_or(&candidates[..1], |pair| pair);
+    tracing::info!("killing the servers {killed_servers:?}");
+    killed_servers.iter().for_each(|server| grid.kill_server(*server));
+    Ok(())
+}
+
 /// Advances the wall clock past the expiry of every unfinished creation.
 pub(super) fn expire_creations(grid: &SimulatedGrid) {
     grid.get_wall_clock().advance_time(Duration::from_hours(2));
+}
+
+#[cfg(test)]
+mod tests {
+    use truckee_client::Encoding;
+    use truckee_testkit::{GridOptions, run_simulation};
+
+    use super::*;
+
+    #[test]
+    fn two_killed_servers_leave_a_read_quorum_of_each_file() {
+        for (missing_count, expected_servers) in [(2, [8, 9]), (3, [0, 8])] {
+            run_simulation(async {
+                let grid = SimulatedGrid::start(GridOptions::default());
+                (0..missing_count).for_each(|server| grid.kill_server(server));
+                let creator = grid.create_client();
+                let file = creator.create_file(Encoding::THREE_OF_TEN, 0).await.unwrap();
+                creator.process.kill_process();
+                grid.start_stopped_servers();
+                sleep(Duration::from_secs(30)).await;
+                kill_two_servers(&grid, vec![8, 9]).await.unwrap();
+                let mut killed_servers = grid.list_servers();
+                killed_servers.retain(|server| !grid.is_running(*server));
+                assert_eq!(killed_servers, expected_servers);
+                let reader = grid.create_client();
+                reader.open_file(file.get_capability()).await.unwrap().read(0, 1).await.unwrap();
+            });
+        }
+    }
 }

@@ -12,6 +12,7 @@ use truckee_client::{Capability, Error, FileId};
 use truckee_directory::{Directories, Directory, Entry, FileKind};
 use truckee_testkit::SimulatedGrid;
 
+use super::faults::kill_two_servers;
 use crate::checker::Name;
 use crate::workload::Random;
 
@@ -135,7 +136,7 @@ impl Snapshots {
         roots: &[Capability],
     ) -> Result<usize> {
         let servers = grid.fork_generator().choose_subset(&grid.list_servers(), 2);
-        servers.iter().for_each(|server| grid.kill_server(*server));
+        kill_two_servers(grid, servers).await?;
         let (live, mut trees) = (connect_client(grid), Vec::new());
         let mut expected_trees = std::mem::take(&mut *self.expected_trees.lock());
         for snapshot in &live.get_client().fetch_catalog().await?.snapshots {

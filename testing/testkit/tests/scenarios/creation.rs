@@ -228,3 +228,22 @@ fn shares_of_a_creation_on_removed_servers_do_not_count_as_waiting() {
         assert!(holders[6..].iter().all(|server| grid.get_store_usage(*server).share_count == 0));
     });
 }
+
+/// Bug 386: a server without a share may have lost it, so it counts toward no quorum.
+#[test]
+#[should_panic(expected = "needs 6 of the servers and got 5")]
+fn file_that_three_servers_have_missed_is_readable_without_two_others() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        (0..3).for_each(|server| grid.kill_server(server));
+        let creator = grid.create_client();
+        let file = creator.create_file(Encoding::THREE_OF_TEN, 0).await.unwrap();
+        creator.process.kill_process();
+        grid.start_stopped_servers();
+        sleep(Duration::from_secs(30)).await;
+        (8..10).for_each(|server| grid.kill_server(server));
+        let reader = grid.create_client();
+        let read_file = async { reader.open_file(file.get_capability()).await?.read(0, 1).await };
+        read_file.await.map_err(|error| error.to_string()).unwrap();
+    });
+}
