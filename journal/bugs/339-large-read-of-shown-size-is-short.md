@@ -1,17 +1,18 @@
-# 339. One large `read` of the shown size returned a cut version
+# 339. One large `read` of the shown size returns a cut version (narrowed)
 
 **Found by** a model tester of the clients, as a gap in the fix of bug 261.
 
-**Symptom.** `fstat` showed 5,242,885 bytes, and another client saved twice as many. `read` of that size returned about 5,242,832 bytes of the new version. Only a program that read the rest got `ESTALE`.
+**Symptom.** `fstat` shows 5,242,885 bytes, and another client saves twice as many. `read` of that size returns about 5,242,832 bytes of the new version. A program that reads the rest gets `ESTALE`.
 
-**Cause.** Only the request that ends at the shown size failed, and Linux replaces the error of a call's later request with a short count.
+**Cause.** Only the request that ends at the shown size fails, and Linux replaces the error of a call's later request with a short count.
 
-**Fix.** The first maximal request after a shown size is checked as if it ended there. Once one has succeeded, later passes are exempt, so a program that reloads a header through a buffer of 1 MiB does not fail.
+**Fix.** `close` fails with `ESTALE` after such a request, unless a later read has succeeded. A program that ignores both the count and the result of `close` still uses the cut version.
 
-**Options.** The first request does not show the length of its call. Serving the version of the `fstat` returns contents from before an acknowledged save, and a time limit on that is the guess that bug 261 has deleted.
-Failing only once would give a blind retry the short count. Failing the `close` would spare `cat`, but comes after the program has used the bytes.
+**A failed attempt.** The first maximal request after a shown size was checked as if it ended there. That fixed the script, but `cat`, `cp` and Python's buffered reads send the same request, and failed if any larger save followed their `fstat`.
+The simulation of large files refused it: in seed 2 of `small-overlay`, a plain copy failed without a fault. A common correct read is worth more than a rare one that ignores its count, which ext4 cuts with no sign at all.
 
-**Cost.** `cat`, `cp` and Python's buffered reads of a file of over 1 MiB fail with `ESTALE` if a larger rewrite falls between their `fstat` and their first read. Before, only a multiple of 1 MiB did.
-A program that makes a second large read from offset 0 with no new `fstat` can still get the short count.
+**Why it stays.** The first request does not show the length of its call. Serving the version of the `fstat` returns contents from before an acknowledged save, and a time limit on that is the guess that bug 261 has deleted.
 
-**Tests.** `split_read_of_the_shown_size_returns_no_part_of_a_larger_version` and `maximal_request_succeeds_unless_its_call_may_end_at_an_outdated_size`.
+**Cost.** A program that has got that error from a read gets it from `close` too.
+
+**Test.** `close_reports_the_hidden_error_of_a_split_read_unless_the_file_is_read_again`. Expected failure: `split_read_of_the_shown_size_returns_no_part_of_a_larger_version`.

@@ -287,7 +287,8 @@ impl Volume {
         };
         let close_result =
             open_file.session.close_descriptor((handle, caller), process, owner).await;
-        result.and(close_result).and_then(|()| open_file.check_page_copy())
+        result.and(close_result).and(open_file.check_hidden_error())?;
+        open_file.check_page_copy()
     }
 
     /// Ends `handle`. Writes from a mapping may follow the last `flush_handle`. They are committed in

@@ -504,6 +504,8 @@ impl OpenFile {
         let Self { session, reader, runs, .. } = self;
         self.passes.has_direct_read.store(true, Ordering::Relaxed);
         let (epoch, length) = (self.write_back.barriers.get_epoch(), bytes.end - bytes.start);
+        let is_continued_call = (self.passes.current.lock().as_ref())
+            .is_some_and(|it| it.end == bytes.start && it.split_caller == Some(thread));
         let (mut pass, mut data) =
             match self.find_pass(Some(thread), |it| it.advance_to_read(bytes.start))? {
                 Some(pass) if pass.is_superseded => (pass, Bytes::new()),
@@ -525,11 +527,8 @@ impl OpenFile {
             pass.shown_size = self.passes.shown_sizes.get_last_size();
         }
         let shown_size = self.passes.shown_sizes.find_reopened_size(bytes.end).or(pass.shown_size);
-        // Linux would replace the error of the call's last request with a short count.
-        let call_end = (shown_size.filter(|_| is_maximal_request(length)))
-            .and_then(|it| it.find_unread_size())
-            .map_or(bytes.end, |size| size.max(bytes.end));
-        self.check_shown_size(shown_size, call_end, &pass.view).inspect_err(|_| {
+        self.check_shown_size(shown_size, bytes.end, &pass.view).inspect_err(|_| {
+            self.passes.shown_sizes.record_refusal(is_continued_call);
             // The request succeeds once its program has asked for the size again.
             let shown_size = self.passes.shown_sizes.get_last_size();
             self.passes.current.lock().iter_mut().for_each(|it| it.shown_size = shown_size);
@@ -542,8 +541,8 @@ impl OpenFile {
         }
         pass.add_bytes(&data);
         pass.has_remainder = !data.is_empty() && pass.end < session.get_visible_size(&pass.view);
+        self.passes.shown_sizes.record_read(pass.end);
         let is_split = is_maximal_request(length) && data.len() as u64 == length;
-        self.passes.shown_sizes.record_read(pass.end, is_split);
         (pass.epoch, pass.split_caller) = (epoch, is_split.then_some(thread));
         let view = pass.view.clone();
         self.store_pass(pass);

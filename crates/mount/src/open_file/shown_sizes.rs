@@ -28,8 +28,6 @@ pub(crate) struct ShownSize {
     epoch: Epoch,
     /// The process whose rewrite was unfinished at `epoch`.
     rewriter_pid: Option<u32>,
-    /// Whether a maximal request has succeeded since.
-    has_split_read: bool,
 }
 
 impl ShownSize {
@@ -42,12 +40,7 @@ impl ShownSize {
     ) -> Self {
         let (size, rewrite_time) = (snapshot.size, snapshot.attributes.rewrite_time);
         let version = snapshot.version.unwrap_or(base_version);
-        Self { size, version, rewrite_time, epoch, rewriter_pid, has_split_read: false }
-    }
-
-    /// Returns the size, unless a call that may have relied on it has already begun.
-    pub(super) fn find_unread_size(&self) -> Option<u64> {
-        (!self.has_split_read).then_some(self.size)
+        Self { size, version, rewrite_time, epoch, rewriter_pid }
     }
 }
 
@@ -57,6 +50,8 @@ pub(super) struct ShownSizes {
     sizes: Mutex<VecDeque<ShownSize>>,
     /// Whether some have preceded its `open`.
     is_reopened: AtomicBool,
+    /// Whether Linux may have replaced the error of its last read with a short count.
+    has_hidden_error: AtomicBool,
 }
 
 impl ShownSizes {
@@ -74,10 +69,15 @@ impl ShownSizes {
         self.find_size(end).filter(|_| self.is_reopened.load(Ordering::Relaxed))
     }
 
-    /// Follows a read up to `end`, by a maximal request if `is_split`. The program's next one may start with no `fstat`.
-    pub(super) fn record_read(&self, end: u64, is_split: bool) {
+    /// Follows a request that has failed at a shown size, and `is_continued_call` if it may not be its call's first.
+    pub(super) fn record_refusal(&self, is_continued_call: bool) {
+        self.has_hidden_error.store(is_continued_call, Ordering::Relaxed);
+    }
+
+    /// Follows a read up to `end`. The program's next one may start with no `fstat`.
+    pub(super) fn record_read(&self, end: u64) {
+        self.has_hidden_error.store(false, Ordering::Relaxed);
         let sizes = &mut *self.sizes.lock();
-        sizes.iter_mut().for_each(|it| it.has_split_read |= is_split);
         if sizes.back().is_some_and(|last| last.size <= end) {
             sizes.clear();
         }
@@ -102,6 +102,14 @@ impl OpenFile {
                 sizes.remove(1);
             }
             sizes.push_back(shown);
+        }
+    }
+
+    /// Precedes a `close`, and fails with `ESTALE` if the last read may have ended with a short count instead.
+    pub(crate) fn check_hidden_error(&self) -> Result<()> {
+        match self.passes.shown_sizes.has_hidden_error.load(Ordering::Relaxed) {
+            true => Err(Errno::ESTALE.into()),
+            false => Ok(()),
         }
     }
 

@@ -204,40 +204,36 @@ fn buffered_read_of_the_shown_size_has_one_version() {
     });
 }
 
-/// Linux replaces the error of a call's last request with a short count, so the first one fails.
+/// Linux replaces the error of a call's last request with a short count.
 #[test]
-fn split_read_of_the_shown_size_returns_no_part_of_a_larger_version() {
-    for is_local in [false, true] {
+fn close_reports_the_hidden_error_of_a_split_read_unless_the_file_is_read_again() {
+    for is_read_again in [false, true] {
         run_on_two_mounts(async |local, remote| {
-            let saver = if is_local { Process::new(local.volume, STRANGER) } else { remote };
-            saver.write_file("f", &"a".repeat((1 << 20) + 5)).await.unwrap();
+            remote.write_file("f", &"a".repeat((1 << 20) + 5)).await.unwrap();
             let file = open_with_status(local).await;
-            saver.write_file("f", &"b".repeat(2 << 20)).await.unwrap();
-            for _ in 0..2 {
-                assert_eq!(file.read_bytes(0, MIB as u32).await.err(), Some(Errno::ESTALE));
+            remote.write_file("f", &"b".repeat(2 << 20)).await.unwrap();
+            file.read_bytes(0, MIB as u32).await.unwrap();
+            assert_eq!(file.read_bytes(MIB, 5).await, Err(Errno::ESTALE));
+            if is_read_again {
+                file.read_bytes(MIB, MIB as u32).await.unwrap();
             }
-            assert_eq!(file.get_size().await, Ok(2 * MIB));
-            assert_eq!(file.read_bytes(0, MIB as u32).await.unwrap()[0], b'b');
+            let expected = if is_read_again { Ok(()) } else { Err(Errno::ESTALE) };
+            assert_eq!(file.close_file().await, expected);
         });
     }
 }
 
-/// Python's buffer has 1 MiB, so each reload of a header is a maximal request.
+/// Bug 339: Linux replaces the error of a call's last request with a short count.
 #[test]
-fn maximal_request_succeeds_unless_its_call_may_end_at_an_outdated_size() {
-    for (old_size, new_size, is_reload) in
-        [(4, 2 << 20, false), (3 << 19, 5 << 18, false), (3 << 19, 2 << 20, true)]
-    {
-        run_on_two_mounts(async |local, remote| {
-            remote.write_file("f", &"a".repeat(old_size)).await.unwrap();
-            let file = open_with_status(local).await;
-            if is_reload {
-                file.read_bytes(0, MIB as u32).await.unwrap();
-            }
-            remote.write_file("f", &"b".repeat(new_size)).await.unwrap();
-            assert_eq!(file.read_bytes(0, MIB as u32).await.unwrap()[0], b'b');
-        });
-    }
+#[should_panic(expected = "the call returns a part of the new contents")]
+fn split_read_of_the_shown_size_returns_no_part_of_a_larger_version() {
+    run_on_two_mounts(async |local, remote| {
+        remote.write_file("f", &"a".repeat((1 << 20) + 5)).await.unwrap();
+        let file = open_with_status(local).await;
+        remote.write_file("f", &"b".repeat(2 << 20)).await.unwrap();
+        let is_cut = file.read_bytes(0, MIB as u32).await.is_ok_and(|data| data[0] == b'b');
+        assert!(!is_cut, "the call returns a part of the new contents");
+    });
 }
 
 /// Bug 354: `curl` takes a failed read for the end of the file.
