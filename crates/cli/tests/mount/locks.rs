@@ -307,3 +307,15 @@ fn readers_of_a_database_or_an_image_do_not_exclude_each_other() {
     let readers: Vec<_> = mounts.iter().flat_map(start_readers).collect();
     readers.into_iter().for_each(|reader| finish_program(reader, ""));
 }
+
+/// A known bug: Linux locks a directory locally, and sends no request.
+#[test]
+#[should_panic(expected = "both mounts have locked the directory")]
+fn flock_of_a_directory_excludes_another_mount() {
+    let (grid, root) = start_grid();
+    let mounts = [(); 2].map(|()| Mount::start(&grid, &root, &[]));
+    fs::create_dir(mounts[0].get_path("shots")).unwrap();
+    let [first, second] = mounts.each_ref().map(|it| File::open(it.get_path("shots")).unwrap());
+    first.lock().unwrap();
+    assert!(second.try_lock().is_err(), "both mounts have locked the directory");
+}
