@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use truckee_format::{Hash, ProposalBody};
+use truckee_format::{Hash, ProposalBody, ShareIndex};
 
-use crate::ShareSet;
+use crate::{AcceptorReport, Catalog, Placement, ShareSet};
 
 /// The false holders of each proposal body in one epoch.
 ///
@@ -18,6 +18,22 @@ impl FalseHolders {
     pub fn add_shares(&mut self, body: &ProposalBody, shares: ShareSet) {
         let recorded = self.0.entry(body.compute_digest()).or_default();
         *recorded = recorded.union(shares);
+    }
+
+    /// Discards all claims of each body that a fence certificate of `placement` in `reports` covers. Call it
+    /// only with W reports, and with a `catalog` as new as those of their servers: a deletion ends a fence.
+    pub(crate) fn add_fenced_bodies(
+        &mut self,
+        reports: &BTreeMap<ShareIndex, AcceptorReport>,
+        placement: &Placement,
+        catalog: &Catalog,
+    ) {
+        for certificate in reports.values().filter_map(|it| it.find_fence_certificate(placement)) {
+            let proposals = reports.values().filter_map(|report| report.accepted.as_ref());
+            for held in proposals.filter(|held| certificate.covers_body(&held.body, catalog)) {
+                self.add_shares(&held.body, placement.get_all_shares());
+            }
+        }
     }
 
     /// Returns the false holders of `body`.

@@ -98,14 +98,7 @@ impl Takeover {
     /// Excludes each proposal that a reported fence certificate of `placement` covers. Call it only with a
     /// quorum of reports, and with a `catalog` as new as those of their servers: a deletion ends a fence.
     pub fn reject_fenced_proposals(&mut self, placement: &Placement, catalog: &Catalog) {
-        let certificates =
-            self.reports.values().filter_map(|it| it.find_fence_certificate(placement));
-        for certificate in certificates {
-            let proposals = self.reports.values().filter_map(|report| report.accepted.as_ref());
-            for held in proposals.filter(|held| certificate.covers_body(&held.body, catalog)) {
-                self.false_holders.add_shares(&held.body, placement.get_all_shares());
-            }
-        }
+        self.false_holders.add_fenced_bodies(&self.reports, placement, catalog);
     }
 
     /// Returns the shares that have reported.

@@ -145,6 +145,10 @@ impl<'a> QuorumRead<'a> {
                 self.machine
                     .handle_event(ReaderEvent::FalseHolders(proposal, shares), &mut actions);
             }
+            if self.machine.needs_catalog() {
+                let catalog = file.get_pool().get_catalog_cell().get_catalog();
+                self.machine.handle_event(ReaderEvent::Catalog(catalog), &mut actions);
+            }
             if let Some(answers) = self.run_actions(&mut actions) {
                 self.send_fence_certificate();
                 return self.check_snapshot_answers().map(|()| Some(answers));

@@ -1,7 +1,7 @@
 //! Grid snapshots: the catalogs, their delivery, and the properties of one snapshot's contents.
 //!
 //! - A catalog may reach any server at any time, or never. An honest server's precedes its replies to
-//!   writers and repairs, and a snapshot reader's precedes its requests. No other message carries one.
+//!   writers, readers and repairs, and a snapshot reader's precedes its requests. No other message carries one.
 //! - The creation's wait is an ordering: a write that begins after it follows R later answers.
 
 use std::sync::{Arc, LazyLock};
@@ -227,7 +227,9 @@ impl Transition<'_> {
 
     pub(crate) fn raise_writer_serial(&mut self, task_index: usize, serial: Stamp) {
         let task = &self.state.tasks[task_index];
-        if task.catalog_serial < serial && matches!(*task.process, Process::Writer(_)) {
+        if task.catalog_serial < serial
+            && matches!(*task.process, Process::Writer(_) | Process::Reader(_))
+        {
             self.state.get_task_mut(task_index).catalog_serial = serial;
         }
     }

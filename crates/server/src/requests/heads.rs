@@ -81,9 +81,12 @@ impl LockedShare<'_> {
         let mut report = self.build_acceptor_report();
         let version = get_root_version(report.latest_root.as_ref());
         let (promised, server) = (report.promised.take(), self.server);
+        // An ordinary read needs the certificate only while it awaits a proposal.
+        let needs_fence_report =
+            request.snapshot_access != SnapshotAccess::None || request.awaited_version.is_some();
         report.snapshot_fence = (self.get_machine())
             .build_fence_report(request.snapshot_access, |vote| server.key.sign_record(vote))
-            .filter(|_| server.supports_snapshot_fences());
+            .filter(|_| needs_fence_report && server.supports_snapshot_fences());
         report.latest_root.take_if(|_| version <= request.known_version);
         let store = &self.server.store;
         report.fast_votes.acceptance.take_if(|_| !store.is_durable(self.store.get_log_position()));

@@ -17,6 +17,7 @@ use super::{Channel, Context, Input, Output};
 use crate::hashed::Message;
 use crate::ranges::ReadScope;
 use crate::records::{PlacementId, replace_quorums};
+use crate::snapshots::get_catalog;
 use crate::state::Visibility;
 use crate::{Milestone, Mutation, Property};
 
@@ -175,6 +176,10 @@ impl ReaderDriver {
         let (mut actions, mut asked_shares, required) =
             (Vec::new(), ShareSet::default(), *required);
         events.into_iter().for_each(|event| machine.handle_event(event, &mut actions));
+        if machine.needs_catalog() {
+            let catalog = get_catalog(context.catalog_serial);
+            machine.handle_event(ReaderEvent::Catalog(catalog), &mut actions);
+        }
         context.mark_milestone(Milestone::BlockedRead, machine.get_pending_version().is_some());
         while !actions.is_empty() {
             let action = mutate_action(actions.remove(0), context.model.scenario.mutation);

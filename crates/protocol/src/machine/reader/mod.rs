@@ -18,7 +18,8 @@ pub use self::snapshot::SnapshotRound;
 pub use self::write_back::WriteBack;
 use super::Timer;
 use crate::{
-    AcceptorReport, Evidence, FalseHolders, Rank, ShareSet, SignedPlacement, get_root_version,
+    AcceptorReport, Catalog, Evidence, FalseHolders, Rank, ShareSet, SignedPlacement,
+    get_root_version,
 };
 
 /// What the caller of a round needs.
@@ -88,6 +89,9 @@ pub enum ReaderEvent {
     ReadableRoot(Arc<SignedRoot>),
     /// These shares have served invalid blocks for the proposal.
     FalseHolders(Arc<SignedProposal>, ShareSet),
+    /// This client's catalog, which is as new as those of the servers that have answered. With it, a fence
+    /// certificate can exclude the pending proposal.
+    Catalog(Arc<Catalog>),
     /// A timer has expired.
     Timer(Timer),
 }
@@ -202,6 +206,13 @@ impl Reader {
         self.pending_version
     }
 
+    /// Returns whether the driver must pass [`ReaderEvent::Catalog`] after the last event.
+    pub fn needs_catalog(&self) -> bool {
+        let has_certificate =
+            |it: &AcceptorReport| it.find_fence_certificate(&self.plan.placement).is_some();
+        self.pending_version.is_some() && self.reports.values().any(has_certificate)
+    }
+
     /// Applies `event`, and appends the resulting actions.
     pub fn handle_event(&mut self, event: ReaderEvent, actions: &mut Vec<ReaderAction>) {
         if self.is_finished {
@@ -229,6 +240,13 @@ impl Reader {
             }
             ReaderEvent::FalseHolders(proposal, shares) => {
                 self.false_holders.add_shares(&proposal.body, shares)
+            }
+            ReaderEvent::Catalog(catalog) => {
+                let placement = &self.plan.placement;
+                // R members may miss the deletion of the snapshot, and a decision that has followed it.
+                if placement.quorums.is_write_quorum(self.get_answered_shares()) {
+                    self.false_holders.add_fenced_bodies(&self.reports, placement, &catalog);
+                }
             }
             ReaderEvent::Timer(timer) => {
                 self.member_wait.has_expired |= timer == Timer::SnapshotStraggler;

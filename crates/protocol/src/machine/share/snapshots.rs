@@ -71,7 +71,8 @@ impl<H: ShareHost> ShareMachine<'_, H> {
         let (control, acceptor) = (self.host.get_control(), self.host.get_acceptor());
         let fence = &control.snapshot_fence;
         match access {
-            SnapshotAccess::None => None,
+            SnapshotAccess::None if fence.certificate.is_none() => None,
+            SnapshotAccess::None => self.host.build_acceptor_report().snapshot_fence,
             SnapshotAccess::Read => {
                 self.host.build_acceptor_report().snapshot_fence.or_else(|| {
                     let serial = fence.get_reported_serial(acceptor.latest_root);

@@ -329,6 +329,32 @@ fn certificate_of_a_deleted_snapshot_excludes_no_write() {
     });
 }
 
+/// A fast proposal is decided after the snapshot's deletion, and no recovery can give it a root. The members
+/// keep the certificate, and the reader has seen the catalog that lists the snapshot.
+#[test]
+fn certificate_of_a_deleted_snapshot_hides_no_write_from_a_read() {
+    for stopped_count in [4, 2] {
+        run_simulation(async {
+            let writer = RawWriter::start().await;
+            let RawWriter { grid, file, holders, .. } = &writer;
+            let (edit, capability) = (writer.build_edit(1), file.get_capability().to_read());
+            drop_requests(grid, holders, |it| matches!(it, FileRequest::Recover(_)));
+            writer.propose_edit(0..2, &edit, 1).await;
+            create_snapshot(grid, "cut").await;
+            assert_eq!(fetch_snapshot_version(&writer).await.unwrap(), Version(1));
+            wait_for_publication().await;
+            let old_client = grid.create_client();
+            let old_file = old_client.open_file(&capability.unwrap()).await.unwrap();
+            old_file.get_status().await.unwrap();
+            delete_snapshot(grid, "cut").await;
+            writer.propose_edit(2..8, &edit, 1).await;
+            holders[8 - stopped_count..8].iter().for_each(|server| grid.kill_server(*server));
+            let result = old_file.get_status().await.map(|status| status.version);
+            assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+        });
+    }
+}
+
 /// Seven signatures are valid. The other three are missing, are those of other servers, or are invalid.
 #[test]
 fn forged_certificate_excludes_no_write() {
@@ -405,9 +431,8 @@ async fn read_after_hidden_fast_proposal(reads_snapshot: bool) -> Result<Version
     Ok(grid.create_client().open_file(&capability).await?.get_status().await?.version)
 }
 
-/// Bug 293: an ordinary read uses no certificate, and the fences refuse the recovery that it requests.
+/// The fences refuse the recovery that the read requests, so only the certificate ends its wait.
 #[test]
-#[should_panic(expected = "the fences block an ordinary read")]
 fn fenced_file_is_readable_beside_two_liars_and_two_stopped_racks() {
     run_simulation(async {
         read_after_hidden_fast_proposal(false).await.expect("the file without fences is readable");
