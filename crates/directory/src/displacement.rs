@@ -134,7 +134,7 @@ pub(crate) struct Displacement {
     /// The entry whose file the transaction has checked or has a step for.
     participant: Option<StoredEntry>,
     /// The entry that the last run of the step moved to the trash.
-    trashed: Arc<Mutex<Option<Entry>>>,
+    trashed: Arc<Mutex<Option<TrashedEntry>>>,
 }
 
 impl Displacement {
@@ -277,13 +277,16 @@ impl Displacement {
         tree.remove_entry(&self.name)?;
         let entry = Entry::new(&self.name, stored, Some(self.sealer.clone()))?;
         let remover = self.directory.directories.describe_client();
-        let mut trashed =
-            TrashedEntry::new(self.trash_id, entry.clone(), remover, self.removal_time_ms);
+        let mut trashed = TrashedEntry::new(self.trash_id, entry, remover, self.removal_time_ms);
         trashed.directory_version = (self.directory.directories.get_feature_level() >= 1)
             .then(|| tree.get_planning_version());
         trashed.is_finished_journal = self.is_finished_journal;
+        // A finished journal has no data to restore, and each transaction of its database removes one.
+        trashed.is_unconfirmed = trashed.directory_version.is_some()
+            && !trashed.get_retention().is_zero()
+            && !self.is_finished_journal;
         tree.put_trashed_entry(&trashed, &self.sealer)?;
-        *self.trashed.lock() = Some(entry);
+        *self.trashed.lock() = Some(trashed);
         Ok(())
     }
 
@@ -299,10 +302,10 @@ impl Displacement {
     /// Commits `transaction`. Returns `false` if the caller must plan again.
     pub(crate) async fn commit_transaction(&mut self, transaction: Transaction) -> Result<bool> {
         let Attempt::Aborted { file_version } = transaction.commit().await? else {
-            if self.trashed.lock().is_some() {
-                let restart =
-                    self.directory.restart_late_retention(self.trash_id, self.removal_time_ms);
-                self.trash_id = Box::pin(restart).await.map_err(Error::into_incomplete)?;
+            let trashed = self.trashed.lock().clone().map(Box::new);
+            if let Some(trashed) = trashed {
+                let confirmation = Box::pin(self.directory.confirm_removal(&trashed));
+                self.trash_id = confirmation.await.map_err(Error::into_incomplete)?;
                 // With a short retention, the purge that was scheduled first may already have run.
                 let _ = self.directory.schedule_purge(self.trash_id).await;
             }
@@ -318,6 +321,6 @@ impl Displacement {
 
     /// Returns the owning entry that the committed change moved to the trash.
     pub(crate) fn get_trashed_owner(&self) -> Option<Entry> {
-        self.trashed.lock().clone().filter(|entry| entry.is_owner)
+        self.trashed.lock().clone().map(|trashed| trashed.entry).filter(|entry| entry.is_owner)
     }
 }

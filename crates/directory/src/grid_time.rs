@@ -8,12 +8,12 @@ use tokio::time::timeout;
 use truckee_protocol::GridTime;
 
 use crate::tree::Tree;
-use crate::{Directory, Result, TrashId};
+use crate::{Directory, Result, TrashId, TrashedEntry};
 
 /// The last millisecond of the year 9999, to which times are cut.
 pub(crate) const MAX_TIME_MS: u64 = 253_402_300_799_999;
 
-/// After this wait for the servers' clocks, the client's boot clock measures a removal.
+/// After this wait for the servers' clocks, the client's boot clock measures a removal that needs no confirmation.
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) fn convert_time(time_ms: u64) -> SystemTime {
@@ -54,52 +54,65 @@ impl Directory {
         Ok(self.directories.get_clock().record_reading(reading))
     }
 
-    fn get_trash_retention(&self) -> Duration {
-        self.directories.get_options().trash_retention
-    }
-
-    fn build_removal_stamp(&self, time: GridTime) -> (u64, TrashId) {
-        let retention = self.get_trash_retention();
+    fn build_removal_stamp(&self, time: GridTime, retention: Duration) -> (u64, TrashId) {
         let start_ms = if retention.is_zero() { time.get_cutoff_ms() } else { time.get_stamp_ms() };
         let id = TrashId::generate(start_ms, retention, self.get_entropy());
         (time.get_stamp_ms().min(MAX_TIME_MS), id)
     }
 
     /// Returns the removal time and the identifier of a new trash entry. After a pause they are too early,
-    /// so [`Self::restart_late_retention`] must follow the commit.
+    /// so [`Self::confirm_removal`] must follow the commit.
     pub(crate) async fn stamp_removal(&self) -> Result<(u64, TrashId)> {
-        Ok(self.build_removal_stamp(self.fetch_recent_time().await?))
+        let retention = self.directories.get_options().trash_retention;
+        Ok(self.build_removal_stamp(self.fetch_recent_time().await?, retention))
     }
 
-    /// Stamps the committed entry `id` again if its commit came long after `removal_time_ms`. Returns its
-    /// identifier.
-    pub(crate) async fn restart_late_retention(
-        &self,
-        id: TrashId,
-        removal_time_ms: u64,
-    ) -> Result<TrashId> {
-        let retention = self.get_trash_retention();
-        if retention.is_zero() {
-            return Ok(id);
+    /// Confirms the stamp of `trashed`, which this client has just committed. Returns its identifier.
+    pub(crate) async fn confirm_removal(&self, trashed: &TrashedEntry) -> Result<TrashId> {
+        if trashed.get_retention().is_zero() {
+            return Ok(trashed.id);
+        }
+        if trashed.is_unconfirmed {
+            // The removal has succeeded. After a failure, the first purge starts its period again.
+            return Ok(self.confirm_trashed_entry(trashed).await.unwrap_or(trashed.id));
         }
         // A successful round replaces the reading.
         let _ = timeout(CLOCK_TIMEOUT, self.read_server_clocks()).await;
-        let max_delay = GridTime::compute_max_stamp_age(retention);
-        let is_late = |time: &GridTime| {
-            Duration::from_millis(time.get_stamp_ms().saturating_sub(removal_time_ms)) > max_delay
+        match self.directories.get_clock().estimate_time().filter(|it| is_late_stamp(trashed, *it))
+        {
+            Some(time) => self.write_removal_stamp(trashed, time).await,
+            None => Ok(trashed.id),
+        }
+    }
+
+    /// Lets the committed entry `trashed` expire, after a new stamp if that is late. Returns its identifier.
+    pub(crate) async fn confirm_trashed_entry(&self, trashed: &TrashedEntry) -> Result<TrashId> {
+        self.write_removal_stamp(trashed, self.read_server_clocks().await?).await
+    }
+
+    /// `time` must follow the commit of `trashed`.
+    async fn write_removal_stamp(&self, trashed: &TrashedEntry, time: GridTime) -> Result<TrashId> {
+        let (id, sealer) = (trashed.id, self.get_sealer()?.clone());
+        let (time_ms, new_id) = match is_late_stamp(trashed, time) {
+            true => self.build_removal_stamp(time, trashed.get_retention()),
+            false => (trashed.removal_time_ms, id),
         };
-        let Some(time) = self.directories.get_clock().estimate_time().filter(is_late) else {
-            return Ok(id);
-        };
-        let ((time_ms, new_id), sealer) =
-            (self.build_removal_stamp(time), self.get_sealer()?.clone());
-        let restamp_entry = move |tree: &mut Tree| {
+        let write_stamp = move |tree: &mut Tree| {
             let trashed = tree.get_trashed_entry(id, &sealer)?.filter(|it| !it.is_purging);
             let Some(mut trashed) = trashed else { return Ok(()) };
             (trashed.id, trashed.removal_time_ms) = (new_id, time_ms);
-            tree.remove_value(&id.to_key())?;
+            trashed.is_unconfirmed = false;
+            if new_id != id {
+                tree.remove_value(&id.to_key())?;
+            }
             tree.put_trashed_entry(&trashed, &sealer)
         };
-        self.apply_change(restamp_entry).await.map(|()| new_id)
+        self.apply_change(write_stamp).await.map(|()| new_id)
     }
+}
+
+/// Returns whether a commit at `time` leaves `trashed` too little of its retention period.
+fn is_late_stamp(trashed: &TrashedEntry, time: GridTime) -> bool {
+    Duration::from_millis(time.get_stamp_ms().saturating_sub(trashed.removal_time_ms))
+        > GridTime::compute_max_stamp_age(trashed.get_retention())
 }

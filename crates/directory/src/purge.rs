@@ -81,7 +81,8 @@ impl Directory {
     }
 
     /// Like [`Self::purge_entry`] for an entry that has expired. It fails with [`Error::InUse`] at a
-    /// file that has changed within the entry's retention period.
+    /// file that has changed within the entry's retention period. If the remover has not confirmed the
+    /// entry's stamp, it starts the period again and returns `false`.
     pub async fn purge_expired_entry(&self, id: TrashId) -> Result<bool> {
         self.purge_after_check(id, Pass::CheckAll, true).await
     }
@@ -98,6 +99,12 @@ impl Directory {
             return Ok(false);
         };
         let retention = if keeps_recent_changes { trashed.get_retention() } else { Duration::ZERO };
+        if keeps_recent_changes && trashed.is_unconfirmed && !trashed.is_purging {
+            let new_id = Box::pin(self.confirm_trashed_entry(&trashed)).await?;
+            if new_id != id {
+                return Box::pin(self.schedule_purge(new_id)).await.map(|()| false);
+            }
+        }
         let build_walk = |pass| TreeWalk::new(self, id, pass, retention);
         let is_tree = trashed.entry.kind == FileKind::Directory && trashed.entry.is_owner;
         let _lease = match is_tree && trashed.is_purging && !retention.is_zero() {

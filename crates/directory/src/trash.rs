@@ -18,6 +18,7 @@ const MAX_REMOVER_BYTES: usize = 190;
 
 const COPY_FLAG: u8 = 1;
 const FINISHED_JOURNAL_FLAG: u8 = 2;
+const UNCONFIRMED_FLAG: u8 = 4;
 
 /// Names one entry in a directory's trash: its expiry time and 64 random bits. Its text form is
 /// 32 hexadecimal digits.
@@ -66,6 +67,9 @@ pub struct TrashedEntry {
     pub is_copy: bool,
     /// The credential and host that removed it, as that client states them. Format 1 has none.
     pub remover: Option<String>,
+    /// Whether no client has compared its removal time with the servers' clocks since its commit, which may
+    /// have come much later. At its expiry, a purge then starts its retention period again.
+    pub is_unconfirmed: bool,
     /// Whether it is a database's journal that the holder of the database's lock has removed.
     pub(crate) is_finished_journal: bool,
     pub(crate) removal_time_ms: u64,
@@ -119,6 +123,7 @@ impl TrashedEntry {
             is_purging: false,
             is_copy: false,
             is_finished_journal: false,
+            is_unconfirmed: false,
             remover,
             removal_time_ms,
             directory_version: None,
@@ -161,14 +166,15 @@ impl TrashedEntry {
         ) = sealer.unseal_value(value)?;
         let entry = Entry::new(&name, stored, Some(sealer.clone()))?;
         let RecordSuffix { remover, flags, directory_version } = suffix;
-        let [is_copy, is_finished_journal] =
-            [COPY_FLAG, FINISHED_JOURNAL_FLAG].map(|it| flags & it != 0);
+        let [is_copy, is_finished_journal, is_unconfirmed] =
+            [COPY_FLAG, FINISHED_JOURNAL_FLAG, UNCONFIRMED_FLAG].map(|it| flags & it != 0);
         Ok(Self {
             id,
             entry,
             is_purging,
             is_copy,
             is_finished_journal,
+            is_unconfirmed,
             remover,
             removal_time_ms,
             directory_version,
@@ -197,6 +203,7 @@ impl Tree<'_> {
             is_purging,
             is_copy,
             is_finished_journal,
+            is_unconfirmed,
             remover,
             removal_time_ms,
             directory_version,
@@ -204,7 +211,8 @@ impl Tree<'_> {
         let suffix = RecordSuffix {
             remover: remover.clone(),
             flags: (COPY_FLAG * u8::from(*is_copy))
-                | (FINISHED_JOURNAL_FLAG * u8::from(*is_finished_journal)),
+                | (FINISHED_JOURNAL_FLAG * u8::from(*is_finished_journal))
+                | (UNCONFIRMED_FLAG * u8::from(*is_unconfirmed)),
             directory_version: *directory_version,
         };
         let value =

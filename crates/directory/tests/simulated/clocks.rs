@@ -296,9 +296,7 @@ fn removal_after_a_read_that_shows_a_stop_of_the_clocks_needs_no_second_stamp() 
     });
 }
 
-/// Bug 117: the stamp precedes the commit, and only the remover repeats it.
 #[test]
-#[should_panic(expected = "the removal has got no retention period")]
 fn remover_that_is_paused_during_a_removal_and_then_dies_shortens_no_retention() {
     run_simulation(async {
         let fixture = Fixture::start(0).await;
@@ -309,6 +307,8 @@ fn remover_that_is_paused_during_a_removal_and_then_dies_shortens_no_retention()
         tokio::time::sleep(Duration::from_millis(1)).await;
         fixture.grid.get_wall_clock().advance_time(30 * DAY);
         kill_remover_after_its_commit(&fixture, &remover).await;
+        assert_retained(&fixture).await;
+        assert_expires(&fixture, LONG_RETENTION / 5).await;
     });
 }
 

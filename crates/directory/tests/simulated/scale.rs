@@ -47,8 +47,8 @@ fn a_lookup_or_change_among_100_000_entries_touches_a_few_segments() {
         let lookup_bytes = get_traffic().received_bytes - start.received_bytes;
         println!("a lookup received {lookup_bytes} bytes");
         assert!(lookup_bytes < 3 * SEGMENT_READ_BYTES);
-        // A removal also writes to the leaf of the trash.
-        for (operation, leaf_count) in [("insertion", 1), ("removal", 2)] {
+        // A removal also writes to the leaf of the trash, and confirms that entry with a second write.
+        for (operation, leaf_count) in [("insertion", 1), ("removal", 3)] {
             let start = get_traffic();
             if operation == "insertion" {
                 cold_root.insert_entry(b"new", link, Absent).await.unwrap();

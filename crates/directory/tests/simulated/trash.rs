@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use truckee_client::{Edit, Error as ClientError, LeaseMode};
 use truckee_directory::Precondition::{Absent, Any};
-use truckee_directory::{Attributes, Error, FileKind};
+use truckee_directory::{Attributes, Directory, Error, FileKind};
 use truckee_testkit::{WallClock, run_simulation};
 
 use crate::support::*;
@@ -117,6 +117,18 @@ fn another_client_resumes_a_purge_that_crashed_at_any_point() {
     });
 }
 
+/// Follows the purge at the end of a removal's period. Only if the remover has crashed may that leave the entry
+/// in `directory`, which then lasts for exactly one more period.
+async fn purge_after_second_period(fixture: &Fixture, directory: &Directory, has_finished: bool) {
+    let Some(trashed) = directory.list_trash().await.unwrap().pop() else { return };
+    assert!(!has_finished, "a finished removal has got a second period");
+    assert!(!trashed.is_unconfirmed && !trashed.is_purging, "{trashed:?}");
+    for (offset, expected_count) in [(LONG_RETENTION * 19 / 10, 0), (2 * LONG_RETENTION, 1)] {
+        let (_collector, root) = fixture.connect_later_client(offset).await;
+        assert_eq!(purge_trash(&root).await, expected_count);
+    }
+}
+
 #[test]
 fn a_removal_that_crashes_at_any_point_is_purged_without_a_walk() {
     run_simulation(async {
@@ -137,7 +149,10 @@ fn a_removal_that_crashes_at_any_point_is_purged_without_a_walk() {
                 .unwrap();
             let is_removed = directory.find_entry(b"scene").await.unwrap().is_none();
             let (_collector, later_root) = fixture.connect_later_client(LONG_RETENTION).await;
-            purge_trash(&later_root).await;
+            let is_unconfirmed =
+                directory.list_trash().await.unwrap().iter().any(|it| it.is_unconfirmed);
+            assert_eq!(purge_trash(&later_root).await, usize::from(is_removed && !is_unconfirmed));
+            purge_after_second_period(&fixture, &directory, has_finished).await;
             assert_eq!(is_deleted(&file).await, is_removed, "after {write_count} writes");
             assert_eq!(directory.find_entry(b"scene").await.unwrap().is_none(), is_removed);
             outcomes.insert(is_removed);
@@ -394,6 +409,7 @@ fn undecided_removal_frees_no_listed_file_and_misses_no_purge() {
                 tokio::time::sleep(Duration::from_secs(100)).await;
                 create_file(&directory, "other").await;
                 purge_trash(&later_root).await;
+                purge_after_second_period(&fixture, &directory, has_finished).await;
                 let is_removed = directory.find_entry(b"scene").await.unwrap().is_none();
                 assert_eq!(is_deleted(&file).await, is_removed, "after {write_count} writes");
                 outcomes.insert(is_removed);

@@ -53,11 +53,12 @@ async fn list_live_files(grid: &SimulatedGrid) -> anyhow::Result<BTreeSet<FileId
 }
 
 /// Checks that each live file has exactly one owner below `roots`, and each owned file is live.
-/// Returns the paths of the files in the trash.
+/// Returns the path and identifier of each file in the trash, and whether its entry is unconfirmed.
 pub(super) async fn check_ownership(
     grid: &SimulatedGrid,
     roots: &[Directory],
-) -> anyhow::Result<Vec<String>> {
+) -> anyhow::Result<BTreeMap<String, bool>> {
+    let mut unconfirmed_ids = Vec::new();
     let mut pending: Vec<_> = roots.iter().cloned().zip(["0:".to_string(), "1:".into()]).collect();
     let mut owners: BTreeMap<_, _> =
         pending.iter().map(|(root, path)| (root.get_file_id(), path.clone())).collect();
@@ -67,6 +68,9 @@ pub(super) async fn check_ownership(
         let mut owned: Vec<_> =
             entries.into_iter().filter(|it| !it.is_link()).map(|it| (it, "")).collect();
         for trashed in directory.list_trash().await? {
+            unconfirmed_ids.extend(
+                (trashed.is_unconfirmed && trashed.entry.is_owner).then_some(trashed.entry.file_id),
+            );
             match trashed.is_purging {
                 // Any client can finish an interrupted purge. The collector waits for its expiry.
                 true => _ = directory.purge_entry(trashed.id).await?,
@@ -98,7 +102,8 @@ pub(super) async fn check_ownership(
         ensure!(live_files.remove(file_id), "audit: a listed file is freed: {path}");
     }
     ensure!(live_files.is_empty(), "audit: live files have no owner: {live_files:?}");
-    Ok(owners.into_values().filter(|path| path.ends_with(TRASH_SUFFIX)).collect())
+    let trash = owners.into_iter().filter(|(_, path)| path.ends_with(TRASH_SUFFIX));
+    Ok(trash.map(|(id, path)| (format!("{path} {id}"), unconfirmed_ids.contains(&id))).collect())
 }
 
 /// Records the trash of each directory that the root of `client` owns.

@@ -199,14 +199,27 @@ impl Scenario {
             auditors.push(auditor.commands);
         }
         let roots: Vec<_> = auditors.iter().map(|auditor| auditor.root.1.clone()).collect();
-        check_ownership(&self.grid, &roots).await?;
+        let mut trash = check_ownership(&self.grid, &roots).await?;
         for auditor in &auditors {
             record_trash(auditor).await?;
         }
-        self.grid.get_wall_clock().advance_time(DirectoryOptions::default().trash_retention);
-        sleep(2 * COLLECTION_DELAY).await;
-        let trash = check_ownership(&self.grid, &roots).await?;
-        anyhow::ensure!(trash.is_empty(), "audit: expired trash is not purged: {trash:?}");
+        // Only an entry that was unconfirmed before a period may outlast it, and it must then be confirmed.
+        loop {
+            self.grid.get_wall_clock().advance_time(DirectoryOptions::default().trash_retention);
+            sleep(2 * COLLECTION_DELAY).await;
+            let remaining = check_ownership(&self.grid, &roots).await?;
+            let is_restamped = |(path, is_unconfirmed): (_, &bool)| {
+                trash.get(path) == Some(&true) && !is_unconfirmed
+            };
+            anyhow::ensure!(
+                remaining.iter().all(is_restamped),
+                "audit: expired trash is not purged: {remaining:?}"
+            );
+            if remaining.is_empty() {
+                break;
+            }
+            trash = remaining;
+        }
         let exit_errors = self.grid.take_exit_errors();
         anyhow::ensure!(exit_errors.is_empty(), "servers have exited: {exit_errors:?}");
         if self.plan.has_snapshots {
