@@ -21,9 +21,20 @@ After a pause, or a step of the servers' clocks, a write that retains commits an
 **A stop of the clocks.** A read that shows one now ends the client's readings, so a mount's removal, which follows a lookup, is stamped correctly at once. A write finds it through its own round, or through the
 refusal of [bug 118](118-stopped-clock-grants-held-lock.md), and computes its change time again. Before, a write to a removed file kept the old time until its writer took a ballot.
 
-**Left.** A remover that is paused for the whole period between its last read and its commit loses the period, if it dies or another client purges in the two round trips after that commit:
-`remover_that_is_paused_during_a_removal_and_then_dies_shortens_no_retention` is an expected failure. An expiry on the proposal was designed, and not built. It would only narrow this, because a takeover must repeat a proposal
-that reached servers before the pause. The expiry that directories already have would not even narrow it: that counts by the boot clock, and a ballot after the pause reads offsets which hide it.
-A purge cannot tell a late entry from an old one either, since only a clock that was read after the commit bounds its time. So a complete fix needs a second write for each removal, before which no purge takes the entry.
+**A remover that cannot stamp again.** One that was paused for the whole period before its commit still lost the period, if it then died or another client purged within two round trips.
+So did a dead remover's proposal that the directory's next writer finished a period later, which can be the purge itself. Only a clock that was read after the commit bounds its time.
+So an entry is now [unconfirmed](../../docs/retention-protocol.md#time) until a second write follows such a reading, and a purge confirms what a remover has left.
 
-**Tests.** `write_to_a_removed_file_after_a_stop_of_the_clocks_gets_a_whole_period`, `pause_at_any_step_of_a_removal_shortens_no_retention`, `save_after_a_pause_that_stopped_the_clients_clocks_retains_its_parent` and `wrong_clock_of_a_removed_files_writer_shortens_no_retention`.
+| Other option | Why not |
+|---|---|
+| An expiry on the proposal | A takeover must repeat a proposal that reached servers in time. The expiry that directories have counts by the boot clock, and a ballot after the pause reads offsets which hide it |
+| Confirm in the background, once for a series of removals | Each program that exits after a removal would double that entry's period |
+
+That costs a second write for each removal or replacement: three round trips for an unlink in place of two, or seven in place of four below ten racks. In the test of 100,000 entries, a removal sends 61 kB and an insertion 31 kB.
+It was not timed on real processes. An outage that begins between the writes delays the removal's success by a timeout. An entry whose remover dies there lasts for two periods.
+Two crash tests of `trash.rs` and the audit of the file system simulation required a purge after one, and now allow such an entry exactly one more.
+
+**Left.** Release 0.3.0 cannot decode the flag, so feature level 0 keeps that gap: `paused_remover_at_feature_level_zero_shortens_no_retention` is an expected failure.
+A journal that its database has removed needs no confirmation. It has no data to restore, and each transaction would pay for it.
+
+**Tests.** `remover_that_is_paused_during_a_removal_and_then_dies_shortens_no_retention`, `write_to_a_removed_file_after_a_stop_of_the_clocks_gets_a_whole_period`, `pause_at_any_step_of_a_removal_shortens_no_retention`, `save_after_a_pause_that_stopped_the_clients_clocks_retains_its_parent` and `wrong_clock_of_a_removed_files_writer_shortens_no_retention`.

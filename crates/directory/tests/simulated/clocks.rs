@@ -296,20 +296,30 @@ fn removal_after_a_read_that_shows_a_stop_of_the_clocks_needs_no_second_stamp() 
     });
 }
 
+/// Commits a removal 30 days after its stamp, kills the remover, and checks the entry's retention period.
+async fn check_late_removal(fixture: Fixture) {
+    create_file(&fixture.root, "scene").await;
+    let (remover, root) = fixture.connect_client(LONG_RETENTION).await;
+    root.fetch_grid_time().await.unwrap();
+    start_slow_removal(&fixture, &remover, root);
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    fixture.grid.get_wall_clock().advance_time(30 * DAY);
+    kill_remover_after_its_commit(&fixture, &remover).await;
+    assert_retained(&fixture).await;
+    assert_expires(&fixture, LONG_RETENTION / 5).await;
+}
+
 #[test]
 fn remover_that_is_paused_during_a_removal_and_then_dies_shortens_no_retention() {
-    run_simulation(async {
-        let fixture = Fixture::start(0).await;
-        create_file(&fixture.root, "scene").await;
-        let (remover, root) = fixture.connect_client(LONG_RETENTION).await;
-        root.fetch_grid_time().await.unwrap();
-        start_slow_removal(&fixture, &remover, root);
-        tokio::time::sleep(Duration::from_millis(1)).await;
-        fixture.grid.get_wall_clock().advance_time(30 * DAY);
-        kill_remover_after_its_commit(&fixture, &remover).await;
-        assert_retained(&fixture).await;
-        assert_expires(&fixture, LONG_RETENTION / 5).await;
-    });
+    run_simulation(async { check_late_removal(Fixture::start(0).await).await });
+}
+
+/// Bug 117: release 0.3.0 cannot decode an unconfirmed entry.
+#[test]
+#[should_panic(expected = "the removal has got no retention period")]
+fn paused_remover_at_feature_level_zero_shortens_no_retention() {
+    let options = GridOptions { feature_level: 0, ..GridOptions::default() };
+    run_simulation(async { check_late_removal(Fixture::from_options(options).await).await });
 }
 
 #[test]
