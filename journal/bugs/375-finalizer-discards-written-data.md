@@ -8,8 +8,7 @@
 
 **Fix.** `__exit__` sets that mark itself. An object with any attribute that is not on the package's own list is closed at once.
 
-**What remains.** An object that only an attribute of `sys` refers to does not commit, as before those fixes. It is the test's expected failure. The interpreter clears `sys` last, when the globals of the package, of `os` and of `contextlib` are already `None`, so no finalizer in Python can run its commit.
-An `atexit` handler runs early enough, but before wrappers have flushed, and beside daemon threads that are in the middle of a save. It would publish partial files.
+An object in an attribute of `sys` did not commit either, which was [bug 397](397-unclosed-file-is-lost-at-exit.md).
 
 **Cost.** None.
 

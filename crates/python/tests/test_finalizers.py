@@ -3,9 +3,13 @@
 import bz2
 import contextlib
 import gc
+import gzip
 import io
 import itertools
+import subprocess
 import sys
+import textwrap
+import zipfile
 from collections.abc import Callable
 from types import FrameType
 from typing import Any
@@ -15,8 +19,6 @@ import pytest
 
 import truckee
 from test_commit_points import run_program
-
-IS_NEVER_FINALIZED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 375")
 
 
 def run_with_interrupt(save: Callable[[], object], event_index: int) -> bool:
@@ -135,7 +137,7 @@ def test_text_that_the_collector_drops_leaves_the_old_contents(path: truckee.Pat
         "stream.owner = stream",
         "stream.report_progress = lambda: None",
         "stream._owner = stream",
-        pytest.param("import sys; sys.stream = stream", marks=IS_NEVER_FINALIZED),
+        "import sys; sys.stream = stream",
     ],
 )
 def test_entered_or_annotated_file_commits_at_the_exit(path: truckee.Path, line: str) -> None:
@@ -167,3 +169,72 @@ def test_stream_sets_only_the_listed_attributes(path: truckee.Path, mode: str) -
         stream.seek(0)
         stream.flush()
         assert vars(stream).keys() <= truckee._streams.STREAM_ATTRIBUTE_NAMES
+
+
+# Each keeps the program's globals alive until the interpreter clears the modules.
+GLOBAL_HOLDERS = [
+    "import logging\nclass Handler(logging.Handler):\n def emit(self, record): pass\n"
+    "logging.root.addHandler(Handler())",
+    "import typing\nclass Shot:\n def __init__(self): pass\nshot: typing.Optional[Shot]",
+    "import contextvars\ncontextvars.ContextVar('globals').set(globals())",
+    "sys.excepthook = lambda *arguments: None",
+]
+
+
+@pytest.mark.parametrize("holder", GLOBAL_HOLDERS, ids=["logging", "typing", "context", "hook"])
+@pytest.mark.parametrize(
+    ("program", "decode"),
+    [
+        ("(file := path.open('wb')).write(b'take two')", bytes),
+        ("(file := path.open('w')).write('take two')", bytes),
+        ("(file := path.open('ab')).write(b'take two')", lambda data: data[8:]),
+        ("(file := io.BufferedWriter(path.open('wb'))).write(b'take two')", bytes),
+        ("(file := gzip.open(path.open('wb'), 'wb')).write(b'take two')", gzip.decompress),
+        (
+            "(file := zipfile.ZipFile(path.open('wb'), 'w')).writestr('f', 'take two')",
+            lambda data: zipfile.ZipFile(io.BytesIO(data)).read("f"),
+        ),
+    ],
+    ids=["binary", "text", "append", "buffered", "gzip", "zip"],
+)
+def test_unclosed_file_commits_if_it_outlives_the_modules(
+    path: truckee.Path, holder: str, program: str, decode: Callable[[bytes], bytes]
+) -> None:
+    result = run_program(path, f"import gzip, io, zipfile\n{program}\n{holder}")
+    contents = path.read_bytes()
+    assert contents != b"take one"
+    assert (result.stderr, decode(contents)) == ("", b"take two")
+
+
+def test_exit_commits_the_write_of_an_earlier_exit_handler(path: truckee.Path) -> None:
+    program = """
+        import atexit, sys
+        atexit.register(lambda: sys.file.write(" two"))
+        import truckee
+        sys.file = truckee.Client().get_path(sys.argv[1]).open("w")
+        sys.file.write("take")
+    """
+    command = [sys.executable, "-c", textwrap.dedent(program), str(path)]
+    subprocess.run(command, check=True, timeout=120, cwd="/")
+    assert path.read_bytes() == b"take two"
+
+
+def test_exit_commits_no_save_of_a_daemon_thread(path: truckee.Path) -> None:
+    program = """
+        import threading
+        has_written = threading.Event()
+        def write_half():
+            with path.open("w") as stream:
+                print("half" * 10_000, file=stream)
+                has_written.set()
+                threading.Event().wait()
+        threading.Thread(target=write_half, daemon=True).start()
+        has_written.wait()
+    """
+    assert (run_program(path, program).returncode, path.read_bytes()) == (0, b"take one")
+
+
+def test_exit_reports_a_file_that_an_extension_still_writes(path: truckee.Path) -> None:
+    program = "import h5py\nsys.file = h5py.File(path.open('w+b'), 'w')\nsys.file['points'] = [1]"
+    assert "is discarded" in run_program(path, program).stderr
+    assert path.read_bytes() == b"take one"

@@ -22,6 +22,7 @@ from typing import TYPE_CHECKING, Any, Generic, TypeVar
 from truckee import _native
 from truckee._arguments import check_non_negative, convert_to_bytes
 from truckee._outcomes import report_discarded_changes, run_steps
+from truckee._shutdown import close_wrappers, register_object, unfinished_objects
 from truckee.errors import ConflictError, ForkError, IndeterminateError, TruckeeError
 
 if TYPE_CHECKING:
@@ -113,12 +114,18 @@ class LateFinalizer:
     def __init__(self, stream: Stream[Any]) -> None:
         # A reference to `stream` itself would resurrect it.
         self._stream_type, self._attributes = type(stream), vars(stream)
+        register_object(self)
 
     def __del__(self) -> None:
-        stream = self._stream_type.__new__(self._stream_type)
-        vars(stream).update(self._attributes)
-        stream._outermost_id = id(stream)
-        stream._finalize_wrapper(stream)
+        attributes, self._attributes = self._attributes, {}
+        if attributes:
+            stream = self._stream_type.__new__(self._stream_type)
+            vars(stream).update(attributes)
+            stream._outermost_id = id(stream)
+            stream._finalize_wrapper(stream)
+
+    def _finalize_at_shutdown(self, has_hidden_owner: bool) -> None:
+        self.__del__()
 
 
 class Stream(io.RawIOBase, Generic[Source]):
@@ -147,6 +154,8 @@ class Stream(io.RawIOBase, Generic[Source]):
         self._is_finalizing = False
         self._has_written = False
         self._outermost_id = id(self)
+        if self.writable():
+            register_object(self)
 
     def _is_inherited(self) -> bool:
         return self._process_id != os.getpid()
@@ -270,6 +279,7 @@ class Stream(io.RawIOBase, Generic[Source]):
     def _release_source(self) -> None:
         with self._defer_commits():
             self._source = self._library_exception = None
+            unfinished_objects.discard(self)
             super().close()
 
     def discard(self) -> None:
@@ -295,13 +305,31 @@ class Stream(io.RawIOBase, Generic[Source]):
 
     def _finalize_wrapper(self, wrapper: io.IOBase) -> None:
         """Closes `wrapper`, and lets the interpreter print an error that no call has raised."""
-        if id(wrapper) != self._outermost_id:
+        if self.closed or id(wrapper) != self._outermost_id:
             return
         if self._should_finalizer_commit():
             self._is_finalizing = True
             wrapper.close()
         else:
             self._release_source()
+
+    def _finalize_at_shutdown(self, has_hidden_owner: bool) -> None:
+        """With `has_hidden_owner`, an extension such as h5py or another thread still uses it."""
+        if not self._should_finalizer_commit():
+            return
+        # A daemon thread that the exit has stopped never releases the lock.
+        if has_hidden_owner or not self._lock.acquire(blocking=False):
+            if self._is_in_call or self._has_unsaved_changes():
+                raise TruckeeError(f"'{self._path}' is still in use, so its change is discarded")
+            return
+        try:
+            self._is_finalizing = True
+            with self._defer_commits():
+                close_wrappers(self)
+            self.close()
+        finally:
+            self._release_source()
+            self._lock.release()
 
     def _should_finalizer_commit(self) -> bool:
         has_failed = self._source is None or self._library_exception is not None
@@ -312,6 +340,9 @@ class Stream(io.RawIOBase, Generic[Source]):
         self._is_finalizing = True
 
     def __del__(self) -> None:
+        # The interpreter may already have cleared the globals that the other lines need.
+        if self.closed:
+            return
         # A program's own attribute may refer to the stream, which `LateFinalizer` would then keep.
         can_wait = vars(self).keys() <= STREAM_ATTRIBUTE_NAMES
         is_outermost = self._outermost_id == id(self)
