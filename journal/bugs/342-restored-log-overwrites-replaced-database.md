@@ -8,9 +8,13 @@
 
 **Fix:** The second fix of 294 skips those.
 
-**Remains:** If a user removes a crashed database and its log, creates another one, and removes the directory within 60 s, that log still returns with it. The trash does not record when a file got its name,
-and the database's change time cannot tell that from a checkpoint during `rm -r`.
+**Second fix:** If a user removed a crashed database and its log, created another one, and removed the directory within 60 s, that log still returned. From feature level 1 on, a journal's trash record says whether
+its database's name was free at the removal. A restore skips the journal if that name was removed later, not counting the first such removal unless the name was free. Only the directory's versions order these, and a tie keeps the journal.
+The database's change time cannot tell a new file from a checkpoint during `rm -r`, and the record has no room for the database's identifier.
 
-**Cost:** None.
+**Remains:** The earlier database has left no trash entry, because it was renamed or purged after its log's removal. A later `trash restore -r` also returns the log, since the database's entry has left the trash by then.
 
-**Test:** `journal_is_restorable_unless_the_lock_holder_has_removed_it`. Expected failure: `restored_tree_has_no_log_of_an_earlier_database`.
+**Cost:** A flag at feature level 1. The removal of a journal reads one more key of its directory.
+
+**Tests:** `journal_is_restorable_unless_the_lock_holder_has_removed_it`, `restored_tree_has_no_log_of_an_earlier_database`, `restored_tree_has_the_log_of_its_last_database_in_any_order_of_removal`.
+Expected failure: `restored_tree_has_no_log_of_a_renamed_database`.

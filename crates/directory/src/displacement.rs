@@ -9,6 +9,7 @@ use truckee_client::{ContentId, File, FileId, FileStatus, Version};
 use crate::entry::{Sealer, StoredEntry};
 use crate::extensions::ExtensionDigest;
 use crate::intent::check_plan;
+use crate::journals::find_database_name;
 use crate::page::DirectoryState;
 use crate::transaction::{Attempt, FileStep, Transaction};
 use crate::trash::{TrashId, TrashedEntry};
@@ -285,6 +286,9 @@ impl Displacement {
         trashed.is_unconfirmed = trashed.directory_version.is_some()
             && !trashed.get_retention().is_zero()
             && !self.is_finished_journal;
+        if let Some(database_name) = trashed.directory_version.and(find_database_name(&self.name)) {
+            trashed.is_orphaned_journal = tree.get_entry(database_name)?.is_none();
+        }
         tree.put_trashed_entry(&trashed, &self.sealer)?;
         *self.trashed.lock() = Some(trashed);
         Ok(())

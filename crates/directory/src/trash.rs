@@ -19,6 +19,7 @@ const MAX_REMOVER_BYTES: usize = 190;
 const COPY_FLAG: u8 = 1;
 const FINISHED_JOURNAL_FLAG: u8 = 2;
 const UNCONFIRMED_FLAG: u8 = 4;
+const ORPHANED_JOURNAL_FLAG: u8 = 8;
 
 /// Names one entry in a directory's trash: its expiry time and 64 random bits. Its text form is
 /// 32 hexadecimal digits.
@@ -72,6 +73,8 @@ pub struct TrashedEntry {
     pub is_unconfirmed: bool,
     /// Whether it is a database's journal that the holder of the database's lock has removed.
     pub(crate) is_finished_journal: bool,
+    /// Whether it is a journal whose database had no entry at the removal.
+    pub(crate) is_orphaned_journal: bool,
     pub(crate) removal_time_ms: u64,
     /// The version of the directory on which the removal was planned. Feature level 0 has none.
     pub(crate) directory_version: Option<Version>,
@@ -124,6 +127,7 @@ impl TrashedEntry {
             is_copy: false,
             is_finished_journal: false,
             is_unconfirmed: false,
+            is_orphaned_journal: false,
             remover,
             removal_time_ms,
             directory_version: None,
@@ -166,8 +170,9 @@ impl TrashedEntry {
         ) = sealer.unseal_value(value)?;
         let entry = Entry::new(&name, stored, Some(sealer.clone()))?;
         let RecordSuffix { remover, flags, directory_version } = suffix;
-        let [is_copy, is_finished_journal, is_unconfirmed] =
-            [COPY_FLAG, FINISHED_JOURNAL_FLAG, UNCONFIRMED_FLAG].map(|it| flags & it != 0);
+        let [is_copy, is_finished_journal, is_unconfirmed, is_orphaned_journal] =
+            [COPY_FLAG, FINISHED_JOURNAL_FLAG, UNCONFIRMED_FLAG, ORPHANED_JOURNAL_FLAG]
+                .map(|it| flags & it != 0);
         Ok(Self {
             id,
             entry,
@@ -175,6 +180,7 @@ impl TrashedEntry {
             is_copy,
             is_finished_journal,
             is_unconfirmed,
+            is_orphaned_journal,
             remover,
             removal_time_ms,
             directory_version,
@@ -204,6 +210,7 @@ impl Tree<'_> {
             is_copy,
             is_finished_journal,
             is_unconfirmed,
+            is_orphaned_journal,
             remover,
             removal_time_ms,
             directory_version,
@@ -212,7 +219,8 @@ impl Tree<'_> {
             remover: remover.clone(),
             flags: (COPY_FLAG * u8::from(*is_copy))
                 | (FINISHED_JOURNAL_FLAG * u8::from(*is_finished_journal))
-                | (UNCONFIRMED_FLAG * u8::from(*is_unconfirmed)),
+                | (UNCONFIRMED_FLAG * u8::from(*is_unconfirmed))
+                | (ORPHANED_JOURNAL_FLAG * u8::from(*is_orphaned_journal)),
             directory_version: *directory_version,
         };
         let value =

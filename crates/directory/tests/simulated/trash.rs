@@ -365,9 +365,37 @@ fn restored_tree_has_a_journal_only_if_its_database_has_not_removed_it() {
     });
 }
 
-/// Bug 342.
+/// Each step creates (`+`) or removes (`-`) a file.
 #[test]
-#[should_panic(expected = "the earlier database's log is restored")]
+fn restored_tree_has_the_log_of_its_last_database_in_any_order_of_removal() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (_client, root) = fixture.connect_client(LONG_RETENTION).await;
+        for (steps, expected) in [
+            ("+db +db-wal -db-wal -db +db -db", "db"),
+            ("+db +db-journal -db -db-journal +db -db", "db"),
+            ("+db -db +db +db-wal -db-wal -db", "db db-wal"),
+            ("+db -db +db +db-wal -db -db-wal", "db db-wal"),
+            ("+db +db-wal -db +db -db-wal -db", "db db-wal"),
+            ("+db +db-wal -db -db-wal +db +db-wal -db-wal -db", "db db-wal"),
+            ("+db-wal -db-wal", "db-wal"),
+        ] {
+            let tree = create_directory(&root, steps).await;
+            for step in steps.split(' ') {
+                match step.split_at(1) {
+                    ("+", name) => _ = create_file(&tree, name).await,
+                    (_, name) => _ = tree.remove_file(name.as_bytes(), Any).await.unwrap(),
+                }
+            }
+            root.remove_directory(steps.as_bytes()).await.unwrap();
+            let id = root.list_trash().await.unwrap()[0].id;
+            root.restore_tree(id, steps.as_bytes()).await.unwrap();
+            assert_eq!(list_names(&tree).await.join(" "), expected, "{steps}");
+        }
+    });
+}
+
+#[test]
 fn restored_tree_has_no_log_of_an_earlier_database() {
     run_simulation(async {
         let fixture = Fixture::start(0).await;
@@ -385,6 +413,29 @@ fn restored_tree_has_no_log_of_an_earlier_database() {
         root.restore_tree(root.list_trash().await.unwrap()[0].id, b"tree").await.unwrap();
         let names = list_names(&tree).await;
         assert!(names != ["db", "db-wal"], "the earlier database's log is restored");
+        assert_eq!(names, ["db"]);
+    });
+}
+
+/// Bug 342. A rename leaves no trash entry, so the last database looks like the log's own.
+#[test]
+#[should_panic(expected = "the renamed database's log is restored")]
+fn restored_tree_has_no_log_of_a_renamed_database() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (_client, root) = fixture.connect_client(LONG_RETENTION).await;
+        let tree = create_directory(&root, "tree").await;
+        for name in ["db", "db-wal"] {
+            create_file(&tree, name).await;
+        }
+        tree.remove_file(b"db-wal", Any).await.unwrap();
+        tree.rename_entry(b"db", &root, b"crashed", Any).await.unwrap();
+        create_file(&tree, "db").await;
+        tree.remove_file(b"db", Any).await.unwrap();
+        root.remove_directory(b"tree").await.unwrap();
+        root.restore_tree(root.list_trash().await.unwrap()[0].id, b"tree").await.unwrap();
+        let names = list_names(&tree).await;
+        assert!(names != ["db", "db-wal"], "the renamed database's log is restored");
         assert_eq!(names, ["db"]);
     });
 }
