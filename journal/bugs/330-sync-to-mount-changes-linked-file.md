@@ -15,7 +15,10 @@ An equal file that a sync merely finds gets a different fingerprint in its recor
 | Replace every file in a mount | A `chmod` would copy the file, and end its links and versions |
 | Do so on every FUSE file system | exFAT never has the source's mode, so each run would copy everything |
 
-**Cost:** A first sync over an equal copy in a mount needs `--force` where the properties differ, and then copies those files. A record from before this fix, and an export of a mount, are not covered.
+**Cost:** A first sync over an equal copy in a mount needs `--force` where the properties differ, and then copies those files. A record from before this fix is not covered.
+
+**Second fix:** An export of a mount has another file system type. `sync` now recognizes it as an NFS, SMB or FUSE directory that has `.versions`. Treating every such file system as a mount would make each first sync
+over an equal copy on a NAS need `--force`. It costs a `statfs` for each compared file, and a lookup on those file systems. A stored directory of that name only causes a needless copy. An export of a mount with `--hide-versions` is not recognized.
 
 **Test:** `sync_to_a_mount_changes_no_property_of_a_linked_file`.
-The expected failure for an export is `sync_to_an_export_of_a_mount_changes_no_property_of_a_linked_file`. It exports the mount with `bindfs`; SMB and NFS are not tested.
+The test for an export is `sync_to_an_export_of_a_mount_changes_no_property_of_a_linked_file`. It exports the mount with `bindfs`; SMB and NFS are not tested.

@@ -1,4 +1,4 @@
-# `sync` to a mount changes the mode of a link that has replaced its copy (open)
+# `sync` to a mount changes the mode of a link that has replaced its copy
 
 **Found by:** a model tester of the fixes of trees. It is a variant of [bug 330](330-sync-to-mount-changes-linked-file.md).
 
@@ -12,5 +12,11 @@
 
 **Test:** `sync_to_a_mount_changes_no_link_that_has_replaced_its_copy`.
 
-**Open:** A link to the moved copy has its inode number, and a mount does not show which entries are links. Replacing every file would make each `chmod` a copy that ends links and versions.
-The next thing to try is a query of the mount for the entry's kind. Expected failure: `sync_to_a_mount_changes_no_link_to_its_moved_copy`.
+**Second fix:** A link to the moved copy has its inode number. Replacing every file would make each `chmod` a copy that ends links and versions. So a mount's directory now answers `getxattr` for `user.truckee.link.NAME`
+if that entry is a link, and `sync` asks before it changes properties in place. The file cannot have the attribute, since all its names share one inode.
+
+**Its cost:** One lookup for each file whose properties change. A name of over 237 bytes fits no attribute name, so that file is replaced.
+
+**Its test:** `sync_to_a_mount_changes_no_link_to_its_moved_copy`.
+
+**Remains:** SMB and NFS 3 do not pass that query on, and a mount of release 0.3.0 does not answer it. Expected failure: `sync_to_an_export_changes_no_link_to_its_moved_copy`.

@@ -64,7 +64,7 @@ pub use crate::kernel::{
 };
 pub use crate::lock::table::{LockKind, LockRequest};
 pub use crate::namespace::entries::Creation;
-pub use crate::namespace::extended_attributes::PARTIAL_LISTING_ATTRIBUTE;
+pub use crate::namespace::extended_attributes::{LINK_ATTRIBUTE_PREFIX, PARTIAL_LISTING_ATTRIBUTE};
 pub use crate::unsaved::reader::{BaseComparison, ExtentSource, UnsavedChanges};
 pub use crate::volume::listing::ListedEntry;
 pub use crate::volume::{MountOptions, Volume};

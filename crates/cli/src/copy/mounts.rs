@@ -1,8 +1,9 @@
 //! What a copy must know of a local path that is in a mount of a grid.
 
 use std::collections::HashSet;
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::fs::{File, Metadata, TryLockError};
+use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
@@ -11,22 +12,27 @@ use std::sync::LazyLock;
 use anyhow::{Context, Result, anyhow, ensure};
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
-use nix::sys::statfs::{FUSE_SUPER_MAGIC, statfs};
+use nix::sys::statfs::{FUSE_SUPER_MAGIC, FsType, statfs};
 use rustix::fs::{OFlags, major, minor};
 use truckee_directory::list_main_names;
+use truckee_mount::LINK_ATTRIBUTE_PREFIX;
 
 use crate::output::escape_path;
 
 /// The starts of the targets with which a mount shows a link to a directory, and a deleted file.
 const PLACEHOLDER_PREFIXES: [&[u8]; 2] = [b".truckee-link.", b".truckee-deleted/"];
 
+/// The `statfs` types of FUSE, NFS, CIFS and SMB2.
+const EXPORT_TYPES: [u32; 4] = [0x6573_5546, 0x6969, 0xFF53_4D42, 0xFE53_4D42];
+
 /// Returns whether the entry `path` is in a FUSE file system.
 pub fn is_in_mount(path: &Path) -> bool {
     statfs(&path.with_file_name(".")).is_ok_and(|it| it.filesystem_type() == FUSE_SUPER_MAGIC)
 }
 
-/// Returns whether the file with `metadata` is in a mount of a grid, which does not show whether it is a link.
-pub fn is_in_grid_mount(metadata: &Metadata) -> bool {
+/// Returns whether the file `path`, which has `metadata`, is in a mount of a grid or an export of one. Its link
+/// count then does not show whether it is a link.
+pub fn is_in_grid_mount(path: &Path, metadata: &Metadata) -> bool {
     static DEVICES: LazyLock<HashSet<String>> = LazyLock::new(|| {
         let table = std::fs::read("/proc/self/mountinfo").unwrap_or_default();
         let table = String::from_utf8_lossy(&table);
@@ -34,6 +40,26 @@ pub fn is_in_grid_mount(metadata: &Metadata) -> bool {
         lines.filter_map(|line| Some(line.split(' ').nth(2)?.to_owned())).collect()
     });
     DEVICES.contains(&format!("{}:{}", major(metadata.dev()), minor(metadata.dev())))
+        || is_in_export(path)
+}
+
+/// Returns whether the entry `path` is in a network or FUSE file system that has a mount's `.versions`.
+fn is_in_export(path: &Path) -> bool {
+    let has_export_type = |type_id: FsType| EXPORT_TYPES.contains(&(type_id.0 as u32));
+    statfs(&path.with_file_name(".")).is_ok_and(|it| has_export_type(it.filesystem_type()))
+        && path.with_file_name(".versions").is_dir()
+}
+
+/// Returns whether a mount reports the entry `path`, which has `metadata`, as a link, or fails to answer.
+pub fn is_mounted_link(path: &Path, metadata: &Metadata) -> bool {
+    let Some(name) = path.file_name().filter(|_| is_in_grid_mount(path, metadata)) else {
+        return false;
+    };
+    let attribute_name = OsString::from_iter([OsStr::new(LINK_ATTRIBUTE_PREFIX), name]);
+    match xattr::get_deref(path.with_file_name("."), attribute_name) {
+        Ok(value) => value.is_some(),
+        Err(error) => error.kind() != ErrorKind::Unsupported,
+    }
 }
 
 /// Returns whether the entry `path` is a symbolic link that only stands for another kind of entry.

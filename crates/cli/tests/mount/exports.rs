@@ -165,18 +165,19 @@ fn sync_to_a_mount_changes_no_property_of_a_linked_file() {
     assert_eq!(run_sync(&fixture, "-v main:source MOUNT/copy").expect_text(), "");
 }
 
-/// Syncs a file to the mount, runs `lines`, which replace the copy with a link to `private/file`, and syncs
+/// Syncs a file to `destination`, runs `lines`, which replace the copy with a link to `private/file`, and syncs
 /// another mode.
-fn assert_replacing_link_keeps_its_mode(lines: &[&str]) {
+fn assert_replacing_link_keeps_its_mode(destination: &str, lines: &[&str]) {
     let fixture = Fixture::start();
     fixture.run_script(
         "mkdir source private; echo same > source/file; chmod 600 source/file; cp -p source/file private",
     );
-    run_sync(&fixture, "main:source MOUNT/copy").expect_text();
+    let (_export, arguments) = (start_export(&fixture), format!("main:source {destination}"));
+    run_sync(&fixture, &arguments).expect_text();
     fixture.run_lines(lines);
     assert_eq!(fetch_stored_mode(&fixture, "main:private/file"), 0o600);
     fixture.run_script("chmod 666 source/file");
-    run_sync(&fixture, "main:source MOUNT/copy").expect_text();
+    run_sync(&fixture, &arguments).expect_text();
     assert_eq!(fetch_stored_mode(&fixture, "main:copy/file"), 0o666);
     let mode = fetch_stored_mode(&fixture, "main:private/file");
     assert_eq!(mode, 0o600, "the file outside the destination has another mode");
@@ -184,17 +185,26 @@ fn assert_replacing_link_keeps_its_mode(lines: &[&str]) {
 
 #[test]
 fn sync_to_a_mount_changes_no_link_that_has_replaced_its_copy() {
-    assert_replacing_link_keeps_its_mode(&["rm main:copy/file", "ln main:private/file main:copy"]);
+    for destination in ["MOUNT/copy", "export/copy"] {
+        let lines = ["rm main:copy/file", "ln main:private/file main:copy"];
+        assert_replacing_link_keeps_its_mode(destination, &lines);
+    }
 }
 
-/// Bug 367. The link has the inode number of the copy.
+const MOVE_AND_LINK_LINES: [&str; 2] =
+    ["mv main:copy/file main:private/file", "ln main:private/file main:copy"];
+
+/// Bug 367. The export does not pass on the query for a link.
 #[test]
 #[should_panic(expected = "the file outside the destination has another mode")]
+fn sync_to_an_export_changes_no_link_to_its_moved_copy() {
+    assert_replacing_link_keeps_its_mode("export/copy", &MOVE_AND_LINK_LINES);
+}
+
+/// The link has the inode number of the copy.
+#[test]
 fn sync_to_a_mount_changes_no_link_to_its_moved_copy() {
-    assert_replacing_link_keeps_its_mode(&[
-        "mv main:copy/file main:private/file",
-        "ln main:private/file main:copy",
-    ]);
+    assert_replacing_link_keeps_its_mode("MOUNT/copy", &MOVE_AND_LINK_LINES);
 }
 
 /// A `bindfs` process that exports a mount. Dropping it unmounts the export.
@@ -211,6 +221,20 @@ impl Drop for Export {
     }
 }
 
+/// Exports the mount, which has the directory `source`, as `export`, without extended attributes.
+fn start_export(fixture: &Fixture) -> Export {
+    let mount_point = fixture.grid.get_path("export");
+    std::fs::create_dir(&mount_point).unwrap();
+    let mut command = Command::new("bindfs");
+    command
+        .args(["-f", "--no-allow-other", "--xattr-none", "-o", "attr_timeout=0,entry_timeout=0"])
+        .arg(fixture.mount.get_path(""))
+        .arg(&mount_point);
+    let export = Export { process: command.spawn().unwrap(), mount_point };
+    wait_until("bindfs has mounted", || export.mount_point.join("source").exists());
+    export
+}
+
 /// Returns the mode of `target` on the servers, which no mount has cached.
 fn fetch_stored_mode(fixture: &Fixture, target: &str) -> u16 {
     let capability = fixture.run_line(&format!("cap {target} --read")).expect_text();
@@ -221,14 +245,13 @@ fn fetch_stored_mode(fixture: &Fixture, target: &str) -> u16 {
     })
 }
 
-/// Bug 330. As with SMB and NFS, the export's file system type does not identify the grid.
+/// As with SMB and NFS, the export's file system type does not identify the grid, and it has no extended attributes.
 #[test]
-#[should_panic(expected = "the file outside the destination has another mode")]
 fn sync_to_an_export_of_a_mount_changes_no_property_of_a_linked_file() {
     assert_link_keeps_its_mode_in_directory("export/copy");
 }
 
-/// The control for bug 330, which differs only in the destination's path.
+/// The control, which differs only in the destination's path.
 #[test]
 fn sync_to_an_exported_mount_changes_no_property_of_a_linked_file() {
     assert_link_keeps_its_mode_in_directory("MOUNT/copy");
@@ -242,12 +265,7 @@ fn assert_link_keeps_its_mode_in_directory(destination: &str) {
         cp -p source/file private; chmod 666 source/file",
     );
     fixture.run_lines(&["ln main:private/file main:copy"]);
-    let mount_point = fixture.grid.get_path("export");
-    std::fs::create_dir(&mount_point).unwrap();
-    let mut command = Command::new("bindfs");
-    command.args(["-f", "--no-allow-other"]).arg(fixture.mount.get_path("")).arg(&mount_point);
-    let export = Export { process: command.spawn().unwrap(), mount_point };
-    wait_until("bindfs has mounted", || export.mount_point.join("copy/file").exists());
+    let _export = start_export(&fixture);
     assert_eq!(fetch_stored_mode(&fixture, "main:private/file"), 0o600);
     run_sync(&fixture, &format!("--force main:source {destination}")).expect_text();
     assert_eq!(fetch_stored_mode(&fixture, "main:copy/file"), 0o666);

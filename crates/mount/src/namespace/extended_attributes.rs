@@ -17,6 +17,10 @@ use crate::write::attribute_change::AttributeChange;
 /// files. `listxattr` does not return it, so no copy gets it.
 pub const PARTIAL_LISTING_ATTRIBUTE: &str = "user.truckee.partial_listing";
 
+/// With the name of a link appended, an empty extended attribute of the link's directory. A link has the inode of
+/// its file, so nothing else distinguishes it. `listxattr` does not return it.
+pub const LINK_ATTRIBUTE_PREFIX: &str = "user.truckee.link.";
+
 const EXISTS_REASON: &str = "the extended attribute exists";
 const MISSING_REASON: &str = "the extended attribute does not exist";
 
@@ -85,6 +89,13 @@ impl Volume {
         if name == PARTIAL_LISTING_ATTRIBUTE.as_bytes()
             && let Some(VersionNode::Snapshot(node)) = self.find_version_node(number).as_deref()
             && node.has_partial_listing().await?
+        {
+            return Ok(Vec::new());
+        }
+        if let Some(entry_name) = name.strip_prefix(LINK_ATTRIBUTE_PREFIX.as_bytes())
+            && let Ok(node) = self.get_node(number)
+            && let Ok(directory) = node.get_directory()
+            && Box::pin(directory.find_entry(entry_name)).await?.is_some_and(|it| it.is_link())
         {
             return Ok(Vec::new());
         }

@@ -26,7 +26,7 @@ use super::report::{Action, UnsupportedType};
 use super::{Pair, Synchronizer};
 use crate::copy::Node;
 use crate::copy::differences::list_differences;
-use crate::copy::mounts::{check_not_placeholder, is_in_grid_mount};
+use crate::copy::mounts::{check_not_placeholder, is_in_grid_mount, is_mounted_link};
 use crate::copy::node::{Description, GridOrigin, NodeVersion};
 use crate::copy::open_file::{Data, OpenFile, skip_holes, stream_pieces};
 use crate::copy::upload::find_custom_encoding;
@@ -156,6 +156,14 @@ fn has_hard_links(file: &Description) -> bool {
 fn changes_other_names(source: &Description, existing: &Description) -> bool {
     has_hard_links(existing)
         && !Properties::from_source(source, true).matches_except_owner(existing)
+}
+
+/// Returns whether `node`, which is in the state `existing`, is a link in a mount whose file would get the new
+/// properties of `source`.
+fn changes_linked_file(source: &Description, (node, existing): (&Node, &Description)) -> bool {
+    matches!(node, Node::Local(path, metadata)
+        if Properties::from_source(source, true).changes_local_file(existing)
+            && is_mounted_link(path, metadata))
 }
 
 /// Returns the recorded fingerprint of a file in a mount that had the contents of its source without a sync
@@ -322,6 +330,7 @@ impl Attempt<'_> {
                     && !Properties::from_source(&description, true).changes_local_file(existing)))
             && !self.needs_new_encoding(&description, existing)?
             && !changes_other_names(&description, existing)
+            && !changes_linked_file(&description, (existing_node, existing))
         {
             return Box::pin(self.sync_properties((&description, *recorded), existing, *history))
                 .await;
@@ -481,7 +490,8 @@ impl Attempt<'_> {
             }))
             .await?;
         let is_equal = may_be_equal && ranges.is_empty();
-        let may_be_link = matches!(&old.version, NodeVersion::Local(it) if is_in_grid_mount(it));
+        let may_be_link =
+            matches!(&pair.existing, Some(Node::Local(path, it)) if is_in_grid_mount(path, it));
         let is_shared = changes_other_names(new, old)
             || (may_be_link && Properties::from_source(new, true).changes_local_file(old))
             || (has_hard_links(old) && history == History::Unmodified(LINK_FINGERPRINT));

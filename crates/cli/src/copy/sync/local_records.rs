@@ -241,7 +241,8 @@ impl LocalRecords {
                 && record.contents == Some(contents?)
             {
                 // In a mount of a grid, another inode may be a link to an equal file.
-                return Some(History::Unmodified(match is_in_grid_mount(metadata) {
+                let path = self.directory_path.join(name);
+                return Some(History::Unmodified(match is_in_grid_mount(&path, metadata) {
                     true => compute_adopted_fingerprint(record.source),
                     false => record.source,
                 }));
