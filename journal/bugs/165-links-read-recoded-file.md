@@ -10,7 +10,7 @@ Found by a model tester (admitted bugs).
 
 **Options.** Forwarding to the copy needs its key in the old file's metadata, which has no room. Failing the reads of open descriptors would end a running render with `SIGBUS`, so those keep reading, as after a rename.
 
-**Cost.** Each read decrypts the metadata. A read by path that races with the replacement can fail with a conflict, and so does an open Python file or a read-only export. `stat` through an old link still shows the old attributes.
+**Cost.** Each read decrypts the metadata. A read by path that races with the replacement can fail with a conflict, and so does an open Python file or a read-only export. `truckee stat` fails like a read. On a mount, `stat` through an old link still shows the old attributes, because `rm` of that link needs them.
 
 **Tests.** `link_that_the_search_misses_gives_no_old_bytes`, `links_follow_the_copy_and_old_capabilities_are_refused`, `lost_files_are_named_and_prevent_no_removal`.
 

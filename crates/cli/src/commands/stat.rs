@@ -3,6 +3,7 @@
 use anyhow::Result;
 use serde_json::json;
 use truckee_client::{FileStatus, ShareLocation};
+use truckee_directory::Directories;
 
 use crate::options::GlobalOptions;
 use crate::output::{print_json, print_line, print_table};
@@ -28,6 +29,8 @@ impl Arguments {
                 let file = open_target(client, &self.target).await?;
                 let file_id = file.get_capability().get_file_id();
                 let (status, versions) = tokio::try_join!(file.get_status(), file.list_versions())?;
+                let directories = Directories::new(client.clone(), Default::default());
+                directories.check_not_recoded(&file, &status).await?;
                 Ok((file_id, status, versions, file.get_encoding(), file.list_shares()))
             })?;
         let FileStatus { version, size, .. } = status;

@@ -96,7 +96,7 @@ fn links_follow_the_copy_and_old_capabilities_are_refused() {
     }
     fixture.run_line("put small other:link").expect_failure(1, "write capability");
     fixture.run_line(&format!("put small {old}")).expect_failure(3, "replaced");
-    for line in [format!("get {old} -"), format!("ln {old} main:late")] {
+    for line in [format!("get {old} -"), format!("ln {old} main:late"), format!("stat {old}")] {
         fixture.run_line(&line).expect_failure(3, "replaced");
     }
     fixture.run_line("trash restore main:show/f --as old").expect_text();
