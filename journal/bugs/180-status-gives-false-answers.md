@@ -38,7 +38,9 @@ Letting every member check every creation was rejected, since that takes N * N r
 
 **Cost:** One lookup and 2 * (N - 1) requests for each lost share, for up to 4,096 shares at a time.
 
-**Test:** `other_members_count_a_lost_share_before_their_next_sweep` in the testkit's scenarios.
+**Second fix:** A report whose lookup had failed was never repeated. Now the next access to the share, at least 4 s after that lookup began, queues another.
+
+**Tests:** `other_members_count_a_lost_share_before_their_next_sweep` and `failed_report_of_a_lost_share_is_repeated_at_the_next_access` in the testkit's scenarios.
 
 **What remains:** No process knows of damage until a request, a scrub or `status --scan` reads it, or of a share that a lying server drops until an audit or a sweep.
 

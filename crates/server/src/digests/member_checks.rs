@@ -71,7 +71,7 @@ impl Server {
         }
     }
 
-    /// Allows another report for `file_id`, whose share is being removed.
+    /// Allows another report for `file_id`, whose share is being removed or whose report has failed.
     pub(crate) fn clear_loss_report(&self, file_id: FileId) {
         self.digests.member_checks.lost_file_ids.lock().remove(&file_id);
     }
@@ -108,14 +108,20 @@ impl Server {
         }
     }
 
+    /// If it cannot send the report, the next access to the share queues another one.
     async fn report_loss(&self, file_id: FileId) {
+        if self.pool.get_roster().feature_level < FileRequest::CHECK_MEMBERS_FEATURE_LEVEL {
+            return self.clear_loss_report(file_id);
+        }
         let deadline = Instant::now() + REPLY_TIMEOUT;
-        if self.pool.get_roster().feature_level >= FileRequest::CHECK_MEMBERS_FEATURE_LEVEL
-            && let Ok(remote) =
-                RemoteFile::locate(&self.pool, &self.entropy, file_id, deadline).await
-            && let placement = remote.get_placement()
-            && let Some(index) = placement.find_share_index(&self.id)
-        {
+        let Ok(remote) = RemoteFile::locate(&self.pool, &self.entropy, file_id, deadline).await
+        else {
+            // A lookup is itself an access, so members that have all lost their shares would trigger each other.
+            sleep_until(deadline + REPLY_TIMEOUT).await;
+            return self.clear_loss_report(file_id);
+        };
+        let placement = remote.get_placement();
+        if let Some(index) = placement.find_share_index(&self.id) {
             let mut peers = placement.get_all_shares();
             peers.remove(index);
             remote.notify_shares(&placement, peers, &FileRequest::CheckMembers(vec![index]));

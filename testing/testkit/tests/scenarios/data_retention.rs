@@ -175,12 +175,35 @@ fn abandoned_target_is_kept_only_while_the_file_lacks_a_write_quorum() {
 /// The count outdates a manager's published status, and makes partial scans list the file.
 #[test]
 fn other_members_count_a_lost_share_before_their_next_sweep() {
-    run_simulation(async {
+    assert_members_count_lost_share(false);
+}
+
+#[test]
+fn failed_report_of_a_lost_share_is_repeated_at_the_next_access() {
+    assert_members_count_lost_share(true);
+}
+
+/// If `fails_first_report`, the server that has lost its share starts without a connection to its peers.
+fn assert_members_count_lost_share(fails_first_report: bool) {
+    run_simulation(async move {
         let grid = start_grid(10, 0);
         let (file, _) = create_checkpointed_file(&grid).await;
         let (manager, holders) = (RawManager::create(&grid, &file), grid.list_holders(&file));
         flip_header_bits(&grid, &holders[..1]);
         grid.start_stopped_servers();
+        if fails_first_report {
+            let nodes = Vec::from_iter(holders.iter().map(|server| grid.get_node(*server)));
+            grid.get_network().block_direction(&nodes[..1], &nodes[1..]);
+            for _ in 0..2 {
+                sleep(Duration::from_secs(10)).await;
+                let request =
+                    Request::File(file.get_capability().get_file_id(), FileRequest::Locate);
+                let (pool, server_id) = (manager.client.get_pool(), grid.get_server_id(holders[0]));
+                _ = pool.send(server_id, Lane::Interactive, request, None).await.unwrap();
+                sleep(Duration::from_secs(10)).await;
+                grid.get_network().heal_partitions();
+            }
+        }
         sleep(Duration::from_secs(10)).await;
         for server in &holders[1..] {
             let (pool, server_id) = (manager.client.get_pool(), grid.get_server_id(*server));
