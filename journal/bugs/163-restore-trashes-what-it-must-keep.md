@@ -38,7 +38,10 @@ Found by a model tester (backup).
 **Fix.** A copy counts if its write secret has the original's family, which takes that write capability. A copy by release 0.3.0 has none. It counts in the original's directory, whose writers
 can write the original anyway, and for a link whose own file is recoded or deleted.
 
-**Cost.** A copy by release 0.3.0 that has since moved to another directory [stays beside the original](364-restore-trashes-moved-copy-of-old-release.md). A writer of a link's directory can still redirect a link whose file is recoded or deleted, and a restore keeps that.
+**Cost.** A copy by release 0.3.0 that has since moved to another directory [stays beside the original](364-restore-trashes-moved-copy-of-old-release.md).
+
+**Second fix.** A writer of a link's directory could still redirect a link whose file was recoded or deleted. Such a copy now counts only if it has the snapshot's bytes. Otherwise the link stays, and the restore names it and exits with 1.
+Replacing the link is no option, since its own file is unusable. That also affects true copies outside the target that have no proof: those of release 0.3.0, and those behind a read-only link. Each restore reads both files, and reports the link once the copy has been edited.
 
 **Tests.** `false_predecessor_list_redirects_no_file`, `false_predecessor_list_redirects_no_link`.
-The expected failures are `false_predecessor_list_redirects_no_link_to_a_recoded_file` and `false_predecessor_list_redirects_no_link_to_a_deleted_file`.
+The second fix has `false_predecessor_list_redirects_no_link_to_a_recoded_file` and `false_predecessor_list_redirects_no_link_to_a_deleted_file`.

@@ -10,6 +10,16 @@
 
 **Tests:** `later_store_to_a_mapped_page_of_an_overlay_on_tmpfs_is_synced`, `sync_deletes_no_directory_above_a_locked_link`, `restore_by_the_alias_of_a_removed_file_fails_until_it_has_left_the_trash`.
 
-**Open:** The search misses a file that was removed through a root for which the user has no alias. Only a mark on the file could show that. It would make every `unlink` a transaction that needs the file's servers,
-and its version would fail the conditional commits of programs that keep an unlinked file open. A mark after the removal is lost in a kill, and `rm -r` would have to write to every file.
-Expected failure: `restore_by_the_alias_of_a_removed_file_fails_or_outlasts_a_purge`.
+## A file that was removed through a root without an alias
+
+**Symptom:** The search missed that trash, so the restore still exited with 0.
+
+| Option | Verdict |
+|---|---|
+| A mark on the file | Not built. Every `unlink` would need the file's servers, and would fail the conditional commits of programs that keep the file open. A mark after the removal is lost in a kill |
+| Refuse only files that a directory has created | Impossible. A file from `put` without a target has the same metadata |
+| Refuse unless a live directory below an alias owns the file | Built. `--force` skips that search, but not the one of the trash |
+
+**Cost:** Such a restore lists the trees of the aliases until it finds the file. A file without a directory, or in someone else's tree, now needs `--force`.
+
+**Tests:** `restore_by_the_alias_of_a_removed_file_fails_or_outlasts_a_purge`, `restore_by_the_capability_of_a_file_outside_all_aliases_needs_force`.

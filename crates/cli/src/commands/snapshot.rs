@@ -54,6 +54,9 @@ enum Action {
         /// Keeps the entries whose names the snapshot lacks
         #[arg(long)]
         keep_new: bool,
+        /// Restores a file by its own capability without finding it below one of your aliases
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         trash: TrashOptions,
     },
@@ -121,11 +124,16 @@ impl Arguments {
             Action::Delete { name } => {
                 change_catalog(options, async |manager| manager.delete_snapshot(&name).await)
             }
-            Action::Restore { name, target, keep_new, trash } => {
+            Action::Restore { name, target, keep_new, force, trash } => {
                 run_client(options, Workload::Transfer, async |client| {
                     let live = trash.build_directories(client);
-                    restore_target(&target, (live.open_snapshot(&name).await?, live), keep_new)
-                        .await
+                    restore_target(
+                        &target,
+                        (live.open_snapshot(&name).await?, live),
+                        keep_new,
+                        force,
+                    )
+                    .await
                 })
             }
             Action::List { json } => print_snapshots(&*fetch_catalog(options)?, json),

@@ -418,6 +418,32 @@ fn restore_by_the_alias_of_a_removed_file_fails_until_it_has_left_the_trash() {
     }
 }
 
+/// No alias leads to the trash that has the file.
+#[test]
+fn restore_by_the_alias_of_a_removed_file_fails_or_outlasts_a_purge() {
+    let grid = start_grid();
+    run_lines(&grid, &["put - main:disk", "alias add disk main:disk", "snapshot create first"]);
+    let root = run_line(&grid, "cap main: --write").expect_text();
+    run_lines(&grid, &["rm main:disk", "alias remove main"]);
+    let is_restored = run_line(&grid, "snapshot restore first disk:").exit_code == Some(0);
+    run_lines(&grid, &["get disk: -", &format!("trash purge --all {root}")]);
+    let is_readable = run_line(&grid, "get disk: -").exit_code == Some(0);
+    assert!(!is_restored || is_readable, "the restore has succeeded in the trash");
+}
+
+/// No alias leads to the directory that owns the file, so a live file and a removed one look the same.
+#[test]
+fn restore_by_the_capability_of_a_file_outside_all_aliases_needs_force() {
+    let grid = start_grid();
+    run_lines(&grid, &["put - main:disk", "alias add disk main:disk", "snapshot create first"]);
+    run_lines(&grid, &["alias create other", "ln main:disk other:link", "truncate --size 1 disk:"]);
+    run_lines(&grid, &["rm main:disk", "alias remove main"]);
+    run_line(&grid, "snapshot restore first disk:").expect_failure(1, "may be in a trash");
+    grid.assert_contents("disk:", b"i");
+    run_lines(&grid, &["snapshot restore --force first disk:"]);
+    grid.assert_contents("disk:", b"input");
+}
+
 /// Creates `name` in `target` with the predecessor list of a copy of the file `original`.
 fn create_false_copy(grid: &Grid, (target, name): (&str, &str), original: &str) {
     let [parent, original] = [target, original].map(|it| {
@@ -495,21 +521,29 @@ fn assert_restore_keeps_no_redirected_link(line: &str, is_false_copy: bool) {
     }
 }
 
-/// Bug 163.
 #[test]
-#[should_panic(expected = "the restore has kept the redirected link")]
 fn false_predecessor_list_redirects_no_link_to_a_recoded_file() {
     assert_restore_keeps_no_redirected_link("recode main:plate --profile archive", true);
 }
 
-/// Bug 163.
 #[test]
-#[should_panic(expected = "the restore has kept the redirected link")]
 fn false_predecessor_list_redirects_no_link_to_a_deleted_file() {
     assert_restore_keeps_no_redirected_link("delete main:plate", true);
 }
 
-/// The control for bug 163, in which the other file lists an unrelated predecessor.
+/// A read-only link has no write secret that could prove the copy's origin.
+#[test]
+fn read_only_link_to_a_copy_by_recode_stays_and_is_reported_once_its_bytes_differ() {
+    let grid = start_grid();
+    run_lines(&grid, &["mkdir main:show", "create main:plate --size 1MiB"]);
+    run_lines(&grid, &["ln --read-only main:plate main:show", "snapshot create first"]);
+    let line = "snapshot restore first main:show";
+    run_lines(&grid, &["recode main:plate --profile archive", line, "put - main:plate"]);
+    run_line(&grid, line).expect_failure(1, "the link's file");
+    grid.assert_contents("main:show/plate", b"input");
+}
+
+/// The control, in which the other file lists an unrelated predecessor.
 #[test]
 fn restore_reports_a_redirected_link_whose_file_is_recoded_or_deleted() {
     for line in ["recode main:plate --profile archive", "delete main:plate"] {

@@ -12,7 +12,7 @@ use super::trashed_files::find_trashed_files;
 use super::{LostFile, Pair, Restorer};
 use crate::copy::predecessors::{fetch_predecessors, is_same_family};
 use crate::copy::{Ancestors, Node, Walk};
-use crate::exit::ignore_deleted;
+use crate::exit::{ignore_deleted, is_outage};
 use crate::output::escape_path;
 
 impl Restorer {
@@ -62,10 +62,20 @@ impl Restorer {
         if !is_listed || is_same_family(entry, &pair.source) {
             return Ok(is_listed);
         }
-        // Any file can list any predecessor, so that counts only if the link's own file is unusable.
+        // Any file can list any predecessor, so that counts only if the link's own file is unusable, and
+        // the file has the snapshot's bytes.
         match self.check_linked_file(pair).await {
-            Err(error) if error.is::<LostFile>() => Ok(true),
-            result => result.map(|()| false),
+            Err(error) if error.is::<LostFile>() => {}
+            result => return result.map(|()| false),
+        }
+        match Box::pin(self.has_source_bytes(pair, entry)).await {
+            Ok(true) => Ok(true),
+            Err(error) if is_outage(&error) => Err(error),
+            _ => {
+                let message = "the link's file is recoded or deleted, and the name now leads to an \
+                               unverified copy whose bytes may differ from the snapshot's; check it";
+                bail!(LostFile(message.into()))
+            }
         }
     }
 

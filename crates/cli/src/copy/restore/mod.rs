@@ -30,7 +30,7 @@ use truckee_directory::{
 pub(super) use self::contents::trash_dropped_attributes;
 use self::locations::{Locations, build_displaced_name, build_displaced_prefix};
 use self::successors::Successors;
-use self::trashed_files::check_alias_trash;
+use self::trashed_files::{check_alias_owner, check_alias_trash};
 use super::directory::restrict_grid_directory;
 use super::leased_files::{check_after_removals, find_leased_file};
 use super::node::Description;
@@ -69,6 +69,7 @@ struct Restorer {
     engine: Engine,
     snapshot: Directories,
     keeps_new_entries: bool,
+    skips_owner_search: bool,
     /// The names that lead from the target's capability to its parent.
     parent_names: Vec<Vec<u8>>,
     locations: Locations,
@@ -95,11 +96,13 @@ pub(super) async fn list_entries(directory: &Directory) -> Result<BTreeMap<Vec<u
     Ok(entries.try_collect().await?)
 }
 
-/// Makes `target` in the layer `live` what it is in the layer `snapshot`.
+/// Makes `target` in the layer `live` what it is in the layer `snapshot`. With `skips_owner_search`, a file that
+/// is named by its own capability need not be below an alias.
 pub async fn restore_target(
     target: &Target,
     (snapshot, live): (Directories, Directories),
     keeps_new_entries: bool,
+    skips_owner_search: bool,
 ) -> Result<()> {
     let origin = target.to_origin().resolve_capability(live.get_client()).await?;
     ensure!(origin.get_write_key().is_some(), "a restore needs a write capability");
@@ -114,6 +117,7 @@ pub async fn restore_target(
         engine: Engine::new(Progress::start("Restoring", None), Omissions::default(), None),
         snapshot,
         keeps_new_entries,
+        skips_owner_search,
         locations: Locations::default(),
         successors: Successors::default(),
         copies: Mutex::default(),
@@ -157,6 +161,9 @@ impl Restorer {
             let file = live.get_client().open_file(origin).await?;
             live.check_writable(&file, &file.get_status().await?).await?;
             Box::pin(check_alias_trash(live, origin.get_file_id())).await?;
+            if !self.skips_owner_search {
+                Box::pin(check_alias_owner(live, origin.get_file_id())).await?;
+            }
             return self
                 .revert_file(path, &node.fetch_description().await?, (live, file), None)
                 .await;

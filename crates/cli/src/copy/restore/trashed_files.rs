@@ -3,7 +3,8 @@
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::bail;
 use futures::{StreamExt, stream};
@@ -12,6 +13,8 @@ use truckee_directory::{Directories, Directory, Entry};
 
 use super::{is_owned_directory, list_entries};
 use crate::aliases::AliasStore;
+use crate::copy::{Ancestors, Node, Walk};
+use crate::directories::check_live_directory;
 use crate::output::escape_path;
 
 const MAX_CONCURRENT_DIRECTORIES: usize = 32;
@@ -73,6 +76,30 @@ pub(super) async fn check_alias_trash(live: &Directories, file_id: FileId) -> an
         }
     }
     Ok(())
+}
+
+/// Fails unless a directory below one of the user's aliases owns the file `file_id`. Nothing else shows that the
+/// file is in no trash. It skips the directories that it cannot read.
+pub(super) async fn check_alias_owner(live: &Directories, file_id: FileId) -> anyhow::Result<()> {
+    let (aliases, has_owner) = (AliasStore::open(live.get_client())?, AtomicBool::new(false));
+    let visit_entry = |_: &Path, node: anyhow::Result<&Node>| {
+        let is_owner = node.is_ok_and(|it| !it.is_link() && it.get_file_id() == Some(file_id));
+        Ok(!has_owner.fetch_or(is_owner, Ordering::Relaxed))
+    };
+    for name in aliases.list_aliases()? {
+        let Ok(root) = live.open_root(&aliases.load_alias(&name)?).await else { continue };
+        if check_live_directory(&root).await.is_ok() {
+            let (node, ancestors) = (Node::from_directory(&root), Ancestors::default());
+            Walk::default().scan_tree(&node, Path::new(""), &ancestors, &visit_entry).await?;
+        }
+        if has_owner.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+    }
+    bail!(
+        "the file was not found below any of your aliases, so it may be in a trash whose purge will delete it; \
+         restore it by its path, or use --force if it has no directory or you know that it is not removed"
+    )
 }
 
 /// Returns the `removed_path` of each file among and below `items` that has one.
