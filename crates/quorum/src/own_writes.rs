@@ -1,6 +1,6 @@
 //! What this process's writer tells the readers of the same handle, and the delivery of its root.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -10,7 +10,7 @@ use truckee_format::{Hash, ShareIndex, SignedProposal, SignedRoot, SigningKey, V
 use truckee_protocol::{FileRequest, HeadRequest, Request, ShareSet};
 use truckee_transport::{Lane, PendingResponse};
 
-use crate::remote_file::{Shared, State};
+use crate::remote_file::State;
 use crate::{RemoteFile, Round};
 
 /// A client that wrote this recently is expected to write the next version too.
@@ -80,7 +80,7 @@ impl RemoteFile {
         own_writes.last_root = Some(OwnRoot { root, siblings, signing_time, key, unsent_shares });
         if own_writes.unchecked_root_time.replace(signing_time).is_none() {
             let flush_signal = self.0.pool.get_flush_signal().subscribe();
-            self.0.pool.spawn_task(check_delivery(Arc::downgrade(&self.0), flush_signal));
+            self.0.pool.spawn_task(check_delivery(self.clone(), flush_signal));
         }
     }
 
@@ -171,11 +171,10 @@ impl RemoteFile {
 }
 
 /// Repeats [`RemoteFile::request_root_forwarding`] until the last unchecked root is one interval old, or
-/// until a flush.
-async fn check_delivery(shared: Weak<Shared>, mut flush_signal: watch::Receiver<Duration>) {
+/// until a flush. It owns `file`, which the client may evict from its cache meanwhile.
+async fn check_delivery(file: RemoteFile, mut flush_signal: watch::Receiver<Duration>) {
     loop {
         let is_flushing = timeout(DELIVERY_CHECK_DELAY, flush_signal.changed()).await.is_ok();
-        let Some(file) = shared.upgrade().map(RemoteFile) else { return };
         let is_last_check = {
             let root_time = &mut file.0.state.lock().own_writes.unchecked_root_time;
             root_time

@@ -568,6 +568,7 @@ async fn can_salvage_replaced_version(
     retention: Retention,
     does_writer_exit: bool,
     are_peers_ignored: bool,
+    is_handle_dropped: bool,
 ) -> bool {
     let grid = start_grid(10, 10, 0);
     let reader = grid.create_client();
@@ -591,8 +592,10 @@ async fn can_salvage_replaced_version(
         writer.flush_requests().await;
         writer.process.kill_process();
     }
+    let capability = file.get_capability().to_read().unwrap();
+    let _handles = (!is_handle_dropped).then_some((file, writer));
     sleep(Duration::from_secs(40)).await;
-    reader.salvage_version(&file.get_capability().to_read().unwrap(), version).await.is_ok()
+    reader.salvage_version(&capability, version).await.is_ok()
 }
 
 #[test]
@@ -600,7 +603,8 @@ fn reader_cannot_salvage_a_version_from_servers_that_missed_its_successor() {
     for does_writer_exit in [false, true] {
         run_simulation(async {
             assert!(
-                !can_salvage_replaced_version(Retention::Always, does_writer_exit, false).await
+                !can_salvage_replaced_version(Retention::Always, does_writer_exit, false, false)
+                    .await
             );
         });
     }
@@ -611,10 +615,20 @@ fn reader_cannot_salvage_a_version_from_servers_that_missed_an_edit_in_place() {
     for does_writer_exit in [false, true] {
         run_simulation(async {
             let is_salvaged =
-                can_salvage_replaced_version(Retention::Never, does_writer_exit, false).await;
+                can_salvage_replaced_version(Retention::Never, does_writer_exit, false, false)
+                    .await;
             assert!(!is_salvaged, "a reader has salvaged the replaced version");
         });
     }
+}
+
+/// Dropping the client frees the handle, as an eviction from its cache does.
+#[test]
+fn reader_cannot_salvage_a_version_whose_writer_has_dropped_its_handle() {
+    run_simulation(async {
+        let is_salvaged = can_salvage_replaced_version(Retention::Never, false, false, true).await;
+        assert!(!is_salvaged, "a reader has salvaged the replaced version");
+    });
 }
 
 /// Bug 184: a server that hears from neither the writer nor a peer cannot know of the write.
@@ -622,7 +636,7 @@ fn reader_cannot_salvage_a_version_from_servers_that_missed_an_edit_in_place() {
 #[should_panic(expected = "a reader has salvaged the replaced version")]
 fn reader_cannot_salvage_a_version_from_servers_that_are_cut_off_from_their_peers() {
     run_simulation(async {
-        let is_salvaged = can_salvage_replaced_version(Retention::Always, false, true).await;
+        let is_salvaged = can_salvage_replaced_version(Retention::Always, false, true, false).await;
         assert!(!is_salvaged, "a reader has salvaged the replaced version");
     });
 }
