@@ -1,10 +1,14 @@
 //! Local file systems that fold case, renumber inodes or list names that they cannot look up.
 
 use std::fs;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use crate::common::{Grid, Outcome};
+use rustix::process::Signal;
+
+use crate::common::{Grid, Outcome, send_signal, wait_until};
 use crate::harness::*;
 
 /// A file system at `disk` in a grid's directory. Dropping it unmounts.
@@ -152,6 +156,52 @@ fn later_store_to_a_dirty_mapped_page_is_synced() {
 fn later_store_to_a_mapped_page_of_tmpfs_is_synced() {
     let directory = tempfile::tempdir_in("/dev/shm").unwrap();
     assert_mapped_stores_are_synced(&start_grid(), directory.path());
+}
+
+#[test]
+fn later_store_to_a_mapped_page_of_ramfs_is_synced() {
+    let grid = start_grid();
+    let Some(disk) = Disk::mount(&grid, "mount -t ramfs ramfs disk") else { return };
+    assert_mapped_stores_are_synced(&grid, &disk.0);
+}
+
+/// The write has set the file's times, and then waits for its buffer, which maps a file of a stopped `bindfs`.
+#[test]
+fn write_that_is_in_progress_during_a_sync_is_copied() {
+    let grid = start_grid();
+    let script = "truncate -s 16M image; mkfs.ext4 -q image; mount -o loop image disk";
+    let Some(_disk) = Disk::mount(&grid, script) else { return };
+    write_file(&grid, "disk/file", "draft");
+    write_file(&grid, "tree/input", "final");
+    fs::create_dir(grid.get_path("export")).unwrap();
+    let mut command = Command::new("bindfs");
+    command.args(["-f", "tree", "export"]).current_dir(grid.get_directory());
+    let (mut bindfs, export) = (command.spawn().unwrap(), Disk(grid.get_path("export")));
+    wait_until("bindfs has mounted", || export.0.join("input").exists());
+    #[expect(unsafe_code, reason = "a mapping has no safe constructor")]
+    // SAFETY: no process writes the file.
+    let mapping =
+        unsafe { memmap2::Mmap::map(&fs::File::open(export.0.join("input")).unwrap()) }.unwrap();
+    let file = open_file(&grid, "disk/file");
+    file.set_modified(UNIX_EPOCH).unwrap();
+    let line = ["sync", "disk/file", "main:"];
+    send_signal(bindfs.id(), Signal::STOP);
+    std::thread::scope(|scope| {
+        scope.spawn(|| file.write_all_at(&mapping, 0).unwrap());
+        wait_until("the write has begun", || file.metadata().unwrap().mtime() != 0);
+        let mut child = grid.build_command(&line).spawn().unwrap();
+        // A correct sync waits for the write, so this timeout ends the pause.
+        let deadline = Instant::now() + Duration::from_secs(5);
+        wait_until("the sync has ended", || {
+            child.try_wait().unwrap().is_some() || Instant::now() > deadline
+        });
+        send_signal(bindfs.id(), Signal::CONT);
+        Outcome::wait_for_child(child).expect_text();
+    });
+    drop((mapping, export));
+    bindfs.kill().and_then(|()| bindfs.wait()).unwrap();
+    grid.run(&line).expect_text();
+    grid.assert_contents("main:file", b"final");
 }
 
 #[test]
