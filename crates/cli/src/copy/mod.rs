@@ -8,6 +8,7 @@ mod directory;
 mod extended_attributes;
 mod leased_files;
 mod local_names;
+mod local_status;
 mod mounts;
 mod node;
 mod omissions;

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::{self, Metadata};
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -17,6 +18,7 @@ use truckee_directory::{Attributes, Directories, Directory, Entry, FileKind};
 use truckee_mount::{PARTIAL_LISTING_ATTRIBUTE, has_inode_number};
 
 use super::extended_attributes::read_local_attributes;
+use super::local_status::LocalStatus;
 use crate::exit::ignore_deleted;
 use crate::output::escape_path;
 use crate::target::Target;
@@ -27,7 +29,7 @@ pub type Children = BTreeMap<OsString, Node>;
 /// A file or directory, as its directory's listing describes it.
 #[derive(Clone)]
 pub enum Node {
-    Local(PathBuf, Arc<Metadata>),
+    Local(PathBuf, LocalStatus),
     Grid(Directories, GridOrigin),
 }
 
@@ -86,14 +88,26 @@ impl Listing {
         }
     }
 
-    /// Lists the entries of the local directory `path` whose names match `filter`.
-    fn read_local_directory(path: &Path, filter: impl Fn(&OsString) -> bool) -> io::Result<Self> {
+    /// Lists the entries of the local directory `path`, which had `status`, whose names match `filter`.
+    fn read_local_directory(
+        path: &Path,
+        status: &LocalStatus,
+        filter: impl Fn(&OsString) -> bool,
+    ) -> Result<Self> {
+        let directory =
+            fs::File::options().read(true).custom_flags(nix::libc::O_DIRECTORY).open(path)?;
+        status.check_opened_inode(path, &directory.metadata()?)?;
+        // `read_dir` takes only a path. Without `/proc`, it can reach another directory than the checked one.
+        let descriptor_path = PathBuf::from(format!("/proc/self/fd/{}", directory.as_raw_fd()));
         let mut listing = Self::default();
-        for entry in fs::read_dir(path)? {
+        for entry in
+            fs::read_dir(if descriptor_path.is_symlink() { &descriptor_path } else { path })?
+        {
             let (name, entry) = entry.map(|entry| (entry.file_name(), entry))?;
             match filter(&name).then(|| entry.metadata()) {
                 Some(Ok(metadata)) => {
-                    listing.children.insert(name, Node::Local(entry.path(), metadata.into()));
+                    let child = Node::Local(path.join(&name), status.build_child_status(metadata));
+                    listing.children.insert(name, child);
                 }
                 Some(Err(error)) => {
                     let error = anyhow::Error::new(error);
@@ -106,14 +120,16 @@ impl Listing {
     }
 }
 
-pub async fn list_local_directory(path: PathBuf) -> Result<Listing> {
+async fn list_local_directory(path: PathBuf, status: LocalStatus) -> Result<Listing> {
     let list_entries = move || {
-        let Listing { mut children, failures } = Listing::read_local_directory(&path, |_| true)?;
+        let Listing { mut children, failures } =
+            Listing::read_local_directory(&path, &status, |_| true)?;
         if failures.is_empty() {
             return Ok(Listing { children, failures });
         }
         // Only a name that a second listing lacks was removed during the first.
-        let mut listing = Listing::read_local_directory(&path, |name| failures.contains_key(name))?;
+        let mut listing =
+            Listing::read_local_directory(&path, &status, |name| failures.contains_key(name))?;
         listing.children.append(&mut children);
         Ok(listing)
     };
@@ -268,7 +284,7 @@ impl Node {
     /// Like [`Self::list_children`], for a caller that continues after an entry has failed.
     pub async fn fetch_listing(&self) -> Result<Listing> {
         match self {
-            Self::Local(path, _) => list_local_directory(path.clone()).await,
+            Self::Local(path, status) => list_local_directory(path.clone(), status.clone()).await,
             Self::Grid(directories, origin) => {
                 let directory = directories.open_root(&origin.get_capability()?).await?;
                 Ok(Listing {

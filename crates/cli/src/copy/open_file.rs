@@ -17,6 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 use truckee_client::{PinnedReader, split_at_zeros};
 use truckee_directory::FileKind;
 
+use super::local_status::LocalStatus;
 use super::node::{Description, Node};
 use crate::transfer::sparse::stream_extents;
 use crate::transfer::{MAX_UNPINNED_BYTES, OpenVersion};
@@ -45,7 +46,7 @@ pub enum Data {
     Pinned(Arc<PinnedReader>),
 }
 
-fn open_local_file(path: &Path, listed: &Metadata) -> Result<OpenFile> {
+fn open_local_file(path: &Path, listed: &LocalStatus) -> Result<OpenFile> {
     let build_buffered = |metadata, data: Vec<u8>| {
         let size = data.len() as u64;
         let description = Description { size, ..Description::from_local(path, metadata)? };
@@ -53,7 +54,10 @@ fn open_local_file(path: &Path, listed: &Metadata) -> Result<OpenFile> {
     };
     if listed.is_symlink() {
         super::mounts::check_not_placeholder(path, listed)?;
-        return build_buffered(listed.clone(), fs::read_link(path)?.into_os_string().into_vec());
+        return build_buffered(
+            Metadata::clone(listed),
+            fs::read_link(path)?.into_os_string().into_vec(),
+        );
     }
     ensure!(listed.is_file(), "it is not a regular file, directory or symbolic link");
     // A FIFO or a symbolic link may have replaced the listed file.
@@ -69,6 +73,7 @@ fn open_local_file(path: &Path, listed: &Metadata) -> Result<OpenFile> {
             && (metadata.ino() == listed.ino() || metadata.ino() == path.symlink_metadata()?.ino()),
         "it was replaced while it was opened"
     );
+    listed.check_opened_inode(path, &metadata)?;
     if metadata.len() <= MAX_UNPINNED_BYTES {
         // A file in procfs has more bytes than its size.
         let mut data = Vec::with_capacity(metadata.len() as usize + 1);

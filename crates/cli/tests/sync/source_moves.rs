@@ -95,6 +95,23 @@ fn file_that_moves_and_is_replaced_during_an_upload_keeps_a_copy() {
     assert!(has_copy, "the file has no copy");
 }
 
+/// The walk has listed `tree` before it creates the marker, and reaches the deepest directory much later.
+#[test]
+fn symbolic_link_that_replaces_a_source_directory_is_not_followed() {
+    let (grid, deep_path) = (start_grid(), build_deep_path());
+    write_file(&grid, &format!("tree/{deep_path}/notes"), "notes");
+    write_file(&grid, &format!("private/{deep_path}/salaries"), "salaries");
+    run_lines(&grid, &["sync tree main:show"]);
+    fs::create_dir(grid.get_path("tree/marker")).unwrap();
+    let has_marker = || list_names(&grid, "main:show").contains("marker");
+    let outcome = run_with_pause(&grid, "sync -v --delete tree main:show", has_marker, || {
+        fs::rename(grid.get_path("tree/work"), grid.get_path("moved")).unwrap();
+        std::os::unix::fs::symlink("../private/work", grid.get_path("tree/work")).unwrap();
+    });
+    assert_eq!(list_names(&grid, &format!("main:show/{deep_path}")), "notes");
+    outcome.expect_failure(1, "a symbolic link has replaced");
+}
+
 /// Bug 288. `strace` stops the command whenever it has opened one of two directories, and the file moves to
 /// the other one before the listing.
 #[test]

@@ -27,7 +27,6 @@ use crate::copy::local_names::check_new_name;
 use crate::copy::mounts::lock_mounted_file;
 use crate::copy::node::{
     Children, Description, GridOrigin, Node, NodeVersion, ignore_not_found, list_grid_directory,
-    list_local_directory,
 };
 use crate::directories::{check_live_directory, ensure_directory};
 use crate::exit::{AppliedSteps, ChangedDestination};
@@ -393,7 +392,7 @@ impl DestinationDirectory {
     pub async fn list_children(&self) -> Result<Children> {
         match &self.location {
             Location::Local(directory) => {
-                list_local_directory(directory.path.clone()).await?.into_children()
+                Node::from_local_path(&directory.path)?.list_children().await
             }
             Location::Grid(directory) => list_grid_directory(directory).await,
             Location::Missing => Ok(Children::new()),
