@@ -20,6 +20,7 @@ Found by a model tester (backup).
 first scan has seen and no walk has listed. That costs 16 more bytes for each entry, and an entry that is removed during a run keeps its copy until the next one.
 
 **Remains.** An entry that moves during the first scan and again during the walk is in no listing before the removal. No sequence of listings excludes that; `--snapshot` does.
+Keeping only the extra entries of directories that have changed during the run does not suffice, since the entry may have left its copy's directory before the run.
 
 **Tests.** `entries_that_move_during_a_backup_are_copied_to_their_new_paths`, `local_directory_that_moves_during_an_upload_is_copied_to_its_new_path`. `new_and_removed_entries_of_a_busy_source_neither_fail_nor_repeat_the_walk` checks that other changes fail nothing. `file_that_moves_and_is_replaced_during_an_upload_keeps_a_copy` checks the second fix.
 `file_that_moves_during_the_first_scan_and_the_walk_keeps_a_copy` is the expected failure for what remains. It stops the command with `strace` before each listing.

@@ -22,4 +22,5 @@ The connection fails with a reason that names the remedy. `admin` merges by the 
 A server that has never had the permanent change adopts the diverged roster. At level 0, a diverged roster can still drop an added server, as a removal by release 0.3.0 does.
 
 **Tests.** `connection_fails_if_the_newer_roster_undoes_a_permanent_change`, and `revocation_outlasts_a_client_with_another_directorys_higher_serial`, which was an expected failure.
+The expected failure for equal serials is `client_with_an_equal_serial_is_refused_or_gets_the_feature_level`. No fix was built. The next thing to try is a frame with the roster's hash before the welcome, from level 1 on.
 Simulated tests had lowered the level of a running grid. They now start at level 0.

@@ -187,3 +187,16 @@ async fn connection_fails_if_the_newer_roster_undoes_a_permanent_change() {
         }
     }
 }
+
+/// Bug 352. The handshake compares only serials, so the client would apply the retention rules of level 0.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the client has connected with a lower feature level")]
+async fn client_with_an_equal_serial_is_refused_or_gets_the_feature_level() {
+    let grid = Grid::new(echo_request);
+    let pool = grid.create_pool();
+    grid.roster.offer_roster(sign_roster(2, |roster| roster.feature_level = 1)).unwrap();
+    pool.get_roster_cell().offer_roster(sign_roster(2, |_| {})).unwrap();
+    let is_connected = pool.probe(get_server_id()).await.is_ok();
+    let has_level = pool.get_roster().feature_level == 1;
+    assert!(has_level || !is_connected, "the client has connected with a lower feature level");
+}
