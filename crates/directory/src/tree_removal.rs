@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures::future::join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
@@ -19,6 +20,12 @@ use crate::purge::MAX_CONCURRENT_FILES;
 use crate::transaction::{FileStep, Intents};
 use crate::tree::{Tree, TreeResult};
 use crate::{Directories, Directory, Entry, Error, FileKind, Precondition, Result};
+
+/// The number of entries between two checks for space. A smaller tree may take its marks from the reserve.
+const SPACE_CHECK_INTERVAL: u64 = 256;
+/// The space of one mark, as bytes of a file before their encoding.
+const MARK_BYTES: u64 = 3 << 10;
+const NO_SPACE_REASON: &str = "no space: the servers are too full to mark each file of the tree; remove it with `truckee rm -r`";
 
 /// The precondition of each entry of a tree, by the identifier of its directory and its name.
 pub type TreePreconditions = BTreeMap<(FileId, Vec<u8>), Precondition>;
@@ -101,6 +108,7 @@ impl TreeStep {
         intents: &mut Intents,
     ) -> Result<()> {
         let (id, intents) = (decision.id, &parking_lot::Mutex::new(intents));
+        let listed_count = &AtomicU64::new(0);
         let close_directory = |directory: Directory| async move {
             let is_top = directory.get_file_id() == self.top.get_file_id();
             let close_tree = move |tree: &mut Tree| match is_top {
@@ -115,6 +123,16 @@ impl TreeStep {
                 self.get_precondition(&directory, entry)
                     .check_entry(&entry.name, Some(&entry.stored))
                     .map_err(|_| Error::EntryChanged(entry.name.clone()))?;
+            }
+            // Marks free nothing, so they must leave the reserve to removals and deletions.
+            let entry_count = entries.len() as u64;
+            let previous_count = listed_count.fetch_add(entry_count, Ordering::Relaxed);
+            let needed_bytes = (entry_count + SPACE_CHECK_INTERVAL) * MARK_BYTES;
+            let client = directory.directories.get_client();
+            if previous_count % SPACE_CHECK_INTERVAL + entry_count >= SPACE_CHECK_INTERVAL
+                && Box::pin(client.lacks_space(directory.get_file(), needed_bytes)).await
+            {
+                return Err(ClientError::Rejected { reason: NO_SPACE_REASON }.into());
             }
             Ok(entries)
         };

@@ -130,6 +130,33 @@ fn files_can_be_removed_and_purged_after_another_program_has_filled_the_disks() 
     });
 }
 
+#[test]
+fn bulk_removal_of_a_large_tree_takes_no_marks_from_the_reserve() {
+    run_simulation(async {
+        let Fixture { grid, root } = &Fixture::start(0).await;
+        let (tree, mut files) = (create_directory(root, "tree").await, Vec::new());
+        for index in 0..300 {
+            let file = create_file(&tree, &index.to_string()).await;
+            files.push((file.get_status().await.unwrap().version, file));
+        }
+        create_file(root, "large").await.write(0, vec![1; 12 << 20]).await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        for disk in (0..10).map(|server| grid.get_disk(server)) {
+            disk.set_capacity(disk.get_allocated_bytes() + MIB);
+        }
+        sleep(Duration::from_secs(60)).await;
+        let result =
+            open_bulk_root(root, BulkOperation::Mirror).await.remove_tree(b"tree", Any).await;
+        for (version, file) in files {
+            assert_eq!(file.get_status().await.unwrap().version, version, "the file has a mark");
+        }
+        let message = result.unwrap_err().to_string();
+        assert!(message.contains("no space"), "{message}");
+        root.remove_tree(b"tree", Any).await.unwrap();
+        root.delete_entry(&root.get_entry(b"large").await.unwrap()).await.unwrap();
+    });
+}
+
 /// Fills eight disks before each of `removal_count` removals. Returns the index of the first that fails,
 /// after it has checked that failure.
 async fn remove_files_between_fills(removal_count: usize) -> Option<usize> {
