@@ -63,3 +63,15 @@ fn unreadable_file_fails_alone_and_an_outage_stops_the_sync() {
     run_line(&grid, "sync main: output --delete --timeout 1s").expect_failure(4, "unavailable");
     assert!(grid.get_path("output/durable").exists());
 }
+
+#[test]
+fn temporary_file_of_a_killed_download_is_removed_with_its_directory() {
+    let grid = start_grid();
+    run_lines(
+        &grid,
+        &["mkdir -p main:old/shots", "put - main:old/shots/scene", "sync main: output"],
+    );
+    write_file(&grid, "output/old/shots/.truckee-partial-abc123", "partial");
+    run_lines(&grid, &["rm -r main:old", "sync --delete main: output"]);
+    assert!(!grid.get_path("output/old").exists());
+}

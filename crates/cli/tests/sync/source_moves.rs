@@ -112,6 +112,24 @@ fn symbolic_link_that_replaces_a_source_directory_is_not_followed() {
     outcome.expect_failure(1, "a symbolic link has replaced");
 }
 
+#[test]
+fn symbolic_link_that_replaces_a_destination_directory_is_not_followed() {
+    let (grid, deep_path) = (start_grid(), build_deep_path());
+    write_file(&grid, &format!("tree/{deep_path}/notes"), "notes");
+    run_lines(&grid, &["sync tree main:show", "sync main:show output"]);
+    run_lines(&grid, &["mkdir main:show/marker", &format!("put - main:show/{deep_path}/new")]);
+    let outside_path = grid.get_path(&format!("private/{deep_path}"));
+    fs::create_dir_all(&outside_path).unwrap();
+    let has_marker = || grid.get_path("output/marker").exists();
+    let outcome = run_with_pause(&grid, "sync -v main:show output", has_marker, || {
+        fs::rename(grid.get_path("output"), grid.get_path("moved")).unwrap();
+        std::os::unix::fs::symlink("private", grid.get_path("output")).unwrap();
+    });
+    let file_count = fs::read_dir(outside_path).unwrap().count();
+    assert_eq!(file_count, 0, "the sync has written outside its destination");
+    outcome.expect_failure(1, "a symbolic link has replaced");
+}
+
 /// Bug 288. `strace` stops the command whenever it has opened one of two directories, and the file moves to
 /// the other one before the listing.
 #[test]

@@ -36,6 +36,13 @@ use crate::transfer::sync_parent;
 
 pub const TEMPORARY_PREFIX: &str = ".truckee-partial-";
 
+/// Returns whether the entry `name`, which is `node`, is a local temporary file of a sync.
+pub fn is_temporary_file(name: &OsStr, node: &Node) -> bool {
+    matches!(node, Node::Local(..))
+        && !node.is_directory()
+        && name.as_bytes().starts_with(TEMPORARY_PREFIX.as_bytes())
+}
+
 /// What has happened to a file of the destination since a sync wrote it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum History {
@@ -51,6 +58,8 @@ pub struct LocalDirectory {
     /// The canonical path.
     pub path: PathBuf,
     pub records: Mutex<LocalRecords>,
+    /// The device and the inode number at `path` when it was opened.
+    inode: (u64, u64),
 }
 
 pub enum Location {
@@ -82,11 +91,30 @@ pub struct DestinationDirectory {
 }
 
 impl LocalDirectory {
+    pub fn new(path: PathBuf, records: LocalRecords) -> io::Result<Self> {
+        let metadata = path.symlink_metadata()?;
+        Ok(Self { path, records: records.into(), inode: (metadata.dev(), metadata.ino()) })
+    }
+
+    /// Fails if a symbolic link now redirects `path`. It precedes each change of the directory or its entries.
+    pub fn check_path(&self) -> io::Result<()> {
+        let metadata = self.path.symlink_metadata()?;
+        // Some file systems renumber their inodes.
+        let is_same_inode = metadata.is_dir() && (metadata.dev(), metadata.ino()) == self.inode;
+        match is_same_inode || self.path.canonicalize()? == self.path {
+            true => Ok(()),
+            false => {
+                Err(io::Error::other("a symbolic link has replaced a directory of the destination"))
+            }
+        }
+    }
+
     /// Calls `create` with an unused path in this directory. A later sync removes it after a kill.
     pub fn create_temporary<T>(
         &self,
         create: impl FnMut(&Path) -> io::Result<T>,
     ) -> io::Result<(T, TempPath)> {
+        self.check_path()?;
         let result = tempfile::Builder::new().prefix(TEMPORARY_PREFIX).make_in(&self.path, create);
         result.map(NamedTempFile::into_parts)
     }
@@ -164,7 +192,8 @@ async fn check_no_copied_link(path: &Path) -> Result<()> {
             continue;
         };
         let path = parent.canonicalize()?;
-        let directory = LocalDirectory { records: LocalRecords::open(&path, true)?.into(), path };
+        let records = LocalRecords::open(&path, true)?;
+        let directory = LocalDirectory::new(path, records)?;
         let history = directory.fetch_history(name, &link.symlink_metadata()?).await?;
         ensure!(
             !matches!(history, History::Unmodified(_)),
@@ -272,6 +301,7 @@ impl DestinationDirectory {
         };
         match (&self.location, existing) {
             (Location::Local(parent), _) => {
+                parent.check_path()?;
                 let path = parent.path.join(name);
                 ensure!(!path.is_symlink(), ChangedDestination { is_concurrent: true });
                 if is_new {
@@ -308,7 +338,7 @@ impl DestinationDirectory {
         {
             records.record_directory_properties(record.restrict_mode(mode))?;
         }
-        let location = Location::Local(LocalDirectory { path, records: records.into() });
+        let location = Location::Local(LocalDirectory::new(path, records)?);
         Ok(Self { location, ..self })
     }
 
@@ -352,7 +382,7 @@ impl DestinationDirectory {
     /// Loads the records again. It fails if the directory has left its path.
     pub async fn reopen_directory(&self) -> Result<()> {
         match &self.location {
-            Location::Local(LocalDirectory { path, records }) => {
+            Location::Local(LocalDirectory { path, records, .. }) => {
                 ensure!(path.canonicalize()? == *path, ChangedDestination { is_concurrent: true });
                 *records.lock() = LocalRecords::open(path, self.is_dry_run)?;
             }
@@ -392,6 +422,7 @@ impl DestinationDirectory {
     pub async fn list_children(&self) -> Result<Children> {
         match &self.location {
             Location::Local(directory) => {
+                directory.check_path()?;
                 Node::from_local_path(&directory.path)?.list_children().await
             }
             Location::Grid(directory) => list_grid_directory(directory).await,
@@ -402,6 +433,7 @@ impl DestinationDirectory {
     pub async fn find_child(&self, name: &OsStr) -> Result<Option<Node>> {
         Ok(match &self.location {
             Location::Local(directory) => {
+                ignore_not_found(directory.check_path())?;
                 let path = directory.path.join(name);
                 ignore_not_found(path.symlink_metadata())?.map(|it| Node::Local(path, it.into()))
             }
@@ -421,10 +453,7 @@ impl DestinationDirectory {
         source_children: &Children,
     ) -> Result<()> {
         let temporary_files = children.extract_if(.., |name, child| {
-            self.is_local
-                && name.as_bytes().starts_with(TEMPORARY_PREFIX.as_bytes())
-                && !child.is_directory()
-                && !source_children.contains_key(name)
+            is_temporary_file(name, child) && !source_children.contains_key(name)
         });
         for (_, child) in temporary_files {
             if let (Node::Local(path, _), false) = (child, self.is_dry_run) {

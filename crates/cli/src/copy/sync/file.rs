@@ -411,6 +411,7 @@ impl Attempt<'_> {
                 let copy = (fingerprint, directory.fetch_content_digest(name, metadata).await);
                 let mut metadata = metadata.clone();
                 if is_changed {
+                    directory.check_path()?;
                     let current = compute_local_fingerprint(&local_path.symlink_metadata()?);
                     let is_current = current == compute_local_fingerprint(&metadata);
                     ensure!(is_current, ChangedDestination { is_concurrent: true });

@@ -143,7 +143,8 @@ pub(super) async fn record_linked_files(paths: impl Iterator<Item = PathBuf>) ->
         }
     }
     for (path, files) in directories {
-        let directory = LocalDirectory { records: LocalRecords::open(&path, false)?.into(), path };
+        let records = LocalRecords::open(&path, false)?;
+        let directory = LocalDirectory::new(path, records)?;
         for (name, metadata) in files {
             directory.fetch_history(&name, &metadata).await?;
         }

@@ -257,6 +257,7 @@ impl Synchronizer {
         }
         match &directory.location {
             Location::Local(local) if !self.options.dry_run => {
+                local.check_path()?;
                 let names = list_names(&local.path)?;
                 is_changed =
                     self.apply_local_properties(&properties, (&path, &local.path), &existing)?;

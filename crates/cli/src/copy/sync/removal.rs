@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use truckee_directory::{Precondition, TreePreconditions};
 
-use super::destination::{DestinationDirectory, Location};
+use super::destination::{DestinationDirectory, Location, is_temporary_file};
 use super::file::build_precondition;
 use super::report::Action;
 use super::{Pair, Synchronizer};
@@ -46,7 +46,7 @@ impl Synchronizer {
                 check_mounted_file(path)?;
             }
             Box::pin(self.detach_kept_links(node)).await?;
-            return match self.options.force {
+            return match self.options.force || is_temporary_file(name, node) {
                 true => Ok(build_precondition(Some(node), None)),
                 false => self.check_replaceable(parent, name, node).await,
             };
