@@ -145,7 +145,8 @@ fn unlock_commits_the_mappings_of_an_ancestor() {
         mounts.pages.store_bytes(&mounts.open_file("file", O_RDWR).await, 0, "new").await;
         lock_file.unlock_file().await;
         let contents = mounts.read_remotely("file").await;
-        assert_eq!(contents, "new", "the next holder reads the old contents");
+        assert_ne!(contents, "old", "the next holder reads the old contents");
+        assert_eq!(contents, "new");
     });
 }
 
@@ -157,7 +158,9 @@ async fn assert_store_is_published(mounts: &TwoMounts, lock_type: fuser::LockTyp
     set_lock(&lock_file, (Flock, 1), Write).await.unwrap();
     mounts.pages.store_bytes(&file, 0, "new").await;
     set_lock(&lock_file, (Flock, 1), Unlock).await.unwrap();
-    assert_eq!(mounts.read_remotely("file").await, "new", "the next holder reads the old contents");
+    let contents = mounts.read_remotely("file").await;
+    assert_ne!(contents, "old", "the next holder reads the old contents");
+    assert_eq!(contents, "new");
 }
 
 #[test]

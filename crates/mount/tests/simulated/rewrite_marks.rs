@@ -102,6 +102,18 @@ fn holder_of_a_recreated_lock_file_does_not_read_the_old_contents() {
 }
 
 #[test]
+fn holder_of_another_lock_in_the_directory_does_not_wait() {
+    run_with_page_cache(async |mounts| {
+        let _files = rewrite_under_lock(mounts, Unlock).await;
+        mounts.create_file("other lock", "").await;
+        let lock_file = Descriptor::open_file(&mounts.remote, "other lock", O_RDWR).await;
+        set_lock(&lock_file, (Flock, 1), Write).await.unwrap();
+        let reader = Descriptor::open_file(&mounts.remote, "file", O_RDONLY).await;
+        assert_eq!(read_as_process(&reader, 1).await, Ok("old".into()));
+    });
+}
+
+#[test]
 fn each_lock_checks_a_file_once() {
     run_with_page_cache(async |mounts| {
         mounts.create_file("lock", "").await;

@@ -1,7 +1,7 @@
 //! Derives the base version that the checker demands of a conditional or exclusive write.
 //!
-//! A writer replaces its refused proposal with an empty version, which its write may then follow. It may
-//! skip no other version.
+//! A writer replaces its refused proposal with an empty version, which its write may then follow. An
+//! exclusive handle also follows those from before the write. Neither may skip any other version.
 
 use truckee_checker::{Action, History, WriteOutcome};
 use truckee_format::Version;
@@ -15,7 +15,7 @@ impl World {
         let mut history = self.recorder.copy_history();
         let authors = self.state.lock().write_authors.clone();
         for operation in &mut history.operations {
-            let (Some(author), Action::Write(write)) =
+            let (Some((author, first_index)), Action::Write(write)) =
                 (authors.get(&operation.start_ns), &mut operation.action)
             else {
                 continue;
@@ -28,7 +28,7 @@ impl World {
             let file_id = self.files[operation.file as usize].capability.get_file_id();
             while let Some(next_version) = write.base_version.map(|base| base + 1)
                 && next_version < write_version
-                && self.observer.is_empty_version_of(file_id, Version(next_version), author)
+                && self.observer.is_empty_version_of(file_id, Version(next_version), author, *first_index)
             {
                 write.base_version = Some(next_version);
             }

@@ -42,6 +42,8 @@ struct Observations {
     processes: BTreeMap<PublicKey, Process>,
     /// Everyone who has proposed each candidate, its author first.
     proposers: BTreeMap<WriteId, Vec<PublicKey>>,
+    /// The number of candidates that preceded each one.
+    proposal_indexes: BTreeMap<WriteId, usize>,
     /// Who first sent each version's root, and so collected its votes. It is `None` for a certified root.
     deciders: BTreeMap<(FileId, Version), Option<PublicKey>>,
     ledger: Ledger,
@@ -125,16 +127,23 @@ impl Observer {
         deciders.get(&(file_id, version)).is_some_and(|decider| *decider != Some(author))
     }
 
-    /// Returns whether `author` has proposed `version`, and its root keeps its parent's contents.
+    pub(super) fn count_proposals(&self) -> usize {
+        self.observations.lock().proposal_indexes.len()
+    }
+
+    /// Returns whether `author` has proposed `version`, no earlier than the proposal `first_index`, and its
+    /// root keeps its parent's contents.
     pub(super) fn is_empty_version_of(
         &self,
         file_id: FileId,
         version: Version,
         author: &PublicKey,
+        first_index: usize,
     ) -> bool {
-        let Observations { ledger, proposers, .. } = &*self.observations.lock();
+        let Observations { ledger, proposers, proposal_indexes, .. } = &*self.observations.lock();
         ledger.list_empty_roots(file_id, version).any(|root| {
             proposers.get(&root.write_id).and_then(|proposers| proposers.first()) == Some(author)
+                && proposal_indexes[&root.write_id] >= first_index
         })
     }
 
@@ -182,6 +191,8 @@ impl Observer {
 
     fn observe_proposer(&self, body: &ProposalBody, key: PublicKey) {
         let observations = &mut *self.observations.lock();
+        let index = observations.proposal_indexes.len();
+        observations.proposal_indexes.entry(body.write_id).or_insert(index);
         let proposers = observations.proposers.entry(body.write_id).or_default();
         if proposers.contains(&key) {
             return;

@@ -83,6 +83,7 @@ pub(super) struct RecordedFile<'a> {
     actor: &'a Actor,
     pub(super) index: usize,
     pub(super) file: File,
+    is_exclusive: bool,
 }
 
 impl Actor {
@@ -108,7 +109,7 @@ impl Actor {
         // Classic and fast proposals meet in one file after a move or a migration.
         let client_interval = if self.world.plan.grid.seed.is_multiple_of(8) { 2 } else { 8 };
         file.force_classic_proposals(self.number.is_multiple_of(client_interval));
-        Ok(RecordedFile { actor: self, index, file })
+        Ok(RecordedFile { actor: self, index, file, is_exclusive: false })
     }
 
     /// Creates a file amid the faults. The recovery reads it back.
@@ -324,7 +325,7 @@ impl RecordedFile<'_> {
 
     async fn write_exclusively(&self, random: &mut Random) -> Result<()> {
         let Ok(mut base) = self.read_version().await? else { return Ok(()) };
-        let exclusive = Self { file: self.file.to_exclusive(base), ..*self };
+        let exclusive = Self { file: self.file.to_exclusive(base), is_exclusive: true, ..*self };
         for _ in 0..2 {
             let steps = self.generate_steps(random);
             let commit = exclusive.file.commit(build_edit(&steps));
@@ -382,7 +383,8 @@ impl RecordedFile<'_> {
         let handle =
             world.recorder.begin_write(client, file, start_time, steps, base.map(|base| base.0));
         let author = self.actor.client.key.get_public_key();
-        world.state.lock().write_authors.insert(start_time, author);
+        let first_index = if self.is_exclusive { 0 } else { world.observer.count_proposals() };
+        world.state.lock().write_authors.insert(start_time, (author, first_index));
         if world.list_cached_views(self.index).iter().any(|(holder, _)| *holder != client) {
             world.count_event(Event::WriteMetCacheLease);
         }

@@ -86,8 +86,8 @@ pub(super) struct State {
     pub(super) open_writes: Vec<OpenWrite>,
     pub(super) named_versions: NamedVersions,
     pub(super) grid_snapshots: Vec<GridSnapshot>,
-    /// The client key of each write, by its start time.
-    pub(super) write_authors: BTreeMap<u64, PublicKey>,
+    /// The client key of each write and the index of the first proposal that it may skip, by its start time.
+    pub(super) write_authors: BTreeMap<u64, (PublicKey, usize)>,
     /// The handles that use cache leases, by file index and client number.
     pub(super) cached_files: BTreeMap<(usize, u64), File>,
     /// The start time of the last read under a valid cache lease, by client number and file index.
