@@ -41,7 +41,7 @@ impl File {
             let mut marks = Vec::new();
             // The wait must not keep a lock that ends meanwhile.
             let locks = Vec::from_iter(self.list_unchecked_locks().iter().map(|lock| {
-                marks.push(LockedRanges::compute_mark(lock.get_file_id()));
+                marks.push(LockedRanges::compute_mark(lock.get_file_id(), b""));
                 Arc::downgrade(lock)
             }));
             if locks.is_empty() {

@@ -13,13 +13,14 @@ use truckee_client::{Error, Expiry, FileId, Lease, LockedRanges};
 
 use super::rewrite_waits::CheckedFiles;
 use crate::errno::Failure;
+use crate::inode::EntryKey;
 
 /// The locks that this mount has granted on one file.
 pub(crate) struct LockedFile {
     pub(crate) file_id: FileId,
     pub(crate) path: String,
-    /// The directory in which one holder has found it.
-    pub(crate) directory_id: Option<FileId>,
+    /// The entry through which one holder has found it.
+    pub(crate) entry: Option<EntryKey>,
     /// It is `None` if the session knows it to be lost.
     pub(crate) lease: Option<Arc<Lease>>,
     /// One holder, for messages.

@@ -43,13 +43,11 @@ impl CheckedFiles {
 }
 
 impl LockedFile {
-    /// Returns the marks of its locks. That of the directory outlasts a lock file that each holder removes.
+    /// Returns the marks of its locks. That of the entry outlasts a lock file that each holder removes.
     pub(crate) fn compute_marks(&self) -> LockedRanges {
-        self.directory_id
-            .into_iter()
-            .chain([self.file_id])
-            .map(LockedRanges::compute_mark)
-            .collect()
+        let entry_mark =
+            self.entry.as_ref().map(|(id, name)| LockedRanges::compute_mark(*id, name));
+        entry_mark.into_iter().chain([LockedRanges::compute_mark(self.file_id, b"")]).collect()
     }
 }
 

@@ -91,10 +91,10 @@ impl State {
         let file = LockedFile {
             file_id,
             path: self.path.clone(),
-            directory_id: self
+            entry: self
                 .descriptors
                 .get(&held.handle)
-                .map(|it| it.node.get_location().entry.0),
+                .map(|it| it.node.get_location().entry.clone()),
             lease: lease.clone().filter(|_| !self.are_locks_lost),
             holder_pid: held.lock.pid,
             has_write_lock: held.lock.lock_type == LockType::Write,

@@ -45,10 +45,11 @@ impl LockedRanges {
         self.has_overlap(&(0..=MIN_MARK_OFFSET - 1))
     }
 
-    /// Returns the range that stands for `file_id`. With it, the holder states that it has ended a lock of that
-    /// file, or of one in that directory, and has not yet committed an earlier rewrite of the leased file.
-    pub fn compute_mark(file_id: FileId) -> RangeInclusive<u64> {
-        let hash = hash_record("rewrite-mark", &file_id).0;
+    /// Returns the range that stands for the file `file_id`, or for its entry `name` unless that is empty. With it,
+    /// the holder states that it has ended a lock of that file or entry, and has not yet committed an earlier
+    /// rewrite of the leased file.
+    pub fn compute_mark(file_id: FileId, name: &[u8]) -> RangeInclusive<u64> {
+        let hash = hash_record("rewrite-mark", &(file_id, name)).0;
         let offset = MIN_MARK_OFFSET | u64::from_le_bytes(std::array::from_fn(|index| hash[index]));
         offset..=offset
     }

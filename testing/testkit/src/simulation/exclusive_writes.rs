@@ -28,7 +28,12 @@ impl World {
             let file_id = self.files[operation.file as usize].capability.get_file_id();
             while let Some(next_version) = write.base_version.map(|base| base + 1)
                 && next_version < write_version
-                && self.observer.is_empty_version_of(file_id, Version(next_version), author, *first_index)
+                && self.observer.is_empty_version_of(
+                    file_id,
+                    Version(next_version),
+                    author,
+                    *first_index,
+                )
             {
                 write.base_version = Some(next_version);
             }
