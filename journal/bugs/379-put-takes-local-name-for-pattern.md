@@ -8,6 +8,8 @@
 
 **Fix.** The rule for existing names is a base class, which a local file system shares. `put` expands its sources with that, and passes two lists.
 
+The first version took a missing source in such a working directory for a pattern, and skipped it. A path whose names with wildcards all exist is now no pattern either.
+
 **Cost.** None.
 
-**Test.** `test_existing_local_name_is_no_pattern`.
+**Tests.** `test_existing_local_name_is_no_pattern` and `test_upload_of_a_missing_file_fails`.

@@ -13,7 +13,7 @@ It skips the files of daemon threads. It reports a file that has a reference whi
 Keeping the needed modules from being cleared does not help, since `builtins` is cleared before the last collection.
 
 **What remains.** A file that a daemon thread has opened, or that is first opened by an `atexit` handler which was registered before the import, still depends on its own finalizer.
-The order of the shutdown is CPython's, and was tested on 3.11 only.
+The order of the shutdown is CPython's, and was tested on 3.10, 3.11 and 3.14. On 3.14 the collector can break an unclosed `GzipFile` before it writes its trailer, as it does around a local file.
 
 **Cost.** The exit searches the heap a few times for each file that survives the collection.
 

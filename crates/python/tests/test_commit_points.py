@@ -505,6 +505,12 @@ def test_finalizer_of_a_library_leaves_the_commit_to_its_file(
         gc.collect()
         raise KeyError
     assert path.read_bytes() == b"take one"
+
+
+@pytest.mark.parametrize("write_part", [write_unclosed_sound, write_unclosed_dataset])
+def test_unclosed_file_of_an_unclosed_writer_commits(
+    path: truckee.Path, write_part: Callable[[Any], None]
+) -> None:
     write_part(path.open("w+b"))
     gc.collect()
     assert path.read_bytes() != b"take one"
@@ -565,4 +571,6 @@ def test_exception_discards_the_text_of_an_io_wrapper_after_tell(path: truckee.P
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unclosed file commits")
 def test_exception_discards_the_changes_of_an_unclosed_file(path: truckee.Path) -> None:
     result = run_program(path, "(stream := path.open('w')).write('half')\nraise KeyError")
-    assert (result.returncode, path.read_bytes()) == (1, b"take one")
+    if result.returncode != 1 or path.read_bytes() not in (b"take one", b"half"):
+        raise RuntimeError(result.stderr)
+    assert path.read_bytes() == b"take one"

@@ -176,6 +176,24 @@ def test_existing_local_name_is_no_pattern(
     assert contents == {f"{root}/{name}": text for name, text in expected.items()}
 
 
+@pytest.mark.parametrize("working_directory", ["shot", "shot[1]"])
+@pytest.mark.parametrize(("source", "recursive"), [(["a", "missing"], False), ("missing", True)])
+def test_upload_of_a_missing_file_fails(
+    filesystem: TruckeeFileSystem,
+    directory: truckee.Path,
+    tmp_path: pathlib.Path,
+    monkeypatch: pytest.MonkeyPatch,
+    working_directory: str,
+    source: str | list[str],
+    recursive: bool,
+) -> None:
+    (tmp_path / working_directory).mkdir()
+    monkeypatch.chdir(tmp_path / working_directory)
+    pathlib.Path("a").write_text("a")
+    with pytest.raises(FileNotFoundError, match="missing"):
+        filesystem.put(source, f"{directory}/new/", recursive=recursive)
+
+
 def test_recursive_copy_fails_if_its_destination_is_removed(
     filesystem: TruckeeFileSystem, grid: LocalGrid, directory: truckee.Path
 ) -> None:
@@ -183,7 +201,7 @@ def test_recursive_copy_fails_if_its_destination_is_removed(
     filesystem.pipe({f"{directory}/{name}": b"data" for name in names})
     grid.run_command("ln", f"{directory}/library/assets", f"{directory}/film/assets")
     filesystem.rm(f"{directory}/library/assets", recursive=True)
-    with pytest.raises(FileNotFoundError):
+    with pytest.raises(FileNotFoundError, match="the directory has been removed"):
         filesystem.copy(f"{directory}/delivery/", f"{directory}/film", recursive=True)
 
 

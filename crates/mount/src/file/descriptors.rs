@@ -176,7 +176,7 @@ impl Volume {
                 result.inspect_err(|failure| self.record_refused_rewrite(opener, *failure))?;
                 node.state.lock().kernel_size.record_truncating_open(open_file.handle);
             }
-            self.forget_refused_rewrite(opener, caller, has_flag(flags, OFlags::TRUNC));
+            self.forget_refused_rewrite(opener, has_flag(flags, OFlags::TRUNC));
             Ok(open_file.handle)
         };
         let result = finish_open.await;

@@ -10,7 +10,7 @@ use fuser::{
 use truckee_client::{Expiry, File, Version};
 use truckee_directory::{Attributes, FileKind};
 
-use crate::errno::{Failure, Result};
+use crate::errno::Result;
 use crate::inode::attributes::InodeAttributes;
 use crate::inode::{EntryState, Node};
 use crate::kernel::ThreadId;
@@ -179,13 +179,7 @@ impl Volume {
             }
         };
         let (snapshot, entry_result) = tokio::join!(biased; fetch_snapshot, check_entry);
-        let mut snapshot: InodeAttributes =
-            snapshot.map_err(Failure::from).inspect_err(|failure| {
-                // Linux checks the mode of each directory on a path, and then that of its file.
-                if follows_lookup || node.kind == FileKind::Directory {
-                    self.record_failed_walk(caller, *failure);
-                }
-            })?;
+        let mut snapshot: InodeAttributes = snapshot?;
         entry_result?;
         let session = self.write_back.find_session(node.get_file_id());
         let build_request = |size, version| SizeRequest {

@@ -250,8 +250,7 @@ impl Volume {
             self.order_lookup(lookup, fetched_entry, namespace_sequence_number).await
         };
         // A failed walk is not repeated again, also if it ends with a creation or a rename.
-        let fetched_entry = Box::pin(finish_lookup).await.inspect_err(|failure| {
-            self.record_failed_walk(caller, *failure);
+        let fetched_entry = Box::pin(finish_lookup).await.inspect_err(|_| {
             if self.refused_opens.lock().pop(&caller.0).is_some() {
                 self.repeated_changes.lock().put(caller.0, ());
             }

@@ -22,30 +22,24 @@ impl Volume {
         (process, entry): (ProcessId, &EntryKey),
         failure: Failure,
     ) {
-        if [Errno::ESTALE, Errno::EBUSY, Errno::EIO].contains(&failure.0) {
-            for remover in [Some(process), self.find_parent_process(process)].into_iter().flatten()
-            {
-                self.refused_rewrites.lock().put((remover, entry.clone()), ());
-            }
+        if ![Errno::ESTALE, Errno::EBUSY, Errno::EIO].contains(&failure.0) {
+            return;
+        }
+        self.refused_rewrites.lock().put((process, entry.clone()), ());
+        if let Some(parent) = self.find_parent_process(process) {
+            self.refused_rewrites.lock().put((parent, entry.clone()), ());
+            // Its later removals are refused too, while the conflict lasts.
+            self.backup_renames.lock().put((parent, entry.clone()), ());
         }
     }
 
-    /// Follows the `failure` of a step in a path walk by `caller`, which names neither the call nor its file.
-    pub(crate) fn record_failed_walk(&self, caller: ThreadId, failure: Failure) {
-        if failure.0 == Errno::EIO && caller != ThreadId::UNMAPPED {
-            self.failed_walks.lock().put(caller.0, ());
-        }
-    }
-
-    /// Follows a successful `open` of `entry` by the thread `caller` of `process`, after which its `unlink` is
-    /// no cleanup. With `is_rewrite`, neither is that of its parent.
+    /// Follows a successful `open` of `entry` by `process`, after which its `unlink` is no cleanup. With
+    /// `is_rewrite`, neither is that of its parent.
     pub(crate) fn forget_refused_rewrite(
         &self,
         (process, entry): (ProcessId, &EntryKey),
-        caller: ThreadId,
         is_rewrite: bool,
     ) {
-        self.failed_walks.lock().pop(&caller.0);
         let needs_parent = is_rewrite && !self.refused_rewrites.lock().is_empty();
         let parent = needs_parent.then(|| self.find_parent_process(process)).flatten();
         for remover in [Some(process), parent].into_iter().flatten() {
@@ -53,36 +47,17 @@ impl Volume {
         }
     }
 
-    /// Returns whether `process` has read the file at `location`, and this mount has not created it. A program
-    /// must be able to remove its own lock file or temporary file after an error.
-    fn has_read_foreign_file(&self, process: ProcessId, location: &Location) -> bool {
-        let path = self.build_save_path(location, process);
-        let table = self.write_back.bases.lock();
-        table.find_base(process, &path).is_some() && !table.has_saved(process, &path)
-    }
-
-    /// Fails the first `unlink` of `location` by the thread `caller` of `process` after a failed save.
-    pub(crate) fn check_cleanup(
-        &self,
-        (process, caller): (ProcessId, ThreadId),
-        location: &Location,
-    ) -> Result<()> {
-        let has_failed_walk = self.failed_walks.lock().pop(&caller.0).is_some();
-        let errno =
-            if self.refused_rewrites.lock().pop(&(process, location.entry.clone())).is_some() {
-                // Linux would repeat the call after `ESTALE`.
-                Errno::EBUSY
-            } else if has_failed_walk && self.has_read_foreign_file(process, location) {
-                // If the failed call was itself an `unlink`, its program repeats it after this error too.
-                Errno::EIO
-            } else {
-                return Ok(());
-            };
+    /// Fails the first `unlink` of `location` by `process` after its own or a child's refused `O_TRUNC`. The error
+    /// is `EBUSY`, because Linux would repeat the call after `ESTALE`.
+    pub(crate) fn check_cleanup(&self, process: ProcessId, location: &Location) -> Result<()> {
+        if self.refused_rewrites.lock().pop(&(process, location.entry.clone())).is_none() {
+            return Ok(());
+        }
         tracing::error!(
-            "process {} removes {} after a call that may have been its save has failed; the file keeps its name",
+            "conflict: process {} removes {} after its save was refused; the file keeps its name",
             process.pid,
             location.path
         );
-        Err(errno.into())
+        Err(Errno::EBUSY.into())
     }
 }

@@ -111,7 +111,7 @@ impl Volume {
     ) -> Result<Precondition> {
         let (caller, location) =
             (self.kernel.identify_process(thread_id)?, parent.locate_child(name));
-        self.check_cleanup((caller, thread_id), &location)?;
+        self.check_cleanup(caller, &location)?;
         let key = (caller, location.entry.clone());
         if !self.backup_renames.lock().contains(&key) {
             if !self.write_back.bases.lock().has_backup(caller, &location.entry) {

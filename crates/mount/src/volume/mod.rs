@@ -99,11 +99,10 @@ pub struct Volume {
     pub(crate) listings: HandleTable<Listing>,
     /// The process and the source of each recent backup rename that has not succeeded. vim and Python's
     /// `shutil.move` then copy the file and `unlink` it, which would remove the other client's version.
+    /// It also has the parent of each process whose `O_TRUNC` was refused.
     pub(crate) backup_renames: Mutex<LruCache<(ProcessId, EntryKey), ()>>,
     /// The entry of each recent `O_TRUNC` that was refused, with its process and with the parent of that.
     pub(crate) refused_rewrites: Mutex<LruCache<(ProcessId, EntryKey), ()>>,
-    /// The recent threads whose path walk has failed with `EIO`, and that have opened no file since.
-    pub(crate) failed_walks: Mutex<LruCache<u32, ()>>,
     pub(crate) write_back: Arc<WriteBack>,
     pub(crate) recent_paths: Mutex<RecentPaths>,
     /// The regular file that each recent thread has last looked up, and under which name.
@@ -160,7 +159,6 @@ impl Volume {
             listings: HandleTable::new(),
             backup_renames: Mutex::new(LruCache::new(MAX_PENDING_SAVE_COUNT)),
             refused_rewrites: Mutex::new(LruCache::sparse(MAX_PENDING_SAVE_COUNT)),
-            failed_walks: Mutex::new(LruCache::sparse(MAX_THREAD_COUNT)),
             write_back: Arc::new(write_back),
             recent_paths: Mutex::new(RecentPaths::new()),
             file_lookups: Mutex::new(LruCache::new(MAX_THREAD_COUNT)),

@@ -93,7 +93,8 @@ fn rapid_save_past_the_limit_of_its_descriptor_retains_its_parent() {
             mounts.local.sync_file(file.handle).await.unwrap();
         }
         let versions = read_versions(mounts, "file").await;
-        assert_eq!(versions[0], "015", "a save has retained no version");
+        assert_ne!(versions[0], "014", "a save has retained no version");
+        assert_eq!(versions[0], "015");
     });
 }
 

@@ -111,6 +111,24 @@ fn cleanup_by_a_parent_keeps_a_file_that_was_closed_after_the_refusal() {
 }
 
 #[test]
+fn parent_removes_no_file_that_another_client_is_still_writing() {
+    run_on_two_mounts(async |local, remote| {
+        let child = Process::new(local.volume, local.caller.0 + CHILD_PID_OFFSET);
+        remote.write_file("f", "old").await.unwrap();
+        let output = remote.open_file("f", O_WRONLY | O_TRUNC).await.unwrap();
+        output.write_bytes(0, "newer").await.unwrap();
+        assert_eq!(child.write_file("f", "late").await, Err(Errno::EBUSY));
+        for _ in 0..2 {
+            assert_eq!(local.remove_file("f").await, Err(Errno::EBUSY));
+        }
+        local.read_file("f").await;
+        assert_eq!(local.remove_file("f").await, Err(Errno::EBUSY));
+        output.close_file().await.unwrap();
+        assert_eq!(remote.read_file("f").await, "newer");
+    });
+}
+
+#[test]
 fn removal_by_a_parent_succeeds_after_its_child_has_repeated_the_save() {
     run_on_two_mounts(async |local, remote| {
         let child = Process::new(local.volume, local.caller.0 + CHILD_PID_OFFSET);
@@ -241,31 +259,6 @@ async fn save_in_outage(fixture: &Fixture, saver: Process<'_>) {
 }
 
 #[test]
-fn cleanup_after_a_save_in_an_outage_keeps_a_file_that_its_process_has_read() {
-    run_with_page_cache(async |mounts| {
-        let saver = Process::new(&mounts.local, 7);
-        saver.read_file("file").await;
-        save_in_outage(&mounts.fixture, saver).await;
-        assert_eq!(saver.remove_file("file").await, Err(Errno::EIO));
-        assert_eq!(saver.remove_file("file").await, Ok(()));
-    });
-}
-
-#[test]
-fn removal_after_an_outage_succeeds_for_a_lock_file_and_after_an_open() {
-    run_with_page_cache(async |mounts| {
-        let saver = Process::new(&mounts.local, 7);
-        saver.write_at("lock", O_WRONLY | libc::O_CREAT | libc::O_EXCL, 0, "7").await.unwrap();
-        saver.read_file("lock").await;
-        save_in_outage(&mounts.fixture, saver).await;
-        assert_eq!(saver.remove_file("lock").await, Ok(()));
-        save_in_outage(&mounts.fixture, saver).await;
-        saver.read_file("file").await;
-        assert_eq!(saver.remove_file("file").await, Ok(()));
-    });
-}
-
-#[test]
 fn cleanup_keeps_the_file_after_an_outage_that_has_begun_after_the_lookup() {
     run_with_page_cache(async |mounts| {
         let saver = Process::new(&mounts.local, 7);
@@ -292,6 +285,6 @@ fn cleanup_after_a_save_in_an_outage_keeps_the_file() {
         save_in_outage(&mounts.fixture, saver).await;
         let result = saver.remove_file("file").await;
         assert_ne!(result, Ok(()), "the cleanup has removed the file");
-        assert_eq!(result, Err(Errno::EIO));
+        assert_eq!(result, Err(Errno::EBUSY));
     });
 }

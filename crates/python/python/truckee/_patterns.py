@@ -31,6 +31,10 @@ class LiteralNameFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 escaped_names[index] = glob.escape(name)
         return "/".join(escaped_names)
 
+    def _is_literal(self, path: str) -> bool:
+        """Returns whether each name of `path` that has wildcard characters exists."""
+        return self.exists(path) or self._escape_existing_names(path) == glob.escape(path)
+
     def glob(self, path: str, maxdepth: int | None = None, **options: Any) -> Any:
         """The names that exist are no patterns."""
         suffix = "/" if str(path).endswith("/") else ""
@@ -45,7 +49,7 @@ class LiteralNameFileSystem(AbstractFileSystem):  # type: ignore[misc]
             return cast(list[str], super().expand_path(path, recursive, maxdepth, **options))
         items = [path] if isinstance(path, str | os.PathLike) else path
         paths = [self._strip_protocol(item) for item in items]
-        literals = {item for item in paths if has_magic(item) and self.exists(item)}
+        literals = {item for item in paths if has_magic(item) and self._is_literal(item)}
         patterns = [item for item in paths if item not in literals]
         matches: set[str] = set()
         find_options = {"withdirs": True, **options}
@@ -53,6 +57,8 @@ class LiteralNameFileSystem(AbstractFileSystem):  # type: ignore[misc]
             matches.update(self.find(literal, maxdepth, **find_options) if recursive else [literal])
         with contextlib.suppress(FileNotFoundError) if literals else contextlib.nullcontext():
             matches.update(super().expand_path(patterns, recursive, maxdepth, **options))
+        if not matches:
+            raise FileNotFoundError(path)
         return sorted(matches)
 
 
