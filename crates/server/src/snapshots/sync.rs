@@ -101,10 +101,15 @@ impl Server {
     /// their answers.
     async fn fetch_catalog_votes(&self) -> Option<CatalogRegister> {
         // The server asks itself too.
-        let mut round = GridRound::start(&self.pool, Request::Catalog(CatalogRequest::Store));
-        let (mut votes, mut new_count) = (CatalogRegister::default(), 0);
-        let mut deadline = Instant::now() + SYNC_TIMEOUT;
-        while !round.has_old_roster() {
+        let start_round = || GridRound::start(&self.pool, Request::Catalog(CatalogRequest::Store));
+        let (mut round, mut votes, mut new_count) = (start_round(), CatalogRegister::default(), 0);
+        let attempt_deadline = Instant::now() + SYNC_TIMEOUT;
+        let mut deadline = attempt_deadline;
+        loop {
+            if round.has_old_roster() {
+                (round, votes, new_count) = (start_round(), CatalogRegister::default(), 0);
+                deadline = attempt_deadline;
+            }
             let synced_count = round.count_replies() - new_count;
             let is_unsynced = |it: &Failure| matches!(it, Failure::Refused(Refusal::Syncing));
             // Once all servers have answered, no other copy of the catalog exists.
@@ -132,7 +137,6 @@ impl Server {
                 None => sleep_until(poll_deadline).await,
             }
         }
-        None
     }
 
     async fn sync_catalog(&self) -> Result<(), StoreError> {

@@ -19,3 +19,10 @@ fn deadline_during_the_wait_for_a_lease_release_reports_the_lease() {
 fn retired_share_ends_its_adoption_of_a_proposal() {
     run_managed_seed(3_071_001_701).unwrap();
 }
+
+/// The roster changes during the first sync of the snapshot catalog on several servers.
+#[test]
+fn catalog_sync_continues_with_a_new_roster() {
+    run_managed_seed(3_100_100_178).unwrap();
+    run_managed_seed(3_100_100_705).unwrap();
+}

@@ -6,9 +6,10 @@ use tokio::time::sleep;
 use truckee_client::Error;
 use truckee_format::{Hash, encode_to_vec, hash_record};
 use truckee_manager::SnapshotError;
-use truckee_protocol::{BootHistory, ServerState};
+use truckee_protocol::{BootHistory, CatalogRequest, Request, ServerState};
 use truckee_store::Disk;
 use truckee_testkit::{DiskSnapshot, SimulatedGrid, run_simulation};
+use truckee_transport::Lane;
 
 use super::support::*;
 use crate::old_disks::{restore_snapshots, trust_disks};
@@ -32,6 +33,23 @@ fn added_servers_decide_no_catalog_without_the_old_ones() {
         grid.start_stopped_servers();
         create_snapshot(&grid, "second").await;
         assert_eq!(list_snapshot_names(&grid).await, ["first", "second"]);
+    });
+}
+
+#[test]
+fn new_roster_during_a_sync_causes_no_refusal() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        sleep(Duration::from_secs(5)).await;
+        // The sync waits 100 ms for this server.
+        grid.kill_server(9);
+        let (client, server) = (grid.create_client(), grid.get_server_id(0));
+        let request = Request::Catalog(CatalogRequest::Store);
+        let response = client.get_pool().send(server, Lane::Interactive, request, None);
+        sleep(Duration::from_millis(50)).await;
+        grid.update_roster(|_| {});
+        grid.create_client().get_pool().probe(server).await.unwrap().unwrap();
+        response.await.unwrap().unwrap();
     });
 }
 
