@@ -207,20 +207,55 @@ impl Decision {
         directories: &Directories,
         timeout: Duration,
     ) -> ClientResult<Outcome> {
+        match self.wait_for_outcome(directories, timeout).await? {
+            Some(outcome) => Ok(outcome),
+            None => self.propose_outcome(Outcome::Aborted).await,
+        }
+    }
+
+    /// Like [`Self::force_outcome`] for the writer of `own`. If the empty version of the abort ends `own` too,
+    /// it fails with [`Edit::EMPTY_VERSION_REASON`], so that a condition can follow that version.
+    pub(crate) async fn force_rival_outcome(
+        &self,
+        directories: &Directories,
+        timeout: Duration,
+        own: &Self,
+    ) -> ClientResult<Outcome> {
+        let get_base = |it: &Self| (it.file.get_capability().get_file_id(), it.base_version);
+        let Some(base) = self.base_version.filter(|_| get_base(self) == get_base(own)) else {
+            return self.force_outcome(directories, timeout).await;
+        };
+        if let Some(outcome) = self.wait_for_outcome(directories, timeout).await? {
+            return Ok(outcome);
+        }
+        match self.file.commit(Edit::new().require_direct_successor(base).ignore_leases()).await {
+            Ok(_) => Err(ClientError::Rejected { reason: Edit::EMPTY_VERSION_REASON }),
+            Err(error @ (ClientError::Deleted | ClientError::Conflict { .. })) => {
+                self.read_outcome().await?.ok_or(error)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns `None` after `timeout`, or once the undecided transaction has expired.
+    async fn wait_for_outcome(
+        &self,
+        directories: &Directories,
+        timeout: Duration,
+    ) -> ClientResult<Option<Outcome>> {
         let (deadline, mut interval) = (Instant::now() + timeout, MIN_POLL_INTERVAL);
         loop {
             // A decided record may have too few shares for a proposal, so even a zero `timeout` reads.
             if let Some(outcome) = self.read_outcome().await? {
-                return Ok(outcome);
+                return Ok(Some(outcome));
             }
             if Instant::now() >= deadline
                 || directories.is_transaction_expired(self.id, &self.file).await
             {
-                break;
+                return Ok(None);
             }
             sleep(interval).await;
             interval = MAX_POLL_INTERVAL.min(2 * interval);
         }
-        self.propose_outcome(Outcome::Aborted).await
     }
 }

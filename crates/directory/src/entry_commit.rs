@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use tokio::time::timeout;
 use truckee_client::{Edit, Error as ClientError, File, WriteReceipt};
 
 use crate::backoff::Backoff;
@@ -13,6 +14,9 @@ use crate::entry::KeySpace;
 use crate::intent::check_plan;
 use crate::tree::Tree;
 use crate::{Directory, Entry, Error, Result};
+
+/// The wait for the removal of a lock after an unavailable commit. The outage may include the directory.
+const UNLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Directory {
     /// Like [`crate::Directories::commit_edit`] on the file of `entry`, but fails with
@@ -97,9 +101,12 @@ impl Directory {
             Ok(self.directories.commit_edit(file, edit.require_direct_successor(base)).await?)
         };
         let result: Result<_> = commit.await;
-        // An indeterminate edit may still commit, so its lock stays.
-        if !result.as_ref().is_err_and(|error| error.is_indeterminate() || error.is_unavailable()) {
-            let _ = self.apply_intents(keys, id, Outcome::Aborted).await;
+        let unlock = self.apply_intents(keys, id, Outcome::Aborted);
+        match &result {
+            // The edit may still commit, so its lock stays.
+            Err(error) if error.is_indeterminate() => {}
+            Err(error) if error.is_unavailable() => drop(timeout(UNLOCK_TIMEOUT, unlock).await),
+            _ => drop(unlock.await),
         }
         result
     }

@@ -145,7 +145,7 @@ impl Directory {
                 let has_priority =
                     decision.has_record() && own_id.is_some_and(|id| id < decision.id);
                 let timeout = if has_priority { Duration::ZERO } else { DECISION_TIMEOUT };
-                Ok((decision.id, Some(self.settle_intent(key, &decision, timeout).await?)))
+                Ok((decision.id, Some(self.settle_intent(key, &decision, timeout, None).await?)))
             }
             (BlockingIntent::Marker { name, marker }, _) => {
                 if self.is_writable()
@@ -161,16 +161,23 @@ impl Directory {
     }
 
     /// Waits up to `timeout` for the intent's transaction, aborts it otherwise, and applies the intent.
+    /// `own` is the transaction that the intent blocks, if any.
     async fn settle_intent(
         &self,
         key: Bytes,
         stored: &StoredDecision,
         timeout: Duration,
+        own: Option<&Decision>,
     ) -> Result<Outcome> {
         let settle = async {
-            let outcome = match stored.open_decision(self).await? {
-                Some(decision) => decision.force_outcome(&self.directories, timeout).await?,
-                None => Outcome::Aborted,
+            let outcome = match (stored.open_decision(self).await?, own) {
+                (Some(decision), Some(own)) => {
+                    decision.force_rival_outcome(&self.directories, timeout, own).await?
+                }
+                (Some(decision), None) => {
+                    decision.force_outcome(&self.directories, timeout).await?
+                }
+                (None, _) => Outcome::Aborted,
             };
             self.apply_intents([key].into(), stored.id, outcome).await.map(|()| outcome)
         };
@@ -244,8 +251,8 @@ impl Directory {
             match self.change_pages(attempt).await {
                 Ok(Ok(output)) => return Ok(Some(output)),
                 Ok(Err(BlockingIntent::OutdatedPlan)) => return Ok(None),
-                Ok(Err(BlockingIntent::Intent { key, decision })) => {
-                    Box::pin(self.settle_intent(key, &decision, DECISION_TIMEOUT)).await?;
+                Ok(Err(BlockingIntent::Intent { key, decision: rival })) => {
+                    Box::pin(self.settle_intent(key, &rival, DECISION_TIMEOUT, decision)).await?;
                 }
                 Ok(Err(BlockingIntent::Marker { name, marker })) => {
                     Box::pin(self.settle_marker(&name, &marker, &self.get_root())).await?;

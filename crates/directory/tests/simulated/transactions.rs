@@ -7,7 +7,7 @@ use tokio::time::sleep;
 use truckee_client::{Capability, Edit, Error as ClientError, File, LeaseMode, Version};
 use truckee_directory::Precondition::{self, Absent, Any};
 use truckee_directory::{Attributes, Directory, Error, FileKind, mark_modified};
-use truckee_testkit::run_simulation;
+use truckee_testkit::{GridOptions, run_simulation};
 
 use crate::faults::run_until_crash;
 use crate::support::*;
@@ -216,6 +216,120 @@ fn a_commit_to_an_entry_never_changes_the_file_after_it_was_renamed() {
             outcomes.extend(has_intent.then_some(result.is_ok()));
         }
         assert_both_outcomes(outcomes);
+    });
+}
+
+/// Makes a commit to the entry `f` of version 1 fail while four servers of its file are down, and restarts
+/// them. With `stops_directory`, the directory loses its write quorum after it has stored the lock.
+async fn fail_commit_in_outage(stops_directory: bool) -> Fixture {
+    let options = GridOptions { server_count: 20, ..GridOptions::default() };
+    let fixture = Fixture::from_options(options).await;
+    let Fixture { grid, root } = &fixture;
+    let root_holders = grid.list_holders(root.get_file());
+    let servers = loop {
+        let mut servers = grid.list_holders(&create_file(root, "f").await);
+        servers.retain(|server| !root_holders.contains(server));
+        if servers.len() >= 4 {
+            break servers;
+        }
+        root.remove_file(b"f", Any).await.unwrap();
+    };
+    let entry = root.get_entry(b"f").await.unwrap();
+    let edit = Edit::new().write(0, "failed").if_version(Version(1));
+    servers[..4].iter().for_each(|server| grid.kill_server(*server));
+    let stop_directory = async {
+        sleep(Duration::from_secs(1)).await;
+        let servers = root_holders.iter().take(if stops_directory { 4 } else { 0 });
+        servers.for_each(|server| grid.kill_server(*server));
+    };
+    let start_time = tokio::time::Instant::now();
+    let (result, ()) = tokio::join!(root.commit_to_entry(&[], &entry, edit), stop_directory);
+    assert!(matches!(result, Err(Error::Client(ClientError::Unavailable(_)))), "{result:?}");
+    assert!(start_time.elapsed() < Duration::from_secs(10), "{:?}", start_time.elapsed());
+    // The directory's writer may continue in the background until its timeout.
+    sleep(Duration::from_secs(20)).await;
+    grid.start_stopped_servers();
+    sleep(Duration::from_secs(20)).await;
+    fixture
+}
+
+#[test]
+fn an_unavailable_commit_to_an_entry_removes_its_lock() {
+    run_simulation(async {
+        let Fixture { root, .. } = &fail_commit_in_outage(false).await;
+        let entry = root.get_entry(b"f").await.unwrap();
+        let edit = Edit::new().write(0, "new").if_version(Version(1));
+        assert_eq!(root.commit_to_entry(&[], &entry, edit).await.unwrap().version, Version(2));
+    });
+}
+
+/// Kills a writer of the entry `f` of version 1 after `delay`, and returns whether its file still has that version.
+async fn kill_entry_writer(fixture: &Fixture, delay: Duration) -> bool {
+    let file = create_file(&fixture.root, "f").await;
+    let (client, writer) = fixture.connect_client(LONG_RETENTION).await;
+    let entry = writer.get_entry(b"f").await.unwrap();
+    client.process.spawn_task(async move {
+        writer.commit_to_entry(&[], &entry, Edit::new().write(0, "killed")).await
+    });
+    sleep(delay).await;
+    client.process.kill_process();
+    sleep(Duration::from_secs(20)).await;
+    file.settle_writes().await.unwrap().version == Version(1)
+}
+
+#[test]
+fn one_of_two_conditional_commits_succeeds_after_a_killed_writer() {
+    let mut abort_count = 0;
+    for delay_ms in 0..40 {
+        abort_count += run_simulation(async {
+            let fixture = Fixture::from_options(GridOptions::default()).await;
+            if !kill_entry_writer(&fixture, Duration::from_millis(delay_ms)).await {
+                return 0;
+            }
+            let (root, entry) = (&fixture.root, fixture.root.get_entry(b"f").await.unwrap());
+            let commit_text = |text: &'static str| {
+                root.commit_to_entry(&[], &entry, Edit::new().write(0, text).if_version(Version(1)))
+            };
+            match tokio::join!(commit_text("first"), commit_text("second")) {
+                (Ok(receipt), Err(Error::Client(ClientError::Conflict { .. })))
+                | (Err(Error::Client(ClientError::Conflict { .. })), Ok(receipt)) => {
+                    usize::from(receipt.version > Version(2))
+                }
+                results => panic!("not exactly one winner at {delay_ms} ms: {results:?}"),
+            }
+        });
+    }
+    assert!(abort_count > 0, "no killed writer has left a lock");
+}
+
+#[test]
+fn a_conditional_commit_to_an_entry_succeeds_after_an_outage_of_its_directory() {
+    run_simulation(async {
+        let Fixture { root, .. } = &fail_commit_in_outage(true).await;
+        let entry = root.get_entry(b"f").await.unwrap();
+        let edit = Edit::new().write(0, "new").if_version(Version(1));
+        root.commit_to_entry(&[], &entry, edit).await.unwrap();
+    });
+}
+
+#[test]
+fn a_conditional_removal_succeeds_after_an_unavailable_commit() {
+    run_simulation(async {
+        let Fixture { root, .. } = &fail_commit_in_outage(false).await;
+        let file_id = root.get_entry(b"f").await.unwrap().file_id;
+        root.remove_file(b"f", Precondition::Version(file_id, Version(1))).await.unwrap();
+    });
+}
+
+/// Bug 385: the removal aborts the remaining lock with an empty version.
+#[test]
+#[should_panic(expected = "the removal has a conflict without a rival: EntryChanged")]
+fn a_conditional_removal_succeeds_after_an_outage_of_its_directory() {
+    run_simulation(async {
+        let Fixture { root, .. } = &fail_commit_in_outage(true).await;
+        let file_id = root.get_entry(b"f").await.unwrap().file_id;
+        let result = root.remove_file(b"f", Precondition::Version(file_id, Version(1))).await;
+        result.expect("the removal has a conflict without a rival");
     });
 }
 
