@@ -1,6 +1,7 @@
 //! Writes of any size: blocks stream to the servers' staging, then one proposal commits them.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::io;
 use std::ops::Range;
 use std::pin::pin;
@@ -11,8 +12,8 @@ use bytes::{BufMut, Bytes, BytesMut};
 use futures::{Stream, StreamExt};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, timeout_at};
-use truckee_format::{Change, EncodedSegments, MAX_FILE_BYTES, compute_changes};
+use tokio::time::{Instant, sleep, timeout_at};
+use truckee_format::{Change, EncodedSegments, MAX_FILE_BYTES, WriteKey, compute_changes};
 use truckee_protocol::get_max_range_segments;
 
 use crate::edit::Step;
@@ -78,7 +79,7 @@ impl File {
         mut source: impl AsyncRead + Unpin,
         settings: Edit,
     ) -> Result<Edit> {
-        self.get_write_key()?;
+        let key = self.get_write_key()?;
         let mut edit = Edit { steps: Vec::new(), staged: None, ..settings };
         edit.check_limits()?;
         let offset = match position {
@@ -89,7 +90,11 @@ impl File {
             }
         };
         let mut buffer = BytesMut::new();
-        fill_buffer(&mut source, &mut buffer, MAX_UNSTAGED_BYTES).await?;
+        tokio::select! {
+            biased;
+            result = fill_buffer(&mut source, &mut buffer, MAX_UNSTAGED_BYTES) => result?,
+            never = self.renew_allocation(key) => match never {},
+        }
         if buffer.len() < MAX_UNSTAGED_BYTES {
             return Ok(edit.write(offset, buffer));
         }
@@ -111,6 +116,24 @@ impl File {
         let staged_start = offset.next_multiple_of(self.get_encoding().segment_bytes() as u64);
         edit = edit.write(offset, buffer.split_to((staged_start - offset) as usize));
         self.stage_source(edit, staged_start, (&buffer[..]).chain(source)).await
+    }
+
+    /// Keeps an empty staging open while the file has no version, so that neither servers nor
+    /// `admin remove` take its shares for abandoned. After a failure it begins another staging.
+    async fn renew_allocation(&self, key: &WriteKey) -> Infallible {
+        let (remote, mut stager) = (&self.shared.remote, None::<Box<Stager>>);
+        while remote.get_highest_root().is_none() {
+            sleep(RENEWAL_INTERVAL).await;
+            stager = match stager {
+                Some(mut stager) => Box::pin(stager.renew_staging()).await.ok().map(|()| stager),
+                None => {
+                    let result = Box::pin(Stager::begin(remote, key, self.shared.timeout)).await;
+                    result.ok().map(Box::new)
+                }
+            };
+        }
+        drop(stager);
+        std::future::pending().await
     }
 
     /// Stages the whole segments of `source` from the byte `offset` on, and adds all of it to `edit`.

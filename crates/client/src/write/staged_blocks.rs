@@ -63,6 +63,8 @@ pub(super) struct Refill {
     pub(super) base_timeout: Duration,
     /// The attempt fails once it falls behind this rate.
     pub(super) min_bytes_per_second: f64,
+    /// Whether a server without the share is asked to create it.
+    pub(super) may_create_share: bool,
     /// The record bytes that the share has taken.
     pub(super) sent_bytes: u64,
 }
@@ -154,7 +156,18 @@ impl StagedBlocks {
     pub(super) async fn refill_share(&self, refill: &mut Refill) -> Result<(), Failure> {
         let (index, mut deadline) = (refill.index, Instant::now() + refill.base_timeout);
         let fetch_root = || self.fetch_hashes(index, vec![NodeId::ROOT]);
-        match wait_until(deadline, fetch_root()).await {
+        let result = match wait_until(deadline, fetch_root()).await {
+            Err(Failure::Refused(Refusal::NoSuchShare)) if refill.may_create_share => {
+                // The server may have lost an earlier share with its votes.
+                let placement = self.placement.clone();
+                let request =
+                    FileRequest::Create { placement, uses_reserve: false, needs_sync: true };
+                wait_until(deadline, self.call_share(index, request)).await?;
+                Err(INCOMPLETE_STAGING)
+            }
+            result => result,
+        };
+        match result {
             Ok(hashes) if hashes == [refill.tree_root] => return Ok(()),
             Ok(_) => {}
             Err(Failure::Refused(Refusal::StagingUnavailable)) => {

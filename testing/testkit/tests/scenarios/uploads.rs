@@ -9,8 +9,9 @@ use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep, sleep_until};
 use truckee_client::{Edit, Encoding, File, StreamPosition};
+use truckee_manager::ListedKind;
 use truckee_protocol::{FileRequest, Request, StagingStep};
-use truckee_testkit::{PowerLoss, SimulatedGrid, run_simulation};
+use truckee_testkit::{GridOptions, PowerLoss, SimulatedGrid, run_simulation};
 use truckee_transport::{Caller, Handler, Outcome};
 
 use crate::support::{MIB, assert_contents, assert_shares_sound, reopen_file, start_grid};
@@ -238,4 +239,73 @@ fn upload_to_disks_with_uneven_syncs_ends_with_every_share() {
             assert_eq!(list_rebuilding_servers(&grid, &file).await, [0; 0], "seed {seed}");
         });
     }
+}
+
+#[test]
+fn first_upload_creates_the_shares_that_its_creation_has_missed() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        (0..3).for_each(|server| grid.kill_server(server));
+        let contents = grid.fork_generator().generate_bytes(32 << 20);
+        let (mut sender, receiver) = tokio::io::duplex(MIB as usize);
+        let send_contents = async {
+            for (index, chunk) in contents.chunks(MIB as usize).enumerate() {
+                match index {
+                    10 => grid.start_stopped_servers(),
+                    25 => (7..10).for_each(|server| grid.kill_server(server)),
+                    _ => {}
+                }
+                sender.write_all(chunk).await.unwrap();
+                sleep(Duration::from_secs(2)).await;
+            }
+            drop(sender);
+        };
+        let (file, ()) = join(upload_file(&grid, receiver), send_contents).await;
+        assert_contents(&reopen_file(&grid, &file).await, &contents).await;
+        grid.start_stopped_servers();
+        assert_shares_sound(&file).await;
+    });
+}
+
+/// Runs `check_grid` during the upload of a new file whose source has yielded 4 bytes.
+fn assert_idle_upload_succeeds(check_grid: impl AsyncFn(&SimulatedGrid)) {
+    run_simulation(async {
+        let mut options = GridOptions::default();
+        options.server.abandonment_timeout = Duration::from_secs(60);
+        options.server.sweep_interval = Duration::from_secs(10);
+        let grid = SimulatedGrid::start(options);
+        let (mut sender, receiver) = tokio::io::duplex(MIB as usize);
+        let send_contents = async {
+            sender.write_all(b"head").await.unwrap();
+            sleep(Duration::from_secs(2)).await;
+            check_grid(&grid).await;
+            sender.write_all(b"tail").await.unwrap();
+            drop(sender);
+        };
+        let (file, ()) = join(upload_file(&grid, receiver), send_contents).await;
+        assert_contents(&reopen_file(&grid, &file).await, b"headtail").await;
+    });
+}
+
+#[test]
+fn first_upload_with_an_idle_source_outlasts_an_outage_and_the_abandonment_timeout() {
+    assert_idle_upload_succeeds(async |grid| {
+        grid.list_servers().into_iter().for_each(|server| grid.kill_server(server));
+        sleep(Duration::from_secs(30)).await;
+        grid.start_stopped_servers();
+        sleep(Duration::from_secs(200)).await;
+    });
+}
+
+#[test]
+fn first_upload_with_an_idle_source_is_listed() {
+    assert_idle_upload_succeeds(async |grid| {
+        let (mut upload_count, (manager, _client)) = (0, grid.create_manager());
+        manager
+            .visit_files(|file| {
+                upload_count += usize::from(matches!(file.kind, ListedKind::FirstUpload))
+            })
+            .await;
+        assert_eq!(upload_count, 1);
+    });
 }
