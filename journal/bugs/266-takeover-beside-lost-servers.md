@@ -15,4 +15,5 @@ Two blocks rebuild nothing, so the file is unavailable until a liar serves its b
 after any such death, without a liar. So that takeover proceeds. It is outside the promise of two racks besides f liars.
 
 **Tests.** `confirmed_proposal_is_not_discarded_beside_lost_and_lying_servers`, and the model's `three_lost_and_two_lying_servers_give_no_version_two_winners`.
-`lost_and_lying_servers_beyond_the_margin_lose_a_write` shows what remains.
+`acknowledged_proposal_is_not_discarded_beside_four_lost_and_two_lying_servers` is the expected failure.
+The model's `lost_and_lying_servers_beyond_the_margin_lose_a_write` still finds a violation with three lost servers and two liars, if all bodies are classic.

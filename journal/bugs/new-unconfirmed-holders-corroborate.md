@@ -25,5 +25,5 @@ The last two gained nothing, and were dropped. Without forgeries of such bodies,
 had certified it. In that execution the W that answer must use the root, or the file is unavailable with N - W servers down. Certifying again in each epoch would ask the same members, so we did not build it.
 The forged recovery ballot of [the limits](../../docs/recovery.md#limits) is unchanged. The model still forges only while all members answer.
 
-**Tests.** `write_quorum_of_holders_corroborates_a_root_only_with_confirmations`. `former_members_can_certify_a_losing_body_that_w_members_claim` asserts what remains.
+**Tests.** `write_quorum_of_holders_corroborates_a_root_only_with_confirmations`. `former_members_cannot_certify_a_losing_body_that_w_members_claim` is the expected failure.
 `certified_root_that_one_member_keeps_through_a_move_is_committed` had signed its certificate without any vote, which is this forgery. Its shares now confirm the proposal.

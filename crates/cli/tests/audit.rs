@@ -134,6 +134,30 @@ async fn log_does_not_name_a_writer_that_the_client_has_only_stated() {
     assert_ne!(log["saves"][0]["writer"], "ana", "the log has the name of another credential");
 }
 
+/// A known bug: the servers see only the freshness round of such a read.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the audit lacks the cached reads")]
+async fn audit_counts_the_reads_from_a_clients_cache() {
+    const FILE_BYTES: u64 = 4096;
+    const READ_COUNT: u64 = 50;
+    let grid = Grid::start();
+    let (root, target) = (&grid.run(&["mkdir"]).expect_text(), "plate");
+    let path = &format!("{root}/{target}");
+    grid.run_with_input(&["put", "-", path], &generate_data(FILE_BYTES as usize)).expect_text();
+    let capability = grid.run(&["cap", path, "--read"]).expect_text().parse().unwrap();
+    let client = grid.connect_client();
+    let file = client.open_file(&capability).await.unwrap();
+    for _ in 0..READ_COUNT {
+        assert_eq!(file.read(0, FILE_BYTES).await.unwrap().data.len() as u64, FILE_BYTES);
+    }
+    grid.stop_servers();
+    grid.restart_servers();
+    let rows = run_audit(&grid, &[root, ".", "--access", "read"]);
+    let read_bytes = sum_bytes(rows.iter().filter(|row| row["path"] == target).collect());
+    assert!(read_bytes >= FILE_BYTES, "the first read is not logged: {rows:?}");
+    assert!(read_bytes >= READ_COUNT * FILE_BYTES, "the audit lacks the cached reads");
+}
+
 #[test]
 fn write_capability_of_a_path_grants_that_subtree() {
     let grid = Grid::start();

@@ -574,3 +574,24 @@ def test_exception_discards_the_changes_of_an_unclosed_file(path: truckee.Path) 
     if result.returncode != 1 or path.read_bytes() not in (b"take one", b"half"):
         raise RuntimeError(result.stderr)
     assert path.read_bytes() == b"take one"
+
+
+class UnlistedWriter:
+    """A library's writer that flushes its stream at the end of any `with` block."""
+
+    def __init__(self, stream: Any) -> None:
+        self.stream = stream
+
+    def __enter__(self) -> Any:
+        return self.stream
+
+    def __exit__(self, *details: object) -> None:
+        self.stream.flush()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 304: a flush commits")
+def test_exception_discards_the_changes_of_an_unlisted_library(path: truckee.Path) -> None:
+    with pytest.raises(KeyError), path.open("wb") as stream, UnlistedWriter(stream) as writer:
+        writer.write(b"half")
+        raise KeyError
+    assert path.read_bytes() == b"take one"

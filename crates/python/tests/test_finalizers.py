@@ -238,3 +238,21 @@ def test_exit_reports_a_file_that_an_extension_still_writes(path: truckee.Path) 
     program = "import h5py\nsys.file = h5py.File(path.open('w+b'), 'w')\nsys.file['points'] = [1]"
     assert "is discarded" in run_program(path, program).stderr
     assert path.read_bytes() == b"take one"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 397: no trigger is installed")
+def test_exit_commits_a_file_that_an_earlier_exit_handler_has_opened(path: truckee.Path) -> None:
+    program = """
+        import atexit, sys
+        def write_result():
+            sys.file = path.open("w")
+            sys.file.write("take two")
+        atexit.register(write_result)
+        import truckee
+        path = truckee.Client().get_path(sys.argv[1])
+    """
+    command = [sys.executable, "-c", textwrap.dedent(program), str(path)]
+    result = subprocess.run(command, capture_output=True, check=True, timeout=120, cwd="/")
+    if b"write_result" in result.stderr:
+        raise RuntimeError(result.stderr)
+    assert path.read_bytes() == b"take two"

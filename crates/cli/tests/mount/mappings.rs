@@ -294,6 +294,19 @@ fn mapping_of_an_open_descriptor_keeps_its_version_at_its_own_stat() {
     assert_own_call_keeps_version(|mount, _| _ = mount.get_path("f").metadata().unwrap());
 }
 
+/// A known bug: Linux reports neither the `munmap` nor the `mmap`, so the first mapping's pages stay.
+#[test]
+#[should_panic(expected = "the new mapping has the old version")]
+fn new_mapping_of_an_earlier_descriptor_has_the_latest_version() {
+    let (grid, root, _mount, file) = open_first_version();
+    assert_eq!(map_file(&file)[0], 1);
+    put_version(&grid, &root, 2);
+    // SAFETY: as in `map_file`. A given length avoids the `fstat`, which would replace the pages.
+    let value = unsafe { MmapOptions::new().len(SIZE).map(&file) }.unwrap()[0];
+    assert_ne!(value, 1, "the new mapping has the old version");
+    assert_eq!(value, 2);
+}
+
 #[test]
 fn mapping_follows_local_writes_during_lookups_by_another_thread() {
     let (_grid, _, mount, file) = open_first_version();

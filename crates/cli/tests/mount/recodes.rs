@@ -172,6 +172,19 @@ fn link_that_the_search_misses_gives_no_old_bytes() {
     fixture.run_script("rm link");
 }
 
+/// Bug 165: `rm` of such a link needs its `stat`.
+#[test]
+#[should_panic(expected = "the link shows the old size")]
+fn link_that_the_search_misses_gives_no_old_size() {
+    let fixture = Fixture::start();
+    fixture.run_lines(&["mkdir main:show", "put large main:show/f", "ln main:show/f main:link"]);
+    fixture.run_lines(&[&format!("{RECODE_TREE} --search main:show"), "put small main:show/f"]);
+    let fetch_size = |name| fixture.mount.get_path(name).metadata().ok().map(|it| it.len());
+    let old_size = Some(fixture.data.len() as u64);
+    assert_ne!(fetch_size("show/f"), old_size);
+    assert_ne!(fetch_size("link"), old_size, "the link shows the old size");
+}
+
 #[test]
 fn killed_recode_resumes() {
     let fixture = Fixture::start();

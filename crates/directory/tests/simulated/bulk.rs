@@ -411,6 +411,24 @@ fn tree_removal_of_feature_level_zero_leaves_no_marks() {
     });
 }
 
+/// Bug 155: the marks of a removed tree need feature level 1.
+#[test]
+#[should_panic(expected = "the save has gone to the trash at feature_level=0")]
+fn file_of_a_removed_directory_refuses_writes_at_every_feature_level() {
+    for feature_level in [1, 0] {
+        run_simulation(async {
+            let options = GridOptions { feature_level, ..GridOptions::default() };
+            let fixture = Fixture::from_options(options).await;
+            let shot = Shot::create(&fixture.root, "shot").await;
+            let (_client, root) = fixture.connect_client(LONG_RETENTION).await;
+            let root = open_bulk_root(&root, BulkOperation::Mirror).await;
+            root.remove_tree(b"shot", Any).await.unwrap();
+            let is_saved = shot.save_scene().await.is_ok();
+            assert!(!is_saved, "the save has gone to the trash at feature_level={feature_level}");
+        });
+    }
+}
+
 /// The mark of a `recode` that died after its decision is still an intent.
 #[test]
 fn recode_that_crashes_at_any_point_leaves_no_replaced_file_readable() {

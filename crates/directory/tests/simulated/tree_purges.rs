@@ -8,7 +8,7 @@ use tokio::time::timeout;
 use truckee_client::{Edit, Error as ClientError, File, LeaseMode};
 use truckee_directory::Precondition::Any;
 use truckee_directory::{Attributes, Directory, Error};
-use truckee_testkit::{SimulatedClient, WallClock, run_simulation};
+use truckee_testkit::{GridOptions, SimulatedClient, WallClock, run_simulation};
 
 use crate::faults::run_until_crash;
 use crate::support::*;
@@ -168,6 +168,20 @@ fn file_that_was_written_after_its_check_gets_its_own_trash_entry() {
         advance_time(&fixture, 2 * LONG_RETENTION).await;
         purge_trash(&fixture.root).await;
         assert_eq!(&file.read(0, 4).await.unwrap().data[..], b"work");
+    });
+}
+
+/// Bug 172: the file's own trash entry needs feature level 1.
+#[test]
+#[should_panic(expected = "the written file cannot be restored")]
+fn file_that_was_written_after_its_check_is_restorable_at_feature_level_zero() {
+    run_simulation(async {
+        let options = GridOptions { feature_level: 0, ..GridOptions::default() };
+        let fixture = Fixture::from_options(options).await;
+        let file = write_after_partial_check(&fixture).await;
+        assert!(!is_deleted(&file).await, "the purge has deleted a recent write");
+        let entries = fixture.root.list_restorable_entries().await.unwrap();
+        assert!(!entries.is_empty(), "the written file cannot be restored");
     });
 }
 

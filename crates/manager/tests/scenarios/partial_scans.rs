@@ -369,3 +369,28 @@ fn status_covers_a_creator_that_is_killed_before_its_stragglers_time_out() {
         assert!(!status.can_lose_two_racks, "the answer is yes although a file lacks two servers");
     });
 }
+
+/// Bug 180: only the writer knows which servers have missed its edit, for a second.
+#[test]
+#[should_panic(expected = "the answer is yes although an edit lacks two servers")]
+fn status_covers_an_editor_that_is_killed_before_it_forwards_its_root() {
+    run_simulation(async {
+        let grid = start_grid(10, 10, 0);
+        let files = ModeledFile::create_many(&grid, FILE_COUNT, 100).await;
+        let manager = SimulatedManager::start_with_options(&grid, build_options());
+        sleep(Duration::from_secs(21)).await;
+        assert!(fetch_status(&grid).await.can_lose_two_racks);
+        manager.client.process.kill_process();
+        let editor = grid.create_client();
+        let server_nodes = [0, 1].map(|server| grid.get_node(server));
+        grid.get_network().block_direction(&[editor.process.get_node()], &server_nodes);
+        let file = editor.open_file(files[0].file.get_capability()).await.unwrap();
+        file.write(0, "edit").await.unwrap();
+        sleep(Duration::from_millis(500)).await;
+        editor.process.kill_process();
+        sleep(Duration::from_secs(4)).await;
+        let status = fetch_status(&grid).await;
+        assert!(!survey_grid(&grid).await.can_lose_two_racks, "a scan finds no lagging share");
+        assert!(!status.can_lose_two_racks, "the answer is yes although an edit lacks two servers");
+    });
+}

@@ -280,3 +280,18 @@ fn lock_gives_new_pages_beside_the_mapping_of_a_process_without_locks() {
         assert_eq!(result, Ok(b'b'), "the lock has revoked the pages of its holder");
     });
 }
+
+/// Bug 134: a process that can write the file, and relies on another's lock, sends the same requests.
+#[test]
+#[should_panic(expected = "the copy has mixed two versions")]
+fn strangers_lock_does_not_mix_a_copy_through_a_writable_descriptor() {
+    run_with_open_file(OPENER, async |opener, _, remote| {
+        let file = opener.open_file("f", O_RDWR).await.unwrap();
+        let other_file = Process::new(opener.volume, STRANGER).open_file("f", O_RDONLY).await;
+        assert_eq!(Access::PageCache.run_step(&file, 0).await, Ok(b'a'));
+        save_version(remote, "b").await;
+        other_file.unwrap().lock_file().await;
+        let result = Access::PageCache.run_step(&file, 1).await;
+        assert_ne!(result, Ok(b'b'), "the copy has mixed two versions");
+    });
+}

@@ -1,9 +1,11 @@
 //! `fstat` shows whether another client has removed an open file.
 
 use fuser::{INodeNo, RenameFlags};
-use libc::{O_CREAT, O_RDWR};
+use libc::{O_CREAT, O_RDONLY, O_RDWR};
+use truckee_testkit::run_simulation;
 
 use crate::process::{File, Process, run_on_two_mounts};
+use crate::support::Fixture;
 
 async fn get_link_count(process: Process<'_>, file: &File<'_>) -> u32 {
     let request = process.volume.get_attributes(file.number, None, process.caller);
@@ -77,5 +79,23 @@ fn link_count_is_0_after_a_removal_from_another_directory() {
         Box::pin(volume.remove_entry(parent, b"lock", false, caller)).await.unwrap();
         file.lock_file().await;
         assert_eq!(get_link_count(local, &file).await, 0, "the removed file has a link");
+    });
+}
+
+/// Bug 130: a read capability cannot read the trash, which tells a removal from a rename.
+#[test]
+#[should_panic(expected = "the renamed file has no link")]
+fn link_count_is_1_after_a_rename_on_a_mount_of_a_read_capability() {
+    run_simulation(async {
+        let mut fixture = Fixture::start().await;
+        let writable_volume = fixture.start_volume().await;
+        fixture.root = fixture.root.to_read().unwrap();
+        let read_only_volume = fixture.start_volume().await;
+        let [remote, local] = [&writable_volume, &read_only_volume].map(|it| Process::new(it, 1));
+        remote.write_file("lock", "").await.unwrap();
+        let file = local.open_file("lock", O_RDONLY).await.unwrap();
+        assert_eq!(get_link_count(local, &file).await, 1);
+        remote.rename_file("lock", "moved").await.unwrap();
+        assert_eq!(get_link_count(local, &file).await, 1, "the renamed file has no link");
     });
 }

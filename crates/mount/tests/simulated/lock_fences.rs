@@ -27,7 +27,11 @@ struct Scenario {
 
 impl Scenario {
     async fn start(rack_count: usize) -> Self {
-        let fixture = Fixture::start_with_options(GridOptions::from_rack_count(rack_count)).await;
+        Self::start_with_options(GridOptions::from_rack_count(rack_count)).await
+    }
+
+    async fn start_with_options(options: GridOptions) -> Self {
+        let fixture = Fixture::start_with_options(options).await;
         let (first, client) = fixture.start_observed_volume().await;
         let second = fixture.start_volume().await;
         for name in ["lock", "file"] {
@@ -410,6 +414,24 @@ fn unfinished_write_does_not_apply_under_the_holder_of_a_new_lock_file() {
         let has_late_write = has_late_write(&scenario, &scenario.second).await;
         assert!(!has_late_write, "the file has changed under a new lock file");
     });
+}
+
+/// Bug 119: the count of dead holders needs feature level 1.
+#[test]
+#[should_panic(expected = "the file has changed under the next holder at feature_level=0")]
+fn unfinished_write_does_not_apply_under_the_next_holder_at_any_feature_level() {
+    for feature_level in [1, 0] {
+        run_simulation(async {
+            let options = GridOptions { feature_level, ..GridOptions::from_rack_count(5) };
+            let scenario = Scenario::start_with_options(options).await;
+            scenario.interrupt_write().await;
+            let _lock_file = lock_file(&scenario.second).await;
+            assert!(
+                !has_late_write(&scenario, &scenario.second).await,
+                "the file has changed under the next holder at feature_level={feature_level}"
+            );
+        });
+    }
 }
 
 #[test]

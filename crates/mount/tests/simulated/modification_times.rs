@@ -116,3 +116,21 @@ fn edit_replaces_the_time_of_an_earlier_local_touch() {
 fn edit_replaces_the_time_of_an_earlier_remote_touch() {
     assert_write_replaces_earlier_time(O_WRONLY, true);
 }
+
+/// Bug 387: an incremental `tar` selects a known name by its times.
+#[test]
+#[should_panic(expected = "the rename has kept the change time")]
+fn rename_advances_the_change_time() {
+    crate::process::run_on_two_mounts(async |local, _| {
+        let fetch_change_time = async |name: &[u8]| {
+            let lookup = local.volume.look_up_entry(fuser::INodeNo::ROOT, name, local.caller);
+            Box::pin(lookup).await.unwrap().ctime
+        };
+        for name in ["f", "new"] {
+            local.write_file(name, name).await.unwrap();
+        }
+        let old_time = fetch_change_time(b"new").await;
+        local.rename_file("new", "f").await.unwrap();
+        assert!(fetch_change_time(b"f").await > old_time, "the rename has kept the change time");
+    });
+}

@@ -162,3 +162,29 @@ fn resize_clears_set_id_bits_that_another_machine_has_set_after_the_open() {
         }
     }
 }
+
+/// Bug 229: callers outside the PID namespace share one thread ID, so their repeated `open` is not recognized.
+/// Linux can keep the old mode of an inode whose size changes.
+#[test]
+#[should_panic(expected = "ThreadId(0) is checked on the inode with the old mode")]
+fn remote_chmod_of_a_mapped_file_is_checked_on_a_new_inode_outside_the_pid_namespace() {
+    for caller in [ThreadId(3), ThreadId::UNMAPPED] {
+        run_simulation(async {
+            let fixture = Fixture::start().await;
+            let kernel = std::sync::Arc::new(crate::support::EmptyKernel);
+            let volume =
+                fixture.start_configured_volume(kernel, |it| it.allows_other_users = true).await;
+            let owner = Process::new(&volume, 1);
+            owner.write_file("file", "secret").await.unwrap();
+            let mapped_file = owner.open_file("file", O_RDWR).await.unwrap();
+            mapped_file.read_pages(0, 4096).await.unwrap();
+            change_remotely(&fixture, build_request(Some(0o600), None, None)).await;
+            let entry = Box::pin(volume.look_up_entry(INodeNo::ROOT, b"file", caller)).await;
+            assert_ne!(
+                entry.unwrap().ino,
+                mapped_file.number,
+                "{caller:?} is checked on the inode with the old mode"
+            );
+        });
+    }
+}

@@ -11,7 +11,9 @@ use truckee_directory::Directories;
 use truckee_mount::LockKind::Flock;
 use truckee_mount::ThreadId;
 
-use crate::page_cache::{SECOND, TwoMounts, run_with_page_cache, set_lock};
+use crate::page_cache::{
+    SECOND, TwoMounts, run_with_page_cache, run_with_short_version_lists, set_lock,
+};
 use crate::process::Process;
 use crate::support::{Descriptor, ROUND_TRIP};
 
@@ -171,5 +173,64 @@ fn next_holder_does_not_read_the_old_contents_of_a_file_with_its_own_lock() {
         let reader = Descriptor::open_file(&mounts.remote, "file", O_RDONLY).await;
         let result = read_as_process(&reader, 1).await;
         assert_ne!(result, Ok("old".into()), "the next holder reads the old contents");
+    });
+}
+
+/// Bug 132: a mark needs feature level 1.
+#[test]
+#[should_panic(expected = "the next holder reads the old contents")]
+fn next_holder_at_feature_level_zero_does_not_read_the_old_contents() {
+    run_with_short_version_lists(async |mounts| {
+        let _files = rewrite_under_lock(mounts, Unlock).await;
+        lock_remotely(mounts, Write).await;
+        let reader = Descriptor::open_file(&mounts.remote, "file", O_RDONLY).await;
+        let result = read_as_process(&reader, 1).await;
+        assert_ne!(result, Ok("old".into()), "the next holder reads the old contents");
+    });
+}
+
+/// Bug 132: a read through a pin from before the lock checks no mark.
+#[test]
+#[should_panic(expected = "the next holder reads the old contents")]
+fn next_holder_does_not_read_the_old_contents_through_an_earlier_pin() {
+    run_with_page_cache(async |mounts| {
+        let (_, volume) = mounts.start_pinning_volume().await;
+        let reader = Descriptor::open_file(&volume, "file", O_RDONLY).await;
+        assert_eq!(reader.read_bytes(0, 4096).await, "old");
+        let _files = rewrite_under_lock(mounts, Unlock).await;
+        let lock_file = Descriptor::open_file(&volume, "lock", O_RDWR).await;
+        set_lock(&lock_file, (Flock, 1), Write).await.unwrap();
+        let result = read_as_process(&reader, 1).await;
+        assert_ne!(result, Ok("old".into()), "the next holder reads the old contents");
+    });
+}
+
+/// Bug 132: a page read checks no mark.
+#[test]
+#[should_panic(expected = "the next holder reads the old contents")]
+fn next_holder_does_not_read_the_old_contents_through_an_earlier_mapping() {
+    run_with_page_cache(async |mounts| {
+        let (_, volume) = mounts.start_volume().await;
+        let mapped_file = Process::new(&volume, 1).open_file("file", O_RDONLY).await.unwrap();
+        assert_eq!(mapped_file.read_pages(0, 4096).await, Ok("old".into()));
+        let _files = rewrite_under_lock(mounts, Unlock).await;
+        let lock_file = Descriptor::open_file(&volume, "lock", O_RDWR).await;
+        set_lock(&lock_file, (Flock, 1), Write).await.unwrap();
+        let result = mapped_file.read_pages(0, 4096).await;
+        assert_ne!(result, Ok("old".into()), "the next holder reads the old contents");
+    });
+}
+
+/// Bug 132: the library checks the mark of the lock file, and not that of its directory.
+#[test]
+#[should_panic(expected = "the next holder reads the old contents")]
+fn library_holder_of_a_recreated_lock_file_does_not_read_the_old_contents() {
+    run_with_page_cache(async |mounts| {
+        let _files = rewrite_under_lock(mounts, Unlock).await;
+        Process::new(&mounts.local, 1).rename_file("lock", "old lock").await.unwrap();
+        mounts.create_file("lock", "").await;
+        let (_lease, file) = lock_with_library(mounts).await;
+        let contents = file.read(0, 4096).await.ok().map(|result| result.data);
+        assert_ne!(contents, Some("old".into()), "the next holder reads the old contents");
     });
 }

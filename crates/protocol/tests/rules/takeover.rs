@@ -107,6 +107,17 @@ fn confirmed_proposal_is_not_discarded_beside_lost_and_lying_servers() {
     assert_eq!(takeover.decide_step(), TakeoverStep::Wait);
 }
 
+/// Bug 266. Eight accept it, which acknowledges it. Four of them are lost, and two deny it.
+#[test]
+#[should_panic(expected = "the takeover discards the acknowledged proposal")]
+fn acknowledged_proposal_is_not_discarded_beside_four_lost_and_two_lying_servers() {
+    let (mut takeover, proposal) = (start_takeover(0..6), sign_fast_proposal(1, 1));
+    add_reports(&mut takeover, 0..2, Some(&proposal));
+    add_reports(&mut takeover, 2..6, None);
+    let step = takeover.decide_step();
+    assert_ne!(step, TakeoverStep::Proceed, "the takeover discards the acknowledged proposal");
+}
+
 /// Two shares have the blocks, a third that had them is lost, and three full ones have the hashes.
 #[test]
 fn adopted_hashes_do_not_block_a_takeover_beside_a_lost_holder() {

@@ -178,6 +178,19 @@ mod tests {
         assert_eq!(output.len(), 2 * (16 + OVERHEAD_BYTES));
     }
 
+    /// Open: journal/stateless-entropy.md. Two sealers with one state stand for two copies of a virtual machine.
+    #[test]
+    #[should_panic(expected = "the ciphertexts reveal the XOR of the plaintexts")]
+    fn copies_of_a_connection_use_different_key_streams() {
+        let [first, second] = [0, 0xff].map(|byte| {
+            let ((mut sealer, _), mut output) = (create_test_ciphers(), Vec::new());
+            sealer.seal_data(&[byte; 16], &mut output).unwrap();
+            output[HEADER_BYTES..][..16].to_vec()
+        });
+        let is_revealed = first.iter().zip(second).all(|(left, right)| left ^ right == 0xff);
+        assert!(!is_revealed, "the ciphertexts reveal the XOR of the plaintexts");
+    }
+
     /// Sends `records` and closes the socket. Returns the byte count that a `TlsStream` reads.
     async fn read_records(records: &[(u8, &[u8])]) -> Result<usize, io::ErrorKind> {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

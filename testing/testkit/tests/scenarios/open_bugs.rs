@@ -1,11 +1,14 @@
 //! Known faults. Each test asserts the promised behaviour, and fails for the stated reason.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use truckee_client::File;
-use truckee_protocol::FileRequest;
+use truckee_client::{Client, ClientOptions, Edit, Error, File, LeaseMode, Retention};
+use truckee_format::Entropy;
+use truckee_protocol::{FileRequest, Role};
 use truckee_testkit::{SimulatedGrid, run_simulation};
+use truckee_transport::{Caller, Handler};
 
 use crate::old_disks::kill_servers;
 use crate::support::{
@@ -153,5 +156,60 @@ fn read_restarted_archive(holder_count: usize) {
         crate::old_disks::start_servers(&grid, &holders[..10]);
         sleep(Duration::from_secs(600)).await;
         reopen_file(&grid, &file).await.get_status().await.expect("the file is readable");
+    });
+}
+
+/// Two clients with one credential and one seed have one identifier, as two copies of a virtual machine do.
+#[test]
+#[should_panic(expected = "both clients hold the exclusive lease with seeds=[1, 1]")]
+fn copies_of_a_virtual_machine_do_not_share_an_exclusive_lease() {
+    for seeds in [[1, 2], [1, 1]] {
+        run_simulation(async {
+            let grid = start_grid(10, 0);
+            let (file, _) = create_filled_file(&grid, KIB).await;
+            let original = grid.create_client();
+            let [first, second] = seeds.map(|seed| {
+                let (pool, entropy) = (original.get_pool().clone(), Entropy::from_seed([seed; 32]));
+                Client::with_host_name(pool, entropy, ClientOptions::default(), "vm")
+            });
+            let first_file = first.open_file(file.get_capability()).await.unwrap();
+            let second_file = second.open_file(file.get_capability()).await.unwrap();
+            let first_lease = first_file.acquire_lease(LeaseMode::Exclusive).await.unwrap();
+            let second_lease = second_file.acquire_lease(LeaseMode::Exclusive).await;
+            sleep(Duration::from_secs(30)).await;
+            assert!(
+                !(first_lease.is_valid() && second_lease.is_ok_and(|lease| lease.is_valid())),
+                "both clients hold the exclusive lease with seeds={seeds:?}"
+            );
+        });
+    }
+}
+
+/// A retained version is encrypted with the file's ordinary read key, so only the servers' check protects it.
+#[test]
+#[should_panic(expected = "the read capability has decrypted a retained version")]
+fn lying_servers_reveal_no_retained_version_to_a_read_capability() {
+    run_simulation(async {
+        let grid = start_grid(10, 0);
+        let (file, contents) = create_filled_file(&grid, KIB).await;
+        let version = file.get_status().await.unwrap().version;
+        file.commit(Edit::new().set_size(1).retain_parent(Retention::Always)).await.unwrap();
+        wait_until_current(&file).await;
+        sleep(Duration::from_secs(60)).await;
+        let capability = file.get_capability().to_read().unwrap();
+        let read_version = async || {
+            let file = grid.create_client().open_file(&capability).await?;
+            Ok::<_, Error>(file.open_version(version).await?.read(0, KIB).await?)
+        };
+        assert!(matches!(read_version().await, Err(Error::HistoryForbidden)));
+        let skip_role_check = Arc::new(|handler: &dyn Handler, caller: &Caller, request| {
+            let role = if caller.role == Role::Client { Role::HistoryClient } else { caller.role };
+            handler.handle_request(&Caller { role, ..*caller }, request)
+        });
+        for server in grid.list_servers() {
+            grid.set_interceptor(server, Some(skip_role_check.clone()));
+        }
+        let is_revealed = read_version().await.is_ok_and(|data| data == contents);
+        assert!(!is_revealed, "the read capability has decrypted a retained version");
     });
 }

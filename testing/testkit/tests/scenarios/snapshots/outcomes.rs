@@ -182,8 +182,14 @@ fn scheduled_snapshot_waits_for_a_files_servers() {
 
 /// Adds a sixth rack to five, and stops two of those. A file from before that is 3-of-14 with R = 5.
 async fn start_grown_grid_without_two_racks(has_earlier_file: bool) -> SimulatedGrid {
-    let options = GridOptions { rack_count: 5, server_count: 15, ..Default::default() };
-    let grid = SimulatedGrid::start(options);
+    start_grown_grid_with_options(has_earlier_file, GridOptions::default()).await
+}
+
+async fn start_grown_grid_with_options(
+    has_earlier_file: bool,
+    options: GridOptions,
+) -> SimulatedGrid {
+    let grid = SimulatedGrid::start(GridOptions { rack_count: 5, server_count: 15, ..options });
     let create_file =
         async || grid.create_client().create_file(Default::default(), 100).await.unwrap();
     if has_earlier_file {
@@ -207,6 +213,18 @@ fn change_is_indeterminate_while_a_read_quorum_of_an_earlier_default_lacks_it() 
         );
         let deletion = create_manager(&grid).0.delete_snapshot("first").await;
         assert!(matches!(deletion, Err(SnapshotError::Unconfirmed(_))), "{deletion:?}");
+    });
+}
+
+/// Bug 312: the search for such files needs feature level 1.
+#[test]
+#[should_panic(expected = "a read quorum of an earlier file lacks the snapshot")]
+fn creation_at_feature_level_zero_fails_while_a_read_quorum_of_an_earlier_default_lacks_it() {
+    run_simulation(async {
+        let options = GridOptions { feature_level: 0, ..GridOptions::default() };
+        let grid = start_grown_grid_with_options(true, options).await;
+        let creation = create_manager(&grid).0.create_snapshot("second").await;
+        assert!(creation.is_err(), "a read quorum of an earlier file lacks the snapshot");
     });
 }
 

@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep};
 use truckee_client::{Encoding, Error, Version};
 use truckee_format::{ProposalKind, Stamp};
 use truckee_protocol::{FileRequest, Refusal, Reply};
-use truckee_testkit::{SimulatedGrid, run_simulation};
+use truckee_testkit::{GridOptions, SimulatedGrid, run_simulation};
 use truckee_transport::{Caller, Handler};
 
 use super::support::*;
@@ -169,11 +169,24 @@ fn snapshot_does_not_change_if_all_holders_of_a_write_were_stopped() {
     });
 }
 
-/// One liar and two stopped servers hold the write, and the first read sees no holder.
 #[test]
 fn snapshot_does_not_change_if_a_liar_hides_a_write() {
+    assert_hidden_write_changes_no_snapshot(GridOptions::from_rack_count(16));
+}
+
+/// Bug 121: a fence needs feature level 1.
+#[test]
+#[should_panic(expected = "the snapshot has changed")]
+fn snapshot_at_feature_level_zero_does_not_change_if_a_liar_hides_a_write() {
+    let options = GridOptions { feature_level: 0, ..GridOptions::from_rack_count(16) };
+    assert_hidden_write_changes_no_snapshot(options);
+}
+
+/// One liar and two stopped servers hold the write, and the first read sees no holder.
+fn assert_hidden_write_changes_no_snapshot(options: GridOptions) {
     run_simulation(async {
-        let writer = RawWriter::start().await;
+        let grid = SimulatedGrid::start(GridOptions { seed: 0, ..options });
+        let writer = RawWriter::from_grid(grid).await;
         let RawWriter { grid, file, holders, .. } = &writer;
         let edit = writer.build_edit(1);
         for index in 0..3 {
@@ -252,5 +265,26 @@ fn archive_with_an_unfinished_write_is_readable_with_a_read_capability() {
         let reader = grid.create_client().open_snapshot("cut").await.unwrap();
         let result = reader.open_file(&file.get_capability().to_read().unwrap()).await.map(drop);
         assert!(result.is_ok(), "the archive is unreadable: {result:?}");
+    });
+}
+
+/// A known bug: only the writer's body retains its parent for a snapshot, and no server requires that.
+#[test]
+#[should_panic(expected = "the snapshot has lost its version")]
+fn snapshot_outlasts_a_write_that_does_not_retain_its_parent() {
+    run_simulation(async {
+        let writer = RawWriter::start().await;
+        let RawWriter { grid, file, old_contents, .. } = &writer;
+        create_snapshot(grid, "before").await;
+        assert_snapshot_contents(grid, file, "before", old_contents).await;
+        let mut edit = writer.build_edit(1);
+        edit.body.stamp = Stamp(1);
+        for index in 0..10 {
+            // A refusal would be a fix.
+            _ = writer.send_proposal(index, &edit, 1).await;
+        }
+        sleep(Duration::from_mins(10)).await;
+        let result = open_in_snapshot(grid, file, "before").await;
+        assert_contents(&result.expect("the snapshot has lost its version"), old_contents).await;
     });
 }
