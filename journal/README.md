@@ -237,6 +237,7 @@ Every tester and reviewer that the journal mentions is a model.
 | [peers](peers.md) | Every run against Ceph, and why the targets were missed |
 | [cost-of-correctness-fixes](cost-of-correctness-fixes.md) | What the fixes of losses and wrong answers cost |
 | [cost-of-fixes-after-60109dc](cost-of-fixes-after-60109dc.md) | What the fixes after 60109dc cost, most of all in SQLite commits, `sync` and edits below ten racks |
+| [open-bugs-after-60109dc](open-bugs-after-60109dc.md) | Each loss, wrong answer and exposure that stays open, with what was tried and its expected failure |
 | [where-the-time-goes](where-the-time-goes.md) | With 600 servers on one machine, they mostly wait for its cores or its disk |
 | [cost-of-the-pacer-and-disk-cache](cost-of-the-pacer-and-disk-cache.md) | What faster repair and the default disk cache cost |
 | [rehearsal-on-160-servers](rehearsal-on-160-servers.md) | The tail on 160 servers belongs to the clients' machines |

@@ -1,4 +1,4 @@
-# 210: Below nine racks, the loss of two makes the idle files of a snapshot unreadable (open)
+# 210: Below nine racks, the loss of two makes the idle files of a snapshot unreadable (partly fixed)
 
 **Found by** a model tester of the core, in the fix of [bug 112](112-snapshot-changes-after-a-read.md).
 

@@ -10,6 +10,6 @@
 
 **Cost:** One call for each file that is read. The sync waits as long as the write does.
 
-**Remains:** A direct or asynchronous write need not hold that lock, and neither does one on another client of a network file system. No test covers those.
+**Remains:** A direct or asynchronous write need not hold that lock, and neither does one on another client of a network file system. The expected failure for the last is `write_that_is_in_progress_behind_an_export_is_copied`.
 
 **Test:** `write_that_is_in_progress_during_a_sync_is_copied`.

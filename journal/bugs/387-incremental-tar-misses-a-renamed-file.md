@@ -7,3 +7,5 @@
 **Cause.** A rename writes only directories, so the file keeps its change time. `tar` selects a known name by its modification and change times.
 
 **Options.** The entry could store the time of the rename, which changes the format. A second commit to the file costs each save a round trip, waits for another client's lease, and can be lost in a crash.
+
+**Expected failure.** `rename_advances_the_change_time`.

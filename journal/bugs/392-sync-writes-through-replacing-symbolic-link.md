@@ -10,7 +10,7 @@
 
 **Cost:** One `lstat` for each such step.
 
-**Remains:** The check and the change are two calls, so a replacement between them redirects that one change. Someone who swaps the directory in a loop can hit that window. No test covers it.
+**Remains:** The check and the change are two calls, so a replacement between them redirects that one change. Someone who swaps the directory in a loop can hit that window. The expected failure is `symbolic_link_that_replaces_a_checked_destination_directory_is_not_followed`.
 Closing it takes a descriptor for each pending directory and `openat` throughout the records, properties and removals, which was not built.
 
 **Test:** `symbolic_link_that_replaces_a_destination_directory_is_not_followed`.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 use truckee_directory::Directory;
 use truckee_directory::Precondition::Any;
-use truckee_testkit::run_simulation;
+use truckee_testkit::{GridOptions, run_simulation};
 
 use crate::faults::run_until_crash;
 use crate::support::*;
@@ -92,9 +92,21 @@ fn short_purges_finish_checking_a_large_removed_tree() {
 /// A purge has 3 s, so it must not wait that long for the dead remover's transaction.
 #[test]
 fn short_purges_close_a_tree_whose_removal_crashes_at_any_point() {
+    assert_short_purges_close_a_crashed_removal(GridOptions::default().feature_level);
+}
+
+/// Bug 178: a transaction's identifier has its start time only from feature level 1 on.
+#[test]
+#[should_panic(expected = "the removed tree is open")]
+fn short_purges_at_feature_level_zero_close_a_tree_whose_removal_has_crashed() {
+    assert_short_purges_close_a_crashed_removal(0);
+}
+
+fn assert_short_purges_close_a_crashed_removal(feature_level: u32) {
     run_simulation(async {
         for write_count in (0..).step_by(15) {
-            let fixture = Fixture::start(0).await;
+            let options = GridOptions { seed: 0, feature_level, ..GridOptions::default() };
+            let fixture = Fixture::from_options(options).await;
             let (client, root) = fixture.connect_client(LONG_RETENTION).await;
             let tree = create_directory(&fixture.root, "tree").await;
             let inner = create_directory(&create_directory(&tree, "shots").await, "inner").await;

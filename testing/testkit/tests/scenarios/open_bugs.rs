@@ -199,7 +199,7 @@ fn lying_servers_reveal_no_retained_version_to_a_read_capability() {
         let capability = file.get_capability().to_read().unwrap();
         let read_version = async || {
             let file = grid.create_client().open_file(&capability).await?;
-            Ok::<_, Error>(file.open_version(version).await?.read(0, KIB).await?)
+            file.open_version(version).await?.read(0, KIB).await
         };
         assert!(matches!(read_version().await, Err(Error::HistoryForbidden)));
         let skip_role_check = Arc::new(|handler: &dyn Handler, caller: &Caller, request| {
