@@ -11,7 +11,7 @@ It ends no rewrite of another file ([239](239-unlock-commits-half-written-rewrit
 
 **A rewrite that is still open.** A complete and a half-written rewrite send the same requests, so no commit can satisfy both this bug and 239. The next holder's read waits instead.
 The unlock adds a mark to the lease of the rewritten file, and returns once a quorum has it. The mark is a range above all locks, at the hash of the lock file, and another at that of its directory and name, for programs that remove their lock file.
-A holder on another mount lists a file's leases before its first `open`, `stat` or `read` under the lock. It waits while it finds its mark, and gets `EBUSY` after the busy timeout. No other process waits, and no lock does.
+A holder on another mount lists a file's leases before its first `open`, `stat` or `read` under the lock. It waits while it finds its mark, and gets `EBUSY` after the busy timeout, except from [`stat`](399-busy-stat-makes-a-file-look-missing.md). No other process waits, and no lock does.
 Python and the library check before each file's first freshness round under the lock, and fail as locked after their timeout.
 
 These were rejected:

@@ -5,7 +5,7 @@ mod common;
 use std::io::Write;
 use std::time::{Duration, Instant};
 
-use common::{Grid, Outcome, Server, generate_data};
+use common::{Grid, Outcome, Server, generate_data, wait_until};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -215,8 +215,14 @@ fn resolve_discards_a_write_that_five_servers_deny() {
 
     grid.signal_servers(&holders[..3], Signal::STOP);
     grid.signal_servers(&others, Signal::CONT);
-    // Exit code 5 is right until the client has reached all seven. An applied write would never give 3.
-    drop(grid.run_until(&["resolve", capability, pending], 3, "is not applied"));
+    wait_until("all seven servers have answered", || {
+        let outcome = grid.run(&["resolve", capability, pending]);
+        let is_decided = outcome.exit_code != Some(5);
+        if is_decided {
+            outcome.expect_failure(3, "is not applied");
+        }
+        is_decided
+    });
     grid.signal_servers(&holders[..3], Signal::CONT);
     grid.run(&["resolve", capability, pending]).expect_failure(3, "is not applied");
     grid.assert_contents(capability, &[1; 4096]);

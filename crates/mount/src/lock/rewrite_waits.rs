@@ -52,21 +52,24 @@ impl LockedFile {
 }
 
 impl Volume {
-    /// Like [`Self::get_attributes`], but a lock's holder first waits for a marked rewrite. The kernel also
-    /// asks before each `open`, to check the permissions.
+    /// Like [`Self::get_attributes`], but a lock's holder first waits for a marked rewrite. Past the
+    /// busy timeout it gets the committed attributes, because programs take a failed `stat` for a missing file.
     pub async fn get_attributes_under_locks(
         &self,
         number: INodeNo,
         handle: Option<FileHandle>,
         caller: ThreadId,
     ) -> Result<FileAttr> {
-        if let Ok(node) = self.get_node(number) {
-            self.wait_for_marked_rewrite(&node, caller).await?;
+        if let Ok(node) = self.get_node(number)
+            && let Err(failure) = self.wait_for_marked_rewrite(&node, caller).await
+            && failure.0 != Errno::EBUSY
+        {
+            return Err(failure);
         }
         self.get_attributes(number, handle, caller).await
     }
 
-    /// Precedes a read or a `stat` of `node` by `caller`. If that or an ancestor has a lock, it waits for the end of
+    /// Precedes an `open` for reading, a read or a `stat` of `node` by `caller`. If that or an ancestor has a lock, it waits for the end of
     /// a marked rewrite, and fails with `EBUSY` after the busy timeout.
     pub(crate) async fn wait_for_marked_rewrite(
         &self,

@@ -105,6 +105,12 @@ impl Volume {
         flags: OpenFlags,
         caller: ThreadId,
     ) -> Result<FileHandle> {
+        if flags.acc_mode() != OpenAccMode::O_WRONLY
+            && !has_flag(flags, OFlags::TRUNC)
+            && let Ok(node) = self.get_node(number)
+        {
+            self.wait_for_marked_rewrite(&node, caller).await?;
+        }
         let handle = self.open_inode(number, flags, caller).await?;
         if let Ok(open_file) = self.open_files.get_handle(handle)
             && let Some(size) = open_file.node.get_pin().map(|pin| pin.get_status().size)

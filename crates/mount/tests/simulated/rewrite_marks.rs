@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use fuser::LockType::{Read, Unlock, Write};
-use fuser::{Errno, INodeNo, LockType};
+use fuser::{Errno, INodeNo, LockType, OpenFlags};
 use libc::{O_RDONLY, O_RDWR, O_TRUNC};
 use tokio::join;
 use tokio::time::{Instant, sleep};
@@ -76,6 +76,19 @@ fn next_holder_finds_the_size_of_a_rewrite_that_is_synced_after_the_unlock() {
 }
 
 #[test]
+fn rewrite_that_stays_open_fails_the_open_of_a_holder_but_not_its_stat() {
+    run_with_page_cache(async |mounts| {
+        let (_files, caller) = (rewrite_under_lock(mounts, Unlock).await, ThreadId(1));
+        lock_remotely(mounts, Write).await;
+        let number = mounts.remote.look_up_entry(INodeNo::ROOT, b"file", caller).await.unwrap().ino;
+        let attributes = mounts.remote.get_attributes_under_locks(number, None, caller).await;
+        assert_eq!(attributes.unwrap().size, 3);
+        let result = mounts.remote.open_file(number, OpenFlags(O_RDONLY), caller).await;
+        assert_eq!(result.unwrap_err().0, Errno::EBUSY);
+    });
+}
+
+#[test]
 fn rewrite_that_stays_open_fails_only_the_reads_of_a_holder() {
     run_with_page_cache(async |mounts| {
         let [_, file] = rewrite_under_lock(mounts, Unlock).await;
@@ -97,8 +110,8 @@ fn holder_of_a_recreated_lock_file_does_not_read_the_old_contents() {
         let _files = rewrite_under_lock(mounts, Unlock).await;
         Process::new(&mounts.local, 1).rename_file("lock", "old lock").await.unwrap();
         mounts.create_file("lock", "").await;
-        lock_remotely(mounts, Write).await;
         let reader = Descriptor::open_file(&mounts.remote, "file", O_RDONLY).await;
+        lock_remotely(mounts, Write).await;
         assert_eq!(read_as_process(&reader, 1).await, Err(Errno::EBUSY));
     });
 }
