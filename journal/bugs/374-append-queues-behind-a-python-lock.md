@@ -15,3 +15,5 @@ The purpose is three bits of `range_serial`, which that release only compares, s
 **Cost.** A lock under an unlocked writer's lease can take one more round trip. A write at an offset beside appends can fail after the client's timeout instead of 0.5 s. A lock that is held for under 0.5 s can still pass unseen, as before 313.
 
 **Tests.** `lease_purposes.rs` and `test_append_does_not_outlast_a_lock_under_which_its_file_is_removed`.
+
+**Expected failure.** `queued_append_fails_after_a_lock_under_which_its_file_is_removed`, for such a short lock.

@@ -11,6 +11,6 @@ A rule on the servers would be exact, but they cannot tell a mark from any other
 
 **Cost:** On a full grid, `sync --delete` and a restore cannot remove a tree of 256 entries or more. Below 4 GiB of free space, each check takes a round of status requests.
 
-**Remains:** Smaller trees and single files still take their marks from the reserve, and so does a `trash restore` that clears them. The directory's servers stand in for those of its files. No test covers those.
+**Remains:** Smaller trees and single files still take their marks from the reserve, and so does a `trash restore` that clears them. The directory's servers stand in for those of its files. The expected failure `bulk_removal_of_a_small_tree_takes_no_mark_from_the_reserve` shows such a mark, and not the failed `rm`.
 
 **Test:** `bulk_removal_of_a_large_tree_takes_no_marks_from_the_reserve`.

@@ -590,3 +590,25 @@ fn link_removal_fails_or_the_racing_lock_is_refused() {
         }
     });
 }
+
+/// Bug 394: only a tree of 256 entries or more checks whether its marks fit outside the reserve.
+#[test]
+#[should_panic(expected = "the file has a mark from the reserve")]
+fn bulk_removal_of_a_small_tree_takes_no_mark_from_the_reserve() {
+    run_simulation(async {
+        let Fixture { grid, root } = &Fixture::start(0).await;
+        let shot = Shot::create(root, "shot").await;
+        let version = shot.scene.get_status().await.unwrap().version;
+        create_file(root, "large").await.write(0, vec![1; 12 << 20]).await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        for disk in (0..10).map(|server| grid.get_disk(server)) {
+            disk.set_capacity(disk.get_allocated_bytes() + (1 << 20));
+        }
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(root.get_directories().get_client().measure_capacity().await.1, 0);
+        // A refusal would be a fix.
+        _ = open_bulk_root(root, BulkOperation::Mirror).await.remove_tree(b"shot", Any).await;
+        let new_version = shot.scene.get_status().await.unwrap().version;
+        assert_eq!(new_version, version, "the file has a mark from the reserve");
+    });
+}

@@ -1,5 +1,7 @@
 //! Other clients tell a lock from the lease of an append or of an open writer.
 
+use std::time::Duration;
+
 use fuser::LockType::{Read, Unlock, Write};
 use fuser::{LockOwner, LockType};
 use libc::{O_APPEND, O_RDONLY, O_RDWR};
@@ -9,6 +11,7 @@ use truckee_client::{Edit, Error, File, LeaseMode, LeasePurpose};
 use truckee_mount::{LockKind, LockRequest};
 
 use crate::page_cache::{SECOND, run_with_page_cache};
+use crate::process::Process;
 use crate::support::Descriptor;
 
 /// Returns whether `F_GETLK` for `lock_type` through `file` reports a lock.
@@ -105,4 +108,31 @@ fn test_for_a_read_lock_finds_a_library_lock_that_joins_the_lease_of_an_edit() {
         let _lease = file.acquire_lease(LeaseMode::Exclusive).await.unwrap();
         assert!(has_conflict(&reader, Read).await);
     });
+}
+
+/// Bug 374: a queued edit checks the holder every 0.5 s.
+#[test]
+#[should_panic(expected = "the append has gone to the trash after a lock of 0ns")]
+fn queued_append_fails_after_a_lock_under_which_its_file_is_removed() {
+    for lock_duration in [SECOND, Duration::ZERO] {
+        run_with_page_cache(async |mounts| {
+            let holder = Process::new(&mounts.local, 1);
+            let writer = holder.open_file("file", O_RDWR).await.unwrap();
+            writer.write_bytes(0, "new").await.unwrap();
+            let file = mounts.open_with_library("file").await;
+            let remove_under_lock = async {
+                sleep(SECOND * 11 / 10).await;
+                writer.lock_file().await;
+                holder.remove_file("file").await.unwrap();
+                sleep(lock_duration).await;
+                writer.unlock_file().await;
+                writer.close_file().await.unwrap();
+            };
+            let (result, ()) = join!(file.commit(Edit::new().append("x")), remove_under_lock);
+            assert!(
+                result.is_err(),
+                "the append has gone to the trash after a lock of {lock_duration:?}"
+            );
+        });
+    }
 }
