@@ -36,7 +36,7 @@ A rank is that of the bug as it was found, or the worst of several, although wha
 | [229](bugs/229-open-ignores-chmod.md) | (2) | Exposure | A caller outside the PID namespace opens a mapped file after a `chmod` | Fixed for other callers. These share one thread ID, so a repeated `open` cannot be recognized | `remote_chmod_of_a_mapped_file_is_checked_on_a_new_inode_outside_the_pid_namespace` |
 | [134](bugs/134-local-call-mixes-copy.md) | 2 | Wrong answer | A local call cuts or mixes a `sendfile` copy | Narrowed. The rest equals a correct program that locks and reads its mapping; a wider revocation crashed those (213) | `strangers_lock_does_not_mix_a_copy_through_a_writable_descriptor` |
 | [130](bugs/130-removed-file-keeps-link-count.md) | 1 | Wrong answer | The link count is wrong after a move and a removal, or with a read capability | No attempt at these cases. They need a record in the file or in its first directory | `link_count_is_0_after_a_removal_from_another_directory`, `link_count_is_1_after_a_rename_on_a_mount_of_a_read_capability` |
-| [132](bugs/132-unlock-and-rename-precede-commit.md) | 1 | Wrong answer | The next holder of a lock reads the contents before an open rewrite | A commit at the unlock published half-written files (239). Marks fixed the main case. A mark on a locked file would fail `open` of a PID file; no attempt at the other four cases | `next_holder_does_not_read_the_old_contents_of_a_file_with_its_own_lock`, `next_holder_does_not_read_the_old_contents_through_an_earlier_pin`, `next_holder_does_not_read_the_old_contents_through_an_earlier_mapping`, `next_holder_at_feature_level_zero_does_not_read_the_old_contents`, `library_holder_of_a_recreated_lock_file_does_not_read_the_old_contents` |
+| [132](bugs/132-unlock-and-rename-precede-commit.md) | 1 | Wrong answer | The next holder of a lock reads the contents before an open rewrite | A commit at the unlock published half-written files (239). Marks fixed the main case. A mark on a locked file would fail `open` of a PID file; no attempt at the other cases | `next_holder_does_not_read_the_old_contents_of_a_file_with_its_own_lock`, `next_holder_does_not_read_the_old_contents_through_an_earlier_pin`, `next_holder_does_not_read_the_old_contents_through_an_earlier_mapping`, `next_holder_at_feature_level_zero_does_not_read_the_old_contents`, `library_holder_of_a_recreated_lock_file_does_not_read_the_old_contents` |
 | [132](bugs/132-unlock-and-rename-precede-commit.md) | 1 | Wrong answer | An unlock does not commit a parent's mappings | That was built, and failed unrelated unlocks (241) | `unlock_commits_the_mappings_of_an_ancestor` |
 | [132](bugs/132-unlock-and-rename-precede-commit.md) | 1 | Wrong answer | An unlock does not commit a mapped file that is still locked | That was built, and took quadratic time | `unlock_commits_a_mapped_file_that_is_still_locked` |
 | [K12](bugs/new-untouched-mapping.md) | (2) | Wrong answer | A mapping has new bytes at the old length, or switches versions | No fix is possible: `mmap` sends no request. A pin at each `fstat` was built, and made `sendfile` stale | `untouched_mapping_shows_one_version`, `mapping_keeps_its_version_at_its_own_fstat` |
@@ -65,6 +65,7 @@ A rank is that of the bug as it was found, or the worst of several, although wha
 | [269](bugs/269-library-commits-after-exception.md), [304](bugs/304-exception-still-commits-partial-file.md) | (2) | Loss | Python commits a partial file after an exception | Fixed for listed libraries. The rest equals the program's own `flush`. An unclosed file commits by design | `test_exception_discards_the_changes_of_an_unclosed_file`, `test_exception_discards_the_changes_of_an_unlisted_library`, `test_exception_discards_the_text_of_an_io_wrapper_after_tell` |
 | [389](bugs/389-finalizer-of-a-writer-commits.md) | 2 | Loss | h5py's finalizer commits a partial file | Fixed for `wave`. A compiled finalizer has no frame, and no fix was built | `test_finalizer_of_a_library_leaves_the_commit_to_its_file` |
 | [397](bugs/397-unclosed-file-is-lost-at-exit.md) | 1 | Loss | An unclosed file of a daemon thread or an `atexit` handler commits nothing | Fixed for other files. A daemon thread may be in mid-save; no attempt at the handler's case | `test_exit_commits_a_file_that_an_earlier_exit_handler_has_opened` |
+| [374](bugs/374-append-queues-behind-a-python-lock.md) | 3 | Loss | A queued write goes to the trash after a lock of under 0.5 s | Narrowed: a queued edit fails once it sees a lock. No attempt at a lock between two of its checks | `queued_append_fails_after_a_lock_under_which_its_file_is_removed` |
 | [194](bugs/194-exclusive-creation-has-several-winners.md) | 2 | Loss | A Samba rename replaces a new file | It is smbd's check. CTDB and Samba 4.22 were tried | `rename_without_replacement_keeps_a_file_of_another_machine` |
 | [194](bugs/194-exclusive-creation-has-several-winners.md) | 2 | Wrong answer | Two gateways grant one exclusive lock | smbd sends a read lock, in 4.22 too. CTDB fixes it, but cannot be packaged | `exclusive_lock_through_a_read_only_handle_excludes_another_gateway` |
 | [345](bugs/345-smb-download-beside-local-save.md) | 2 | Wrong answer | A read gets half of a save on the same machine | Narrowed. The rest equals `tail` of a running program's log | `download_that_opens_during_a_local_rewrite_gets_a_complete_version` |
