@@ -354,6 +354,24 @@ def test_successful_exit_discards_the_changes_of_a_wrapper(
     assert "has discarded the uncommitted changes" in result.stderr
 
 
+def test_successful_exit_discards_the_changes_if_the_library_skips_its_close(
+    path: truckee.Path,
+) -> None:
+    """Up to fsspec 2026.9, `OpenFile.close` ends at the first error of a `flush`."""
+    program = """
+        import fsspec.core
+        body = "for file in self.fobjects[::-1]: file.flush(); file.close()"
+        exec(f"def close_objects(self):\\n {body}", vars(fsspec.core))
+        fsspec.core.OpenFile.close = fsspec.core.close_objects
+        with fsspec.open(f"truckee://{path}", "wt", compression="gzip") as stream:
+            stream.write("half")
+            sys.exit(0)
+    """
+    result = run_program(path, program)
+    assert (result.returncode, path.read_bytes()) == (1, b"take one")
+    assert "has discarded the uncommitted changes" in result.stderr
+
+
 @pytest.mark.parametrize(
     "manager",
     [

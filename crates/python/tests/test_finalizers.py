@@ -234,6 +234,90 @@ def test_exit_commits_no_save_of_a_daemon_thread(path: truckee.Path) -> None:
     assert (run_program(path, program).returncode, path.read_bytes()) == (0, b"take one")
 
 
+SAVE_FUNCTION = """
+import gzip, io, threading, zipfile
+file = {file}
+def write_half(pause):
+    with file:
+        file.{call}
+        {pause}
+"""
+SAVE_CALLS = {
+    "binary": ("path.open('wb')", "write(b'half')"),
+    "text": ("path.open('w')", "write('half')"),
+    "gzip": ("gzip.open(path.open('wb'), 'wt')", "write('half')"),
+    "zip": ("zipfile.ZipFile(path.open('wb'), 'w')", "writestr('f', 'half')"),
+}
+
+
+@pytest.mark.parametrize(("file", "call"), SAVE_CALLS.values(), ids=SAVE_CALLS.keys())
+@pytest.mark.parametrize(
+    ("pause", "start"),
+    [
+        (
+            "pause.set(); threading.Event().wait()",
+            "threading.Thread(target=write_half, args=[pause := threading.Event()], daemon=True)"
+            ".start(); pause.wait()",
+        ),
+        ("yield", "next(generator := write_half(None))"),
+    ],
+    ids=["daemon", "generator"],
+)
+def test_exit_discards_the_save_of_an_unfinished_block(
+    path: truckee.Path, file: str, call: str, pause: str, start: str
+) -> None:
+    program = SAVE_FUNCTION.format(file=file, call=call, pause=pause)
+    result = run_program(path, f"{program}\n{start}\n{GLOBAL_HOLDERS[0]}")
+    assert path.read_bytes() == b"take one"
+    assert "is still in use, so its change is discarded" in result.stderr
+
+
+UNFINISHED_PROGRAMS = {
+    "exit_stack": """
+        import asyncio, contextlib
+        async def write_half():
+            with contextlib.ExitStack() as stack:
+                files = [stack.enter_context(path.open("w"))]
+                files[0].write("half")
+                await asyncio.sleep(0)
+        (coroutine := write_half()).send(None)
+    """,
+    "finalizer": """
+        class Writer:
+            def __del__(self):
+                self.file.write(b"trailer")
+        writer = Writer()
+        writer.file = path.open("wb")
+        writer.file.write(b"half")
+    """,
+}
+
+
+@pytest.mark.parametrize("program", UNFINISHED_PROGRAMS.values(), ids=UNFINISHED_PROGRAMS.keys())
+def test_exit_discards_a_file_whose_owner_is_unfinished(path: truckee.Path, program: str) -> None:
+    result = run_program(path, textwrap.dedent(program) + GLOBAL_HOLDERS[0])
+    assert path.read_bytes() == b"take one"
+    assert "is still in use, so its change is discarded" in result.stderr
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a finalizer cannot change the exit code"
+)
+def test_exit_fails_if_it_discards_an_unclosed_file(path: truckee.Path) -> None:
+    program = "import h5py\nsys.file = h5py.File(path.open('w+b'), 'w')\nsys.file['points'] = [1]"
+    assert run_program(path, program).returncode != 0
+
+
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_unclosed_file_commits_after_a_freeze_of_the_collector(
+    path: truckee.Path, mode: str
+) -> None:
+    data = "take two" if mode == "w" else b"take two"
+    program = f"import gc\n(file := path.open({mode!r})).write({data!r})\ngc.freeze()"
+    result = run_program(path, f"{program}\n{GLOBAL_HOLDERS[0]}")
+    assert (result.stderr, path.read_bytes()) == ("", b"take two")
+
+
 def test_exit_reports_a_file_that_an_extension_still_writes(path: truckee.Path) -> None:
     program = "import h5py\nsys.file = h5py.File(path.open('w+b'), 'w')\nsys.file['points'] = [1]"
     assert "is discarded" in run_program(path, program).stderr

@@ -257,7 +257,12 @@ class Stream(io.RawIOBase, Generic[Source]):
                     if not is_implicit:
                         self._run_commit(is_final=False)
                 elif self._has_unsaved_changes():
-                    report_discarded_changes(self._library_exception, self._path)
+                    try:
+                        report_discarded_changes(self._library_exception, self._path)
+                    except BaseException:
+                        # The library may now skip its `close`, and leave that to the finalizers.
+                        self._has_exited = True
+                        raise
 
     def close(self) -> None:
         exception = sys.exc_info()[1]
@@ -314,7 +319,7 @@ class Stream(io.RawIOBase, Generic[Source]):
             self._release_source()
 
     def _finalize_at_shutdown(self, has_hidden_owner: bool) -> None:
-        """With `has_hidden_owner`, an extension such as h5py or another thread still uses it."""
+        """With `has_hidden_owner`, an extension such as h5py, a thread or a generator uses it."""
         if not self._should_finalizer_commit():
             return
         # A daemon thread that the exit has stopped never releases the lock.
