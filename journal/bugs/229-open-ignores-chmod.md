@@ -10,9 +10,8 @@
 
 **Options.** A check in the mount's `open` lacks the caller's groups and capabilities. A probe cannot show that its mode was adopted if its size is unchanged.
 
-**Cost.** An inotify watch on the file stays with the old inode. Each `open` of a file with a writable mapping takes two lookups until that is closed.
+**Cost.** An inotify watch on the file stays with the old inode.
 
-**Mapped files.** Such a file keeps its inode, so that its mappings stay coherent. Its lookup returns an alias, as for a second link. Linux checks the permissions on that, the `open` fails with `ESTALE`, and its repetition gets the shared inode.
-Callers outside the mount's PID namespace share one thread ID, so their repetition cannot be recognized, and they still have the race.
+**What remains.** A file with a writable mapping keeps its inode, so that its mappings stay coherent, and still has the race. A second fix let Linux check the `open` on an alias of that inode. Other calls kept the alias and [lost stores](402-alias-splits-a-mapped-file.md), so it was withdrawn.
 
-**Test.** `remote_chmod_gives_other_users_a_new_inode` and `remote_chmod_of_a_mapped_file_is_checked_on_a_new_inode`.
+**Test.** `remote_chmod_gives_other_users_a_new_inode`. Expected failure: `remote_chmod_of_a_mapped_file_is_checked_on_a_new_inode`.

@@ -173,7 +173,7 @@ pub(crate) struct Node {
     /// `st_ino`, which all nodes of a regular file share.
     pub(crate) stat_number: INodeNo,
     key: NodeKey,
-    /// Whether it stands for a file under another of its entries, or with newer permissions. An `open` goes to the shared node instead.
+    /// Whether it stands for a file under another of its entries. An `open` goes to the shared node instead.
     pub(crate) is_alias: bool,
     pub(crate) kind: FileKind,
     /// For a deleted file, which may have no handle, it is the parent directory.

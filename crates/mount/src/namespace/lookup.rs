@@ -25,8 +25,7 @@ type FetchedEntry = (Entry, Content, InodeAttributes);
 impl Volume {
     /// Counts one lookup of `name` in `parent`, which has found `entry`. The `ino` of the result is the
     /// node's number. With `may_alias`, a file gets another node under each other entry, because
-    /// Linux would skip a rename between a file's owning entry and its link. So does a mapped file with other
-    /// permissions, which keeps its node: Linux checks the `open` on the alias.
+    /// Linux would skip a rename between a file's owning entry and its link.
     pub(crate) fn register_node(
         &self,
         (parent, name): (&Node, &[u8]),
@@ -45,24 +44,14 @@ impl Volume {
         {
             nodes.detach_node(&node);
         }
-        let is_alias = may_alias
-            && nodes.find_node(&key).is_some_and(|node| {
-                node.has_other_entry(&location) || self.has_outdated_permissions(&node, snapshot)
-            });
+        let is_alias =
+            may_alias && nodes.find_node(&key).is_some_and(|node| node.has_other_entry(&location));
         let node = nodes.register_lookup(key, content, &location, is_alias);
         node.record_location(location, entry.is_owner);
         // The file may have been restored from the trash.
         node.state.lock().is_replaced_locally = false;
         let file_attr = FileAttr { ino: node.number, ..self.build_file_attr(&node, snapshot) };
         (node, file_attr)
-    }
-
-    /// Returns whether Linux may check another user's `open` of `node` by other permissions than those of
-    /// `snapshot`. A reply that is discarded for its size leaves the old ones.
-    fn has_outdated_permissions(&self, node: &Node, snapshot: InodeAttributes) -> bool {
-        self.options.allows_other_users
-            && node.kind == FileKind::File
-            && node.state.lock().has_other_permissions(snapshot.attributes)
     }
 
     /// Returns whether a lookup that has found `snapshot` at `location` must not return `node`.
@@ -83,7 +72,11 @@ impl Volume {
         let has_other_version = node.kind == FileKind::File
             && node.state.lock().shown_versions.add_version(snapshot.version)
                 == ShownVersions::Several;
-        let has_other_permissions = self.has_outdated_permissions(node, snapshot)
+        // A reply that is discarded for its size leaves the old mode, by which Linux then checks the `open`.
+        let has_other_permissions = node.state.lock().has_other_permissions(snapshot.attributes);
+        let has_other_permissions = has_other_permissions
+            && self.options.allows_other_users
+            && node.kind == FileKind::File
             && !(self.write_back.find_session(node.get_file_id()))
                 .is_some_and(|it| it.inspect_state(|state| state.has_writable_mapping()));
         // Without probes, a second new size would fail the page reads of the sizes between the two.

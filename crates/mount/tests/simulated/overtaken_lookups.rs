@@ -151,9 +151,9 @@ fn remote_chmod_gives_other_users_a_new_inode() {
     });
 }
 
-/// Linux checks the `open` by the first reply for a new inode, and repeats it on the inode with the mapping.
+/// Bug 402: `truncate`, `O_PATH` and bind mounts use the inode of the lookup, and another one has other pages.
 #[test]
-fn remote_chmod_of_a_mapped_file_is_checked_on_a_new_inode() {
+fn mapped_file_keeps_its_inode_after_a_remote_chmod() {
     run_simulation(async {
         let fixture = Fixture::start().await;
         let kernel = std::sync::Arc::new(crate::support::EmptyKernel);
@@ -171,7 +171,7 @@ fn remote_chmod_of_a_mapped_file_is_checked_on_a_new_inode() {
         request.mode = Some(fuser::Mode::from_bits_truncate(0o600));
         remote.set_attributes(look_up_file(&remote).await, request, None, caller).await.unwrap();
         for _ in 0..2 {
-            assert_ne!(look_up_file(&shared).await, mapped_file.number);
+            assert_eq!(look_up_file(&shared).await, mapped_file.number);
             let file = other_user.open_file("f", libc::O_RDWR).await.unwrap();
             assert_eq!(file.number, mapped_file.number);
         }

@@ -163,11 +163,10 @@ fn resize_clears_set_id_bits_that_another_machine_has_set_after_the_open() {
     }
 }
 
-/// Bug 229: callers outside the PID namespace share one thread ID, so their repeated `open` is not recognized.
-/// Linux can keep the old mode of an inode whose size changes.
+/// Bug 229: a mapped file keeps its inode, and Linux can keep the old mode of an inode whose size changes.
 #[test]
-#[should_panic(expected = "ThreadId(0) is checked on the inode with the old mode")]
-fn remote_chmod_of_a_mapped_file_is_checked_on_a_new_inode_outside_the_pid_namespace() {
+#[should_panic(expected = "ThreadId(3) is checked on the inode with the old mode")]
+fn remote_chmod_of_a_mapped_file_is_checked_on_a_new_inode() {
     for caller in [ThreadId(3), ThreadId::UNMAPPED] {
         run_simulation(async {
             let fixture = Fixture::start().await;
