@@ -165,7 +165,7 @@ impl Attributes {
     }
 
     /// Returns `metadata` with these attributes. It keeps the transaction state and unknown fields.
-    pub(crate) fn store_in_metadata(mut self, metadata: &[u8]) -> Vec<u8> {
+    pub fn store_in_metadata(mut self, metadata: &[u8]) -> Vec<u8> {
         let (previous, unknown_bytes) = Self::parse_metadata(metadata).unwrap_or_default();
         if !unknown_bytes.is_empty() {
             self.rewrite_time = self.rewrite_time.or(previous.rewrite_time);

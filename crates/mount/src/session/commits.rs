@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 
 use fuser::{Errno, FileHandle};
 use truckee_client::{Error, Version};
+use truckee_directory::Attributes;
 
 use super::admission::WaitingChange;
 use super::attempt::{Attempt, AttemptError, Commit, PendingAttempt};
@@ -176,8 +177,14 @@ impl State {
 
     /// Moves the base to `commit`, the result of the first batch.
     fn record_commit(&mut self, attempt: &Attempt, commit: Commit) {
-        let Commit { status, parent, has_full_servers } = commit;
+        let Commit { mut status, parent, has_full_servers } = commit;
         let mut batch = self.queue.batches.pop_front().expect("an attempt keeps its batch");
+        // `status` has the parent's metadata, by which this rewrite would count as another client's.
+        if let rewrite_time @ Some(_) = batch.attributes.rewrite_time {
+            let attributes = Attributes::from_metadata(&status.metadata);
+            status.metadata =
+                Attributes { rewrite_time, ..attributes }.store_in_metadata(&status.metadata);
+        }
         let (fill, duration) = (batch.changes.get_fill(), attempt.start_time.elapsed());
         self.queue.limit.record_commit(fill, duration, self.file.are_servers_busy());
         let file_id = self.get_file_id();

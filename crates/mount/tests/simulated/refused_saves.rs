@@ -238,6 +238,19 @@ fn extension_by_the_creator_after_a_remote_rewrite_is_refused() {
     });
 }
 
+#[test]
+fn extension_succeeds_after_its_own_rewrite_and_a_remote_edit() {
+    run_on_two_mounts(async |local, remote| {
+        remote.write_file("f", "previous").await.unwrap();
+        local.write_file("f", "aaaa").await.unwrap();
+        remote.write_at("f", O_WRONLY, 2, "b").await.unwrap();
+        let file = local.open_file("f", O_RDWR).await.unwrap();
+        assert_eq!(file.set_size(5).await, Ok(()));
+        file.close_file().await.unwrap();
+        assert_eq!(remote.read_file("f").await, "aaba\0");
+    });
+}
+
 /// A known bug: the extension equals that of a creator that grows a shared file of records.
 #[test]
 #[should_panic(expected = "the refused save has appended zeros")]
