@@ -33,7 +33,7 @@ A rank is that of the bug as it was found, or the worst of several, although wha
 | [138](bugs/138-append-offsets.md) | 2 | Loss | A write with `RWF_NOAPPEND` is appended | No fix is possible: its request equals an append | `positional_write_at_the_cached_size_is_not_appended` |
 | [138](bugs/138-append-offsets.md) | 2 | Wrong answer | `tell` lacks other machines' appends | No fix is possible: Linux chooses the offset before any request | `unlocked_append_reports_its_offset` |
 | [137](bugs/137-mount-cannot-reach-its-root.md) | 2 | Loss | A stalled large write is torn after a lazy unmount | Narrowed. Without the inode's lock nothing shows the end of a call | `stalled_write_stays_whole_if_the_mount_cannot_take_the_lock_of_its_inode` |
-| [229](bugs/229-open-ignores-chmod.md) | (2) | Exposure | A caller outside the PID namespace opens a mapped file after a `chmod` | Fixed for other callers. These share one thread ID, so a repeated `open` cannot be recognized | `remote_chmod_of_a_mapped_file_is_checked_on_a_new_inode_outside_the_pid_namespace` |
+| [229](bugs/229-open-ignores-chmod.md) | (2) | Exposure | Another user opens a mapped file after a `chmod` | A check on an alias was built, and was withdrawn because it lost stores | `remote_chmod_of_a_mapped_file_is_checked_on_a_new_inode` |
 | [134](bugs/134-local-call-mixes-copy.md) | 2 | Wrong answer | A local call cuts or mixes a `sendfile` copy | Narrowed. The rest equals a correct program that locks and reads its mapping; a wider revocation crashed those (213) | `strangers_lock_does_not_mix_a_copy_through_a_writable_descriptor` |
 | [130](bugs/130-removed-file-keeps-link-count.md) | 1 | Wrong answer | The link count is wrong after a move and a removal, or with a read capability | No attempt at these cases. They need a record in the file or in its first directory | `link_count_is_0_after_a_removal_from_another_directory`, `link_count_is_1_after_a_rename_on_a_mount_of_a_read_capability` |
 | [132](bugs/132-unlock-and-rename-precede-commit.md) | 1 | Wrong answer | The next holder of a lock reads the contents before an open rewrite | A commit at the unlock published half-written files (239). Marks fixed the main case. A mark on a locked file would fail `open` of a PID file; no attempt at the other cases | `next_holder_does_not_read_the_old_contents_of_a_file_with_its_own_lock`, `next_holder_does_not_read_the_old_contents_through_an_earlier_pin`, `next_holder_does_not_read_the_old_contents_through_an_earlier_mapping`, `next_holder_at_feature_level_zero_does_not_read_the_old_contents`, `library_holder_of_a_recreated_lock_file_does_not_read_the_old_contents` |
@@ -66,9 +66,11 @@ A rank is that of the bug as it was found, or the worst of several, although wha
 | [389](bugs/389-finalizer-of-a-writer-commits.md) | 2 | Loss | h5py's finalizer commits a partial file | Fixed for `wave`. A compiled finalizer has no frame, and no fix was built | `test_finalizer_of_a_library_leaves_the_commit_to_its_file` |
 | [397](bugs/397-unclosed-file-is-lost-at-exit.md) | 1 | Loss | An unclosed file of a daemon thread or an `atexit` handler commits nothing | Fixed for other files. A daemon thread may be in mid-save; no attempt at the handler's case | `test_exit_commits_a_file_that_an_earlier_exit_handler_has_opened` |
 | [374](bugs/374-append-queues-behind-a-python-lock.md) | 3 | Loss | A queued write goes to the trash after a lock of under 0.5 s | Narrowed: a queued edit fails once it sees a lock. No attempt at a lock between two of its checks | `queued_append_fails_after_a_lock_under_which_its_file_is_removed` |
+| [405](bugs/405-exit-commits-an-unfinished-block.md) | 1 | Loss | The exit discards an unclosed file that is still in use, and its code stays 0 | It prints an error. Only `os._exit` could change the code, and that skips other finalizers | `test_exit_fails_if_it_discards_an_unclosed_file` |
 | [194](bugs/194-exclusive-creation-has-several-winners.md) | 2 | Loss | A Samba rename replaces a new file | It is smbd's check. CTDB and Samba 4.22 were tried | `rename_without_replacement_keeps_a_file_of_another_machine` |
 | [194](bugs/194-exclusive-creation-has-several-winners.md) | 2 | Wrong answer | Two gateways grant one exclusive lock | smbd sends a read lock, in 4.22 too. CTDB fixes it, but cannot be packaged | `exclusive_lock_through_a_read_only_handle_excludes_another_gateway` |
 | [345](bugs/345-smb-download-beside-local-save.md) | 2 | Wrong answer | A read gets half of a save on the same machine | Narrowed. The rest equals `tail` of a running program's log | `download_that_opens_during_a_local_rewrite_gets_a_complete_version` |
+| [404](bugs/404-smb-download-is-empty.md) | 2 | Wrong answer | An SMB download before a save's first byte is empty | No attempt. Refusing the `open` would fail more readers of logs | `reopened_descriptor_gets_no_empty_contents_of_an_unfinished_rewrite` |
 | [119](bugs/119-late-change-under-next-holder.md) | 1 | Wrong answer | At level 0, a dead holder's change applies under the next holder | Fixed at level 1. No attempt at level 0, whose servers count no dead holders | `unfinished_write_does_not_apply_under_the_next_holder_at_any_feature_level` |
 | [265](bugs/265-removed-lock-file-loses-fence.md) | (2) | Wrong answer | So it does if the lock file is created again | An earlier recovery by the servers was built, and applied such writes more often. Three options are untried | `unfinished_write_does_not_apply_under_the_holder_of_a_new_lock_file` |
 | U32 | (2) | Wrong answer | Two copies of a virtual machine hold one lock | An idle client replaces its identifier. No attempt for a held lease: both copies send the same requests | `copies_of_a_virtual_machine_do_not_share_an_exclusive_lease` |

@@ -6,7 +6,7 @@
 
 **Cause.** Only the request that ends at the shown size fails, and Linux replaces the error of a call's later request with a short count.
 
-**Fix.** `close` fails with `ESTALE` after such a request, unless a later read has succeeded. A program that ignores both the count and the result of `close` still uses the cut version.
+**Fix.** The next `close` of a read-only descriptor fails with `ESTALE` after such a request, unless a later read has succeeded. A program that ignores both the count and the result of `close` still uses the cut version.
 
 **A failed attempt.** The first maximal request after a shown size was checked as if it ended there. That fixed the script, but `cat`, `cp` and Python's buffered reads send the same request, and failed if any larger save followed their `fstat`.
 The simulation of large files refused it: in seed 2 of `small-overlay`, a plain copy failed without a fault. A common correct read is worth more than a rare one that ignores its count, which ext4 cuts with no sign at all.

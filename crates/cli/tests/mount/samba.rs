@@ -338,6 +338,50 @@ fn reopened_descriptor_reads_no_unfinished_rewrite_of_another_process() {
     assert_eq!(file.read_at(&mut [0; 4], 0).unwrap(), 4);
 }
 
+/// Runs `test` on a file that another process has emptied, has written `contents` to, and keeps open.
+fn run_during_rewrite(contents: &[u8], test: impl FnOnce(&std::path::Path)) {
+    let (grid, root) = start_grid();
+    let mount = Mount::start_in_shared_namespace(&grid, &root);
+    let path = mount.get_path("log");
+    fs::write(&path, "previous run").unwrap();
+    let mut job =
+        Command::new("tee").arg(&path).stdout(Stdio::null()).stdin(Stdio::piped()).spawn().unwrap();
+    let mut input = job.stdin.take().unwrap();
+    input.write_all(contents).unwrap();
+    wait_until("the rewrite is visible", || fs::read(&path).is_ok_and(|it| it == contents));
+    test(&path);
+    drop(input);
+    assert!(job.wait().unwrap().success());
+}
+
+#[test]
+fn running_log_is_readable_through_dev_stdin() {
+    run_during_rewrite(b"line\n", |path| {
+        let input = fs::File::open(path).unwrap();
+        let output = Command::new("sort").arg("/dev/stdin").stdin(input).output().unwrap();
+        assert_eq!(output.stdout, b"line\n", "{output:?}");
+    });
+}
+
+/// Bug 403: a download of an unfinished save sends the same requests.
+#[test]
+#[should_panic(expected = "the running log is unreadable")]
+fn running_log_is_readable_through_a_reopened_descriptor() {
+    run_during_rewrite(b"line\n", |path| {
+        let (file, size) = reopen_file(path);
+        let result = file.read_at(&mut vec![0; size], 0).map_err(|it| it.raw_os_error());
+        assert_ne!(result, Err(Some(libc::ESTALE)), "the running log is unreadable");
+        assert_eq!(result, Ok(5));
+    });
+}
+
+/// Bug 404: a client that is shown a size of 0 sends no read that could fail.
+#[test]
+#[should_panic(expected = "the download is empty")]
+fn reopened_descriptor_gets_no_empty_contents_of_an_unfinished_rewrite() {
+    run_during_rewrite(b"", |path| assert_ne!(reopen_file(path).1, 0, "the download is empty"));
+}
+
 #[test]
 fn reopened_descriptor_reads_a_rewrite_of_its_own_process_only_with_a_later_size() {
     let (grid, root) = start_grid();

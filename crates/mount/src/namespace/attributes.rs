@@ -210,7 +210,8 @@ impl Volume {
             return Ok(self.build_file_attr(&node, pin.get_status().into()));
         }
         let base_version = session.as_ref().map_or(Version(0), |it| it.get_base().version);
-        let shown_size = ShownSize::new(&snapshot, base_version, epoch, rewriter_pid);
+        let shown_size =
+            ShownSize::new(&snapshot, base_version, epoch, rewriter_pid, follows_lookup);
         if node.kind == FileKind::File && handle.is_none() {
             self.recent_paths.lock().record_status((caller, number), shown_size, follows_lookup);
         }

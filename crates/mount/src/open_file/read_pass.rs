@@ -483,6 +483,7 @@ impl OpenFile {
         self.check_unfinished_rewrite()?;
         let result = self.continue_pass(thread, bytes).await?;
         self.check_unfinished_rewrite()?;
+        self.passes.shown_sizes.clear_hidden_error();
         if let Some(mut pass) = finished_pass
             && self.has_local_rewrite(&pass, Some(thread))
             && !Box::pin(self.has_same_start(&pass)).await?

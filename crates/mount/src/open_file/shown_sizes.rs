@@ -28,6 +28,8 @@ pub(crate) struct ShownSize {
     epoch: Epoch,
     /// The process whose rewrite was unfinished at `epoch`.
     rewriter_pid: Option<u32>,
+    /// Whether it is its thread's first after a lookup of the file.
+    follows_lookup: bool,
 }
 
 impl ShownSize {
@@ -37,10 +39,11 @@ impl ShownSize {
         base_version: Version,
         epoch: Epoch,
         rewriter_pid: Option<u32>,
+        follows_lookup: bool,
     ) -> Self {
         let (size, rewrite_time) = (snapshot.size, snapshot.attributes.rewrite_time);
         let version = snapshot.version.unwrap_or(base_version);
-        Self { size, version, rewrite_time, epoch, rewriter_pid }
+        Self { size, version, rewrite_time, epoch, rewriter_pid, follows_lookup }
     }
 }
 
@@ -50,6 +53,8 @@ pub(super) struct ShownSizes {
     sizes: Mutex<VecDeque<ShownSize>>,
     /// Whether some have preceded its `open`.
     is_reopened: AtomicBool,
+    /// Whether one of those has followed a lookup, unlike those of `/dev/stdin` or of a bind-mounted file.
+    is_reopened_after_lookup: AtomicBool,
     /// Whether Linux may have replaced the error of its last read with a short count.
     has_hidden_error: AtomicBool,
 }
@@ -74,9 +79,13 @@ impl ShownSizes {
         self.has_hidden_error.store(is_continued_call, Ordering::Relaxed);
     }
 
+    /// Follows each successful request, also outside a pass.
+    pub(super) fn clear_hidden_error(&self) {
+        self.has_hidden_error.store(false, Ordering::Relaxed);
+    }
+
     /// Follows a read up to `end`. The program's next one may start with no `fstat`.
     pub(super) fn record_read(&self, end: u64) {
-        self.has_hidden_error.store(false, Ordering::Relaxed);
         let sizes = &mut *self.sizes.lock();
         if sizes.back().is_some_and(|last| last.size <= end) {
             sizes.clear();
@@ -87,7 +96,9 @@ impl ShownSizes {
 impl OpenFile {
     /// Follows an `open` through `/proc/self/fd`, of a descriptor whose `fstat` has given `shown`.
     pub(crate) fn record_reopened_size(&self, shown: ShownSize) {
-        self.passes.shown_sizes.is_reopened.store(true, Ordering::Relaxed);
+        let sizes = &self.passes.shown_sizes;
+        sizes.is_reopened.store(true, Ordering::Relaxed);
+        sizes.is_reopened_after_lookup.fetch_or(shown.follows_lookup, Ordering::Relaxed);
         self.record_shown_size(shown, true);
     }
 
@@ -105,9 +116,11 @@ impl OpenFile {
         }
     }
 
-    /// Precedes a `close`, and fails with `ESTALE` if the last read may have ended with a short count instead.
+    /// Precedes a `close`, and fails once with `ESTALE` if the last read may have ended with a short count instead.
+    /// The result for a writable descriptor is only the outcome of its commit.
     pub(crate) fn check_hidden_error(&self) -> Result<()> {
-        match self.passes.shown_sizes.has_hidden_error.load(Ordering::Relaxed) {
+        let has_error = self.passes.shown_sizes.has_hidden_error.swap(false, Ordering::Relaxed);
+        match has_error && !self.can_write {
             true => Err(Errno::ESTALE.into()),
             false => Ok(()),
         }
@@ -117,10 +130,10 @@ impl OpenFile {
         self.passes.shown_sizes.is_reopened.load(Ordering::Relaxed)
     }
 
-    /// Returns whether the descriptor is reopened and read-only, and `rewriter_pid` is another process. After an
-    /// `open` by path, a program may follow an unfinished rewrite, as `tail` does.
+    /// Returns whether the descriptor is reopened after a lookup and read-only, and `rewriter_pid` is another
+    /// process. After any other `open`, a program may follow an unfinished rewrite, as `tail` does.
     fn must_exclude_rewriter(&self, rewriter_pid: Option<u32>) -> bool {
-        self.is_reopened()
+        self.passes.shown_sizes.is_reopened_after_lookup.load(Ordering::Relaxed)
             && !self.can_write
             && rewriter_pid.is_some_and(|it| it != self.base.process.pid)
     }

@@ -1,6 +1,6 @@
 //! A program that reads as many bytes as its `fstat` has shown gets one version, or an error.
 
-use fuser::Errno;
+use fuser::{Errno, LockOwner};
 use libc::{O_APPEND, O_RDONLY, O_RDWR, O_TRUNC, O_WRONLY};
 
 use crate::process::{File, Process, run_on_two_mounts};
@@ -219,6 +219,28 @@ fn close_reports_the_hidden_error_of_a_split_read_unless_the_file_is_read_again(
             }
             let expected = if is_read_again { Ok(()) } else { Err(Errno::ESTALE) };
             assert_eq!(file.close_file().await, expected);
+        });
+    }
+}
+
+#[test]
+fn hidden_error_fails_only_one_close_of_a_read_only_descriptor() {
+    for case in ["read outside a pass", "writable", "duplicate"] {
+        run_on_two_mounts(async |local, remote| {
+            remote.write_file("f", &"a".repeat((1 << 20) + 5)).await.unwrap();
+            let flags = if case == "writable" { O_RDWR } else { O_RDONLY };
+            let file = local.open_file("f", flags).await.unwrap();
+            file.get_size().await.and(file.get_size().await).unwrap();
+            remote.write_file("f", &"b".repeat(2 << 20)).await.unwrap();
+            file.read_bytes(0, MIB as u32).await.unwrap();
+            assert_eq!(file.read_bytes(MIB, 5).await, Err(Errno::ESTALE), "{case}");
+            if case == "read outside a pass" {
+                assert_eq!(file.read_bytes(7, 1).await.unwrap(), "b");
+            } else if case == "duplicate" {
+                let flush = local.volume.flush_handle(file.handle, LockOwner(1), local.caller);
+                assert_eq!(Box::pin(flush).await.map_err(|it| it.0), Err(Errno::ESTALE));
+            }
+            assert_eq!(file.close_file().await, Ok(()), "{case}");
         });
     }
 }
