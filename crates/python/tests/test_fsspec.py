@@ -52,6 +52,12 @@ def test_url_opens_with_h5py(directory: truckee.Path) -> None:
         assert list(file["points"]) == [1, 2, 3]
 
 
+def test_buffered_file_has_a_size(path: truckee.Path) -> None:
+    """Up to fsspec 2026.9, `read_block` and `cat_file` with a negative offset use it."""
+    with fsspec.filesystem("truckee").open(str(path), "rb") as stream:
+        assert stream.size == len(b"take one")
+
+
 def test_move_keeps_the_file(path: truckee.Path) -> None:
     filesystem = pickle.loads(pickle.dumps(fsspec.filesystem("truckee")))
     capability = path.open_file().expose_capability()

@@ -46,6 +46,10 @@ class BufferedStream(io.BufferedReader):
     seek = make_repeatable(io.BufferedReader.seek)
     _read_chunk = make_repeatable(io.BufferedReader.read1)
 
+    @property
+    def size(self) -> int:
+        return self._stream.size
+
     def read1(self, size: int = -1, /) -> Any:
         try:
             return self._read_chunk(size)
