@@ -4,7 +4,7 @@
 
 **Symptom.** `cat_file(path, start=-3)` raised "'BufferedStream' object has no attribute 'size'".
 
-**Cause.** That fsspec takes the size from the file object, also in `read_block`. The raw stream has one, but its buffer did not. CI runs only the newest fsspec, which needs none.
+**Cause.** That fsspec takes the size from the file object, also in `read_block`. The raw stream has one, but its buffer did not. fsspec 2027.1 needs none.
 
 **Fix.** The buffer has the stream's `size`.
 
