@@ -333,24 +333,26 @@ fn certificate_of_a_deleted_snapshot_excludes_no_write() {
 /// keep the certificate, and the reader has seen the catalog that lists the snapshot.
 #[test]
 fn certificate_of_a_deleted_snapshot_hides_no_write_from_a_read() {
-    run_simulation(async {
-        let writer = RawWriter::start().await;
-        let RawWriter { grid, file, holders, .. } = &writer;
-        let (edit, capability) = (writer.build_edit(1), file.get_capability().to_read());
-        drop_requests(grid, holders, |it| matches!(it, FileRequest::Recover(_)));
-        writer.propose_edit(0..2, &edit, 1).await;
-        create_snapshot(grid, "cut").await;
-        assert_eq!(fetch_snapshot_version(&writer).await.unwrap(), Version(1));
-        wait_for_publication().await;
-        let old_client = grid.create_client();
-        let old_file = old_client.open_file(&capability.unwrap()).await.unwrap();
-        old_file.get_status().await.unwrap();
-        delete_snapshot(grid, "cut").await;
-        writer.propose_edit(2..8, &edit, 1).await;
-        holders[6..8].iter().for_each(|server| grid.kill_server(*server));
-        let result = old_file.get_status().await.map(|status| status.version);
-        assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
-    });
+    for stopped_count in [4, 2] {
+        run_simulation(async {
+            let writer = RawWriter::start().await;
+            let RawWriter { grid, file, holders, .. } = &writer;
+            let (edit, capability) = (writer.build_edit(1), file.get_capability().to_read());
+            drop_requests(grid, holders, |it| matches!(it, FileRequest::Recover(_)));
+            writer.propose_edit(0..2, &edit, 1).await;
+            create_snapshot(grid, "cut").await;
+            assert_eq!(fetch_snapshot_version(&writer).await.unwrap(), Version(1));
+            wait_for_publication().await;
+            let old_client = grid.create_client();
+            let old_file = old_client.open_file(&capability.unwrap()).await.unwrap();
+            old_file.get_status().await.unwrap();
+            delete_snapshot(grid, "cut").await;
+            writer.propose_edit(2..8, &edit, 1).await;
+            holders[8 - stopped_count..8].iter().for_each(|server| grid.kill_server(*server));
+            let result = old_file.get_status().await.map(|status| status.version);
+            assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+        });
+    }
 }
 
 /// Seven signatures are valid. The other three are missing, are those of other servers, or are invalid.
