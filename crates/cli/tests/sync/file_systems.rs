@@ -165,6 +165,22 @@ fn later_store_to_a_mapped_page_of_ramfs_is_synced() {
     assert_mapped_stores_are_synced(&grid, &disk.0);
 }
 
+/// Keeps the process with this identifier stopped. Dropping it sends `SIGCONT`.
+struct PauseGuard(u32);
+
+impl PauseGuard {
+    fn stop_process(process_id: u32) -> Self {
+        send_signal(process_id, Signal::STOP);
+        Self(process_id)
+    }
+}
+
+impl Drop for PauseGuard {
+    fn drop(&mut self) {
+        send_signal(self.0, Signal::CONT);
+    }
+}
+
 /// The write has set the file's times, and then waits for its buffer, which maps a file of a stopped `bindfs`.
 #[test]
 fn write_that_is_in_progress_during_a_sync_is_copied() {
@@ -185,8 +201,9 @@ fn write_that_is_in_progress_during_a_sync_is_copied() {
     let file = open_file(&grid, "disk/file");
     file.set_modified(UNIX_EPOCH).unwrap();
     let line = ["sync", "disk/file", "main:"];
-    send_signal(bindfs.id(), Signal::STOP);
     std::thread::scope(|scope| {
+        // The scope joins the writer after a panic too, so the guard must be dropped inside it.
+        let pause = PauseGuard::stop_process(bindfs.id());
         scope.spawn(|| file.write_all_at(&mapping, 0).unwrap());
         wait_until("the write has begun", || file.metadata().unwrap().mtime() != 0);
         let mut child = grid.build_command(&line).spawn().unwrap();
@@ -195,7 +212,7 @@ fn write_that_is_in_progress_during_a_sync_is_copied() {
         wait_until("the sync has ended", || {
             child.try_wait().unwrap().is_some() || Instant::now() > deadline
         });
-        send_signal(bindfs.id(), Signal::CONT);
+        drop(pause);
         Outcome::wait_for_child(child).expect_text();
     });
     drop((mapping, export));
