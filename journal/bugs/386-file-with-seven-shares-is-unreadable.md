@@ -11,9 +11,10 @@
 **Options.** A creation on eight servers would close the gap. But then no file or directory could be created with two racks and one more server down, or beside one silent liar in such an outage, although edits continue.
 A manager refills missing shares without waiting for its repair window, and `status` says "No" until then. Servers that do so themselves would need a new message. Neither change was built.
 
-**The simulation.** It runs no manager, and then read every snapshot without any two servers, which is five racks for such a file. It now stops at most one holder of a file with exactly seven shares, and picks the second server among the others.
-It excuses no failed read, and files with eight or more shares lose any two servers as before.
+**The simulation.** It runs no manager, and then read every snapshot without any two servers, which is five racks for such a file. It still stops the two servers that it has drawn. If a read then needs six servers and gets five, and both hold a file with exactly seven shares,
+it starts them, runs a manager, stops the same two and reads everything again. Any other failure, and any failure of the second pass, fails the seed.
+A first version chose other servers instead. A model reviewer refused it, because any file with seven shares then changed the fault.
 
 Seed 2000000508 failed for another fault of the simulation. A removal that commits late gets a new trash identifier, so a purge by the old one finds nothing, while the model names only the file. The command now repeats its call with the new identifier.
 
-**Tests.** `two_killed_servers_leave_a_read_quorum_of_each_file`. Expected failure: `file_that_three_servers_have_missed_is_readable_without_two_others`.
+**Tests.** `only_a_file_with_seven_shares_is_repaired_before_its_read`. Expected failure: `file_that_three_servers_have_missed_is_readable_without_two_others`.

@@ -29,6 +29,10 @@ pub(super) enum Fault {
 
 /// The write quorum of the simulation's files, and so the fewest servers on which a creation succeeds.
 const MIN_SHARE_COUNT: usize = 7;
+/// The failure of a read of such a file without two of its holders.
+const READ_QUORUM_ERROR: &str = "needs 6 of the servers and got 5";
+/// A new manager has refilled all missing shares after this time.
+const REPAIR_DURATION: Duration = Duration::from_secs(120);
 
 /// The faults that interrupt one client.
 pub(super) const CLIENT_FAULTS: &[Fault] = &[
@@ -107,27 +111,33 @@ pub(super) async fn apply_fault(
     tracing::info!("fault {fault:?} has ended");
 }
 
-/// Kills two servers, preferably `servers`, but at most one holder of each file that has only [`MIN_SHARE_COUNT`] shares.
-/// No manager has given those the others, and their reads need six (bug 386).
-pub(super) async fn kill_two_servers(
+/// Kills `servers` and returns the result of `read`.
+///
+/// A file with only [`MIN_SHARE_COUNT`] shares has no read quorum without two of them until its repair (bug 386).
+/// After that failure alone, a manager runs with all servers up, and `read` must succeed without the same `servers`.
+pub(super) async fn read_without_servers<T, F: Future<Output = anyhow::Result<T>>>(
     grid: &SimulatedGrid,
-    servers: Vec<usize>,
-) -> anyhow::Result<()> {
-    let mut files = list_shares(grid).await?;
-    files.retain(|_, shares| shares.len() == MIN_SHARE_COUNT);
-    let candidates = [servers, grid.list_servers()].concat();
-    let mut pairs =
-        candidates.iter().flat_map(|first| candidates.iter().map(|second| [*first, *second]));
-    let is_tolerated = |pair: &[usize; 2]| {
-        pair[0] != pair[1]
-            && !files.values().any(|shares| pair.iter().all(|it| shares.contains_key(it)))
-    };
-    // If every pair is among the holders of some file, one server is the limit.
-    let pair = pairs.find(is_tolerated);
-    let killed_servers = pair.as_ref().map_or(&candidates[..1], |pair| pair);
-    tracing::info!("killing the servers {killed_servers:?}");
-    killed_servers.iter().for_each(|server| grid.kill_server(*server));
-    Ok(())
+    servers: &[usize],
+    read: impl Fn() -> F,
+) -> anyhow::Result<T> {
+    let needs_repair = list_shares(grid).await?.values().any(|shares| {
+        shares.len() == MIN_SHARE_COUNT && servers.iter().all(|it| shares.contains_key(it))
+    });
+    let kill_servers = || servers.iter().for_each(|server| grid.kill_server(*server));
+    kill_servers();
+    match read().await {
+        Err(error) if needs_repair && format!("{error:#}").contains(READ_QUORUM_ERROR) => {
+            tracing::info!("running a manager after: {error:#}");
+        }
+        result => return result,
+    }
+    grid.start_stopped_servers();
+    let (manager, client) = grid.create_manager();
+    client.process.spawn_task(async move { manager.run().await });
+    sleep(REPAIR_DURATION).await;
+    client.process.kill_process();
+    kill_servers();
+    read().await
 }
 
 /// Advances the wall clock past the expiry of every unfinished creation.
@@ -137,14 +147,16 @@ pub(super) fn expire_creations(grid: &SimulatedGrid) {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use truckee_client::Encoding;
     use truckee_testkit::{GridOptions, run_simulation};
 
     use super::*;
 
     #[test]
-    fn two_killed_servers_leave_a_read_quorum_of_each_file() {
-        for (missing_count, expected_servers) in [(2, [8, 9]), (3, [0, 8])] {
+    fn only_a_file_with_seven_shares_is_repaired_before_its_read() {
+        for (missing_count, expected_read_count) in [(2, 1), (3, 2)] {
             run_simulation(async {
                 let grid = SimulatedGrid::start(GridOptions::default());
                 (0..missing_count).for_each(|server| grid.kill_server(server));
@@ -153,12 +165,17 @@ mod tests {
                 creator.process.kill_process();
                 grid.start_stopped_servers();
                 sleep(Duration::from_secs(30)).await;
-                kill_two_servers(&grid, vec![8, 9]).await.unwrap();
-                let mut killed_servers = grid.list_servers();
-                killed_servers.retain(|server| !grid.is_running(*server));
-                assert_eq!(killed_servers, expected_servers);
-                let reader = grid.create_client();
-                reader.open_file(file.get_capability()).await.unwrap().read(0, 1).await.unwrap();
+                let read_count = Cell::new(0);
+                let read_file = || async {
+                    read_count.set(read_count.get() + 1);
+                    let mut killed_servers = grid.list_servers();
+                    killed_servers.retain(|server| !grid.is_running(*server));
+                    assert_eq!(killed_servers, [8, 9]);
+                    let reader = grid.create_client();
+                    Ok(reader.open_file(file.get_capability()).await?.read(0, 1).await?)
+                };
+                read_without_servers(&grid, &[8, 9], read_file).await.unwrap();
+                assert_eq!(read_count.get(), expected_read_count);
             });
         }
     }

@@ -12,7 +12,7 @@ use truckee_client::{Capability, Error, FileId};
 use truckee_directory::{Directories, Directory, Entry, FileKind};
 use truckee_testkit::SimulatedGrid;
 
-use super::faults::kill_two_servers;
+use super::faults::read_without_servers;
 use crate::checker::Name;
 use crate::workload::Random;
 
@@ -20,7 +20,7 @@ use crate::workload::Random;
 pub const FIRST_SNAPSHOT_SEED: u64 = 1_000_000_000;
 
 /// An owned file or directory.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 struct TreeFile {
     path: String,
     /// It is `None` for a directory, and for a file whose purge has begun.
@@ -136,9 +136,12 @@ impl Snapshots {
         roots: &[Capability],
     ) -> Result<usize> {
         let servers = grid.fork_generator().choose_subset(&grid.list_servers(), 2);
-        kill_two_servers(grid, servers).await?;
+        read_without_servers(grid, &servers, || self.compare_snapshots(grid, roots)).await
+    }
+
+    async fn compare_snapshots(&self, grid: &SimulatedGrid, roots: &[Capability]) -> Result<usize> {
         let (live, mut trees) = (connect_client(grid), Vec::new());
-        let mut expected_trees = std::mem::take(&mut *self.expected_trees.lock());
+        let mut expected_trees = self.expected_trees.lock().clone();
         for snapshot in &live.get_client().fetch_catalog().await?.snapshots {
             let tree = read_snapshot(grid, roots, &snapshot.name).await?;
             if let Some(Some(expected)) = expected_trees.remove(&snapshot.name) {
