@@ -11,6 +11,7 @@ use futures::future::join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use truckee_client::{Capability, Error as ClientError, FileId};
 use truckee_format::encode_to_vec;
+use truckee_protocol::RackLayout;
 
 use crate::decision::{Decision, TransactionId};
 use crate::entry::{KeySpace, decode_value};
@@ -127,10 +128,8 @@ impl TreeStep {
             // Marks free nothing, so they must leave the reserve to removals and deletions.
             let entry_count = entries.len() as u64;
             let previous_count = listed_count.fetch_add(entry_count, Ordering::Relaxed);
-            let needed_bytes = (entry_count + SPACE_CHECK_INTERVAL) * MARK_BYTES;
-            let client = directory.directories.get_client();
             if previous_count % SPACE_CHECK_INTERVAL + entry_count >= SPACE_CHECK_INTERVAL
-                && Box::pin(client.lacks_space(directory.get_file(), needed_bytes)).await
+                && Box::pin(directory.lacks_space_for_marks(entry_count)).await
             {
                 return Err(ClientError::Rejected { reason: NO_SPACE_REASON }.into());
             }
@@ -174,6 +173,17 @@ impl Directories {
 }
 
 impl Directory {
+    /// Returns whether this directory's servers lack the space for their part of `entry_count` marks, and for
+    /// those before the next check. A server of the smallest rack has the largest part.
+    async fn lacks_space_for_marks(&self, entry_count: u64) -> bool {
+        let (client, file) = (self.directories.get_client(), self.get_file());
+        let layout = RackLayout::from_roster(&client.get_pool().get_roster());
+        let share_count = file.get_encoding().total_shares() as u64;
+        let server_count = (layout.count_balanced_servers() as u64).max(share_count);
+        let mark_count = (entry_count * share_count).div_ceil(server_count) + SPACE_CHECK_INTERVAL;
+        client.lacks_space(file, mark_count * MARK_BYTES).await
+    }
+
     /// Clears the marks of the files below `entry`, which is about to be restored. A crash after the
     /// restore then leaves no visible file marked.
     pub(crate) async fn clear_tree_marks(&self, entry: &Entry) -> Result<()> {

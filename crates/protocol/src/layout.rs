@@ -48,6 +48,11 @@ impl RackLayout {
         self.rack_sizes.len()
     }
 
+    /// Returns the number of servers if no rack had more than the smallest one.
+    pub fn count_balanced_servers(&self) -> usize {
+        self.rack_sizes.last().map_or(0, |smallest_size| smallest_size * self.count_racks())
+    }
+
     /// Returns the shares in each used rack, in descending order, for the most even spread of `total`.
     fn spread_shares(&self, total: usize) -> Result<Vec<usize>, PlacementError> {
         let available = self.count_servers();

@@ -157,6 +157,26 @@ fn bulk_removal_of_a_large_tree_takes_no_marks_from_the_reserve() {
     });
 }
 
+/// The marks need 1.2 MiB of each of ten servers, and a sixth of that of each of 60.
+#[test]
+fn bulk_removal_of_a_large_directory_counts_the_space_of_all_servers() {
+    run_simulation(async {
+        let options = GridOptions { server_count: 60, ..GridOptions::default() };
+        let Fixture { grid, root } = &Fixture::from_options(options).await;
+        let tree = create_directory(root, "tree").await;
+        for index in 0..600 {
+            create_file(&tree, &index.to_string()).await;
+        }
+        sleep(Duration::from_secs(60)).await;
+        for disk in grid.list_servers().into_iter().map(|server| grid.get_disk(server)) {
+            // A sixteenth of the capacity is the reserve.
+            disk.set_capacity((disk.get_allocated_bytes() + 3 * MIB / 2) * 16 / 15);
+        }
+        sleep(Duration::from_secs(60)).await;
+        open_bulk_root(root, BulkOperation::Mirror).await.remove_tree(b"tree", Any).await.unwrap();
+    });
+}
+
 /// Fills eight disks before each of `removal_count` removals. Returns the index of the first that fails,
 /// after it has checked that failure.
 async fn remove_files_between_fills(removal_count: usize) -> Option<usize> {
