@@ -12,7 +12,7 @@
 its database's name was free at the removal. A restore skips the journal if that name was removed later, not counting the first such removal unless the name was free. Only the directory's versions order these, and a tie keeps the journal.
 The database's change time cannot tell a new file from a checkpoint during `rm -r`, and the record has no room for the database's identifier.
 
-**Remains:** The earlier database has left no trash entry, because it was renamed or purged after its log's removal. A later `trash restore -r` also returns the log, since the database's entry has left the trash by then.
+**Remains:** The earlier database has left no trash entry, because it was renamed or purged after its log's removal. `trash restore -r` also returns the log if the database's name is taken ([bug 406](406-recursive-restore-omits-journal-names.md)).
 
 **Cost:** A flag at feature level 1. The removal of a journal reads one more key of its directory.
 

@@ -7,7 +7,6 @@ use std::time::{Duration, SystemTime};
 use crate::backoff::Backoff;
 use crate::file_intent::FileState;
 use crate::intent::check_plan;
-use crate::journals::remove_superseded_journals;
 use crate::page::DirectoryState;
 use crate::transaction::{Attempt, FileStep, Transaction};
 use crate::{
@@ -108,7 +107,7 @@ impl Directory {
     }
 
     /// Like [`Directory::list_restorable_entries`], without the copies of overwritten contents, and without
-    /// the names of journals that their databases have last removed or that a later database has superseded.
+    /// the names of journals that their databases have last removed or that would return with a later database.
     pub async fn list_removed_entries(&self) -> Result<Vec<TrashedEntry>> {
         let mut trash = self.list_restorable_entries().await?;
         let mut finished_names = BTreeSet::new();
@@ -116,7 +115,7 @@ impl Directory {
             finished_names.extend(trashed.is_finished_journal.then(|| trashed.entry.name.clone()));
             !trashed.is_copy && !finished_names.contains(&trashed.entry.name)
         });
-        remove_superseded_journals(&mut trash);
+        self.remove_superseded_journals(&mut trash).await?;
         Ok(trash)
     }
 

@@ -395,6 +395,44 @@ fn restored_tree_has_the_log_of_its_last_database_in_any_order_of_removal() {
     });
 }
 
+/// Bug 406. Each step creates (`+`) or removes (`-`) a file or, with a final slash, a directory.
+/// `^` restores the first removal of a name.
+#[test]
+fn journal_is_restorable_unless_a_later_database_is_restored_with_it() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (_client, root) = fixture.connect_client(LONG_RETENTION).await;
+        let mut omitting_cases = Vec::new();
+        for steps in [
+            "+db +db-wal -db-wal -db +db -db +db",
+            "+db +db-wal -db -db-wal +db -db ^db",
+            "+db-wal/ -db-wal/ +db -db",
+            "+db-wal -db-wal +db/ -db/",
+            "+db-wal -db-wal +db -db +db/ -db/",
+        ] {
+            let tree = create_directory(&root, &steps.replace('/', "_")).await;
+            for step in steps.split(' ') {
+                let (action, name) = step.trim_end_matches('/').split_at(1);
+                match (action, step.ends_with('/')) {
+                    ("+", false) => _ = create_file(&tree, name).await,
+                    ("+", true) => _ = create_directory(&tree, name).await,
+                    ("-", false) => _ = tree.remove_file(name.as_bytes(), Any).await.unwrap(),
+                    ("-", true) => _ = tree.remove_directory(name.as_bytes()).await.unwrap(),
+                    _ => {
+                        let trash = tree.list_restorable_entries().await.unwrap();
+                        let first = trash.iter().rfind(|it| it.entry.name == name.as_bytes());
+                        tree.restore_entry(first.unwrap().id, name.as_bytes()).await.unwrap();
+                    }
+                }
+            }
+            let trash = tree.list_removed_entries().await.unwrap();
+            omitting_cases
+                .extend(trash.iter().all(|it| it.entry.name != b"db-wal").then_some(steps));
+        }
+        assert!(omitting_cases.is_empty(), "the journal is omitted after {omitting_cases:#?}");
+    });
+}
+
 #[test]
 fn restored_tree_has_no_log_of_an_earlier_database() {
     run_simulation(async {
