@@ -34,6 +34,12 @@ That costs a second write for each removal or replacement: three round trips for
 It was not timed on real processes. An outage that begins between the writes delays the removal's success by a timeout. An entry whose remover dies there lasts for two periods.
 Two crash tests of `trash.rs` and the audit of the file system simulation required a purge after one, and now allow such an entry exactly one more.
 
+**A regression of that fix,** found by a model reviewer. The purge's confirmation also replaced the removal time, so the restore of a tree that was removed days after the entry put it back too.
+A purge now moves only the expiry. The record stores that delay in 8 more bytes, taken from the longest descriptions of a remover, because the period is otherwise derived from the two times and would double for a later write to the file.
+Skipping entries with a later time than their tree's would have left the false time in listings, and would trust the clocks of different clients.
+A remover's own late stamp still is the removal time, since it cannot tell a pause before its commit from one after it.
+The tests are `restored_tree_omits_an_earlier_removal_that_a_purge_has_confirmed` and `write_to_a_file_whose_removal_a_purge_has_confirmed_gets_one_period`.
+
 **Left.** Release 0.3.0 cannot decode the flag, so feature level 0 keeps that gap: `paused_remover_at_feature_level_zero_shortens_no_retention` is an expected failure.
 A journal that its database has removed needs no confirmation. It has no data to restore, and each transaction would pay for it.
 

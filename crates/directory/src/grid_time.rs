@@ -16,6 +16,15 @@ pub(crate) const MAX_TIME_MS: u64 = 253_402_300_799_999;
 /// After this wait for the servers' clocks, the client's boot clock measures a removal that needs no confirmation.
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The client that confirms a trash entry.
+#[derive(Clone, Copy)]
+pub(crate) enum Confirmer {
+    /// It has just committed the removal, so a new stamp is the removal time.
+    Remover,
+    /// It may run any time after the commit, so a new stamp moves only the expiry.
+    Purge,
+}
+
 pub(crate) fn convert_time(time_ms: u64) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms.min(MAX_TIME_MS))
 }
@@ -74,24 +83,36 @@ impl Directory {
         }
         if trashed.is_unconfirmed {
             // The removal has succeeded. After a failure, the first purge starts its period again.
-            return Ok(self.confirm_trashed_entry(trashed).await.unwrap_or(trashed.id));
+            return Ok(self
+                .confirm_trashed_entry(trashed, Confirmer::Remover)
+                .await
+                .unwrap_or(trashed.id));
         }
         // A successful round replaces the reading.
         let _ = timeout(CLOCK_TIMEOUT, self.read_server_clocks()).await;
         match self.directories.get_clock().estimate_time().filter(|it| is_late_stamp(trashed, *it))
         {
-            Some(time) => self.write_removal_stamp(trashed, time).await,
+            Some(time) => self.write_removal_stamp(trashed, time, Confirmer::Remover).await,
             None => Ok(trashed.id),
         }
     }
 
     /// Lets the committed entry `trashed` expire, after a new stamp if that is late. Returns its identifier.
-    pub(crate) async fn confirm_trashed_entry(&self, trashed: &TrashedEntry) -> Result<TrashId> {
-        self.write_removal_stamp(trashed, self.read_server_clocks().await?).await
+    pub(crate) async fn confirm_trashed_entry(
+        &self,
+        trashed: &TrashedEntry,
+        confirmer: Confirmer,
+    ) -> Result<TrashId> {
+        self.write_removal_stamp(trashed, self.read_server_clocks().await?, confirmer).await
     }
 
     /// `time` must follow the commit of `trashed`.
-    async fn write_removal_stamp(&self, trashed: &TrashedEntry, time: GridTime) -> Result<TrashId> {
+    async fn write_removal_stamp(
+        &self,
+        trashed: &TrashedEntry,
+        time: GridTime,
+        confirmer: Confirmer,
+    ) -> Result<TrashId> {
         let (id, sealer) = (trashed.id, self.get_sealer()?.clone());
         let (time_ms, new_id) = match is_late_stamp(trashed, time) {
             true => self.build_removal_stamp(time, trashed.get_retention()),
@@ -100,8 +121,11 @@ impl Directory {
         let write_stamp = move |tree: &mut Tree| {
             let trashed = tree.get_trashed_entry(id, &sealer)?.filter(|it| !it.is_purging);
             let Some(mut trashed) = trashed else { return Ok(()) };
-            (trashed.id, trashed.removal_time_ms) = (new_id, time_ms);
-            trashed.is_unconfirmed = false;
+            (trashed.id, trashed.is_unconfirmed) = (new_id, false);
+            match confirmer {
+                Confirmer::Remover => trashed.removal_time_ms = time_ms,
+                Confirmer::Purge => trashed.restart_retention(time_ms),
+            }
             if new_id != id {
                 tree.remove_value(&id.to_key())?;
             }

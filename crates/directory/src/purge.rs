@@ -8,6 +8,7 @@ use futures::stream::{self, StreamExt};
 use tokio::time::sleep;
 use truckee_client::{Error as ClientError, File, FileStatus, Lease, LeaseMode};
 
+use crate::grid_time::Confirmer;
 use crate::tree::Tree;
 use crate::tree_purge::{Pass, TreeWalk};
 use crate::{Attributes, Directory, Entry, Error, FileKind, Precondition, Result, TrashId};
@@ -100,7 +101,7 @@ impl Directory {
         };
         let retention = if keeps_recent_changes { trashed.get_retention() } else { Duration::ZERO };
         if keeps_recent_changes && trashed.is_unconfirmed && !trashed.is_purging {
-            let new_id = Box::pin(self.confirm_trashed_entry(&trashed)).await?;
+            let new_id = Box::pin(self.confirm_trashed_entry(&trashed, Confirmer::Purge)).await?;
             if new_id != id {
                 return Box::pin(self.schedule_purge(new_id)).await.map(|()| false);
             }

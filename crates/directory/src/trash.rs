@@ -76,22 +76,27 @@ pub struct TrashedEntry {
     /// Whether it is a journal whose database had no entry at the removal.
     pub(crate) is_orphaned_journal: bool,
     pub(crate) removal_time_ms: u64,
+    /// How long after `removal_time_ms` a purge has started the retention period again, or 0.
+    expiry_delay_ms: u64,
     /// The version of the directory on which the removal was planned. Feature level 0 has none.
     pub(crate) directory_version: Option<Version>,
 }
 
 /// The last fields of a trash record. Format 1 lacks the remover. Only a copy, or a record with a version, has the flags.
+/// An `expiry_delay_ms` other than 0 follows the version.
 struct RecordSuffix {
     remover: Option<String>,
     flags: u8,
     directory_version: Option<Version>,
+    expiry_delay_ms: u64,
 }
 
 impl BorshSerialize for RecordSuffix {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
         self.remover.serialize(writer)?;
         match self.directory_version {
-            Some(version) => (self.flags, version).serialize(writer),
+            Some(version) if self.expiry_delay_ms == 0 => (self.flags, version).serialize(writer),
+            Some(version) => (self.flags, version, self.expiry_delay_ms).serialize(writer),
             None if self.flags & COPY_FLAG != 0 => COPY_FLAG.serialize(writer),
             None => Ok(()),
         }
@@ -105,8 +110,10 @@ impl BorshDeserialize for RecordSuffix {
         let rest = &mut &bytes[..];
         let remover = if rest.is_empty() { None } else { BorshDeserialize::deserialize(rest)? };
         let flags = if rest.is_empty() { 0 } else { u8::deserialize(rest)? };
-        let directory_version = (!rest.is_empty()).then(|| borsh::from_slice(rest)).transpose()?;
-        Ok(Self { remover, flags, directory_version })
+        let directory_version =
+            (!rest.is_empty()).then(|| Version::deserialize(rest)).transpose()?;
+        let expiry_delay_ms = if rest.is_empty() { 0 } else { borsh::from_slice(rest)? };
+        Ok(Self { remover, flags, directory_version, expiry_delay_ms })
     }
 }
 
@@ -130,7 +137,17 @@ impl TrashedEntry {
             is_orphaned_journal: false,
             remover,
             removal_time_ms,
+            expiry_delay_ms: 0,
             directory_version: None,
+        }
+    }
+
+    /// Records that the retention period starts again at `start_ms`. The caller sets the identifier with that expiry.
+    pub(crate) fn restart_retention(&mut self, start_ms: u64) {
+        self.expiry_delay_ms = start_ms.saturating_sub(self.removal_time_ms);
+        // The new field must not raise the record's maximum size.
+        if let Some(text) = &mut self.remover {
+            text.truncate(text.floor_char_boundary(MAX_REMOVER_BYTES - size_of::<u64>()));
         }
     }
 
@@ -151,7 +168,8 @@ impl TrashedEntry {
 
     /// Returns the retention period that its remover has chosen.
     pub(crate) fn get_retention(&self) -> Duration {
-        Duration::from_millis(self.id.get_expiry_ms().saturating_sub(self.removal_time_ms))
+        let start_ms = self.removal_time_ms.saturating_add(self.expiry_delay_ms);
+        Duration::from_millis(self.id.get_expiry_ms().saturating_sub(start_ms))
     }
 
     pub(crate) fn from_record(record: &Record, sealer: &Sealer) -> Result<Self> {
@@ -169,7 +187,7 @@ impl TrashedEntry {
             RecordSuffix,
         ) = sealer.unseal_value(value)?;
         let entry = Entry::new(&name, stored, Some(sealer.clone()))?;
-        let RecordSuffix { remover, flags, directory_version } = suffix;
+        let RecordSuffix { remover, flags, directory_version, expiry_delay_ms } = suffix;
         let [is_copy, is_finished_journal, is_unconfirmed, is_orphaned_journal] =
             [COPY_FLAG, FINISHED_JOURNAL_FLAG, UNCONFIRMED_FLAG, ORPHANED_JOURNAL_FLAG]
                 .map(|it| flags & it != 0);
@@ -183,6 +201,7 @@ impl TrashedEntry {
             is_orphaned_journal,
             remover,
             removal_time_ms,
+            expiry_delay_ms,
             directory_version,
         })
     }
@@ -213,6 +232,7 @@ impl Tree<'_> {
             is_orphaned_journal,
             remover,
             removal_time_ms,
+            expiry_delay_ms,
             directory_version,
         } = trashed;
         let suffix = RecordSuffix {
@@ -222,6 +242,7 @@ impl Tree<'_> {
                 | (UNCONFIRMED_FLAG * u8::from(*is_unconfirmed))
                 | (ORPHANED_JOURNAL_FLAG * u8::from(*is_orphaned_journal)),
             directory_version: *directory_version,
+            expiry_delay_ms: *expiry_delay_ms,
         };
         let value =
             sealer.seal_value(&(&entry.name, removal_time_ms, is_purging, &entry.stored, suffix));

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use truckee_client::Edit;
 use truckee_directory::Precondition::Any;
-use truckee_directory::{Attributes, Directories, Directory};
+use truckee_directory::{Attributes, Directories, Directory, TrashedEntry};
 use truckee_testkit::{GridOptions, SimulatedClient, WallClock, run_simulation};
 
 use crate::support::*;
@@ -312,6 +312,66 @@ async fn check_late_removal(fixture: Fixture) {
 #[test]
 fn remover_that_is_paused_during_a_removal_and_then_dies_shortens_no_retention() {
     run_simulation(async { check_late_removal(Fixture::start(0).await).await });
+}
+
+/// Kills the remover of `scene` between its two writes, and returns the unconfirmed entry.
+async fn leave_unconfirmed_entry(fixture: &Fixture, path: &str) -> TrashedEntry {
+    let (remover, root) = fixture.connect_client(LONG_RETENTION).await;
+    start_slow_removal(fixture, &remover, open_path(&root, path).await);
+    let directory = open_path(&fixture.root, path).await;
+    while directory.list_trash().await.unwrap().is_empty() {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    remover.process.kill_process();
+    let trashed = directory.list_trash().await.unwrap().remove(0);
+    assert!(trashed.is_unconfirmed, "{trashed:?}");
+    trashed
+}
+
+#[test]
+fn restored_tree_omits_an_earlier_removal_that_a_purge_has_confirmed() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let (clock, shots) =
+            (fixture.grid.get_wall_clock(), create_directory(&fixture.root, "shots").await);
+        create_file(&shots, "scene").await;
+        create_file(&shots, "take").await;
+        let unconfirmed = leave_unconfirmed_entry(&fixture, "shots").await;
+        clock.advance_time(LONG_RETENTION / 2);
+        let (_remover, root) = fixture.connect_client(LONG_RETENTION).await;
+        open_path(&root, "shots").await.remove_file(b"take", Any).await.unwrap();
+        root.remove_directory(b"shots").await.unwrap();
+        clock.advance_time(LONG_RETENTION * 6 / 10);
+        let (_collector, root) = fixture.connect_client(LONG_RETENTION).await;
+        assert_eq!(purge_trash(&root).await, 0);
+
+        root.restore_tree(root.list_trash().await.unwrap()[0].id, b"shots").await.unwrap();
+        assert_eq!(list_names(&shots).await, ["take"]);
+        let confirmed = shots.list_trash().await.unwrap().remove(0);
+        assert!(!confirmed.is_unconfirmed, "{confirmed:?}");
+        assert_eq!(confirmed.get_removal_time(), unconfirmed.get_removal_time());
+    });
+}
+
+#[test]
+fn write_to_a_file_whose_removal_a_purge_has_confirmed_gets_one_period() {
+    run_simulation(async {
+        let fixture = Fixture::start(0).await;
+        let file = create_file(&create_directory(&fixture.root, "shots").await, "scene").await;
+        leave_unconfirmed_entry(&fixture, "shots").await;
+        let count_purges_after = async |duration| {
+            fixture.grid.get_wall_clock().advance_time(duration);
+            purge_trash(&fixture.connect_client(LONG_RETENTION).await.1).await
+        };
+        assert_eq!(count_purges_after(LONG_RETENTION * 11 / 10).await, 0);
+        assert_eq!(count_purges_after(LONG_RETENTION / 2).await, 0);
+        let (writer, root) = fixture.connect_client(LONG_RETENTION).await;
+        let file = writer.open_file(file.get_capability()).await.unwrap();
+        let (edit, write_time) = (Edit::new().append("saved"), writer.get_pool().get_wall_time());
+        let edit = Attributes::update_in_edit(edit, move |it| it.change_time = write_time);
+        root.get_directories().commit_edit(&file, edit).await.unwrap();
+        assert_eq!(count_purges_after(LONG_RETENTION * 11 / 10).await, 1);
+    });
 }
 
 /// Bug 117: release 0.3.0 cannot decode an unconfirmed entry.
