@@ -69,8 +69,8 @@ A rank is that of the bug as it was found, or the worst of several, although wha
 | [405](bugs/405-exit-commits-an-unfinished-block.md) | 1 | Loss | The exit discards an unclosed file that is still in use, and its code stays 0 | It prints an error. Only `os._exit` could change the code, and that skips other finalizers | `test_exit_fails_if_it_discards_an_unclosed_file` |
 | [194](bugs/194-exclusive-creation-has-several-winners.md) | 2 | Loss | A Samba rename replaces a new file | It is smbd's check. CTDB and Samba 4.22 were tried | `rename_without_replacement_keeps_a_file_of_another_machine` |
 | [194](bugs/194-exclusive-creation-has-several-winners.md) | 2 | Wrong answer | Two gateways grant one exclusive lock | smbd sends a read lock, in 4.22 too. CTDB fixes it, but cannot be packaged | `exclusive_lock_through_a_read_only_handle_excludes_another_gateway` |
-| [345](bugs/345-smb-download-beside-local-save.md) | 2 | Wrong answer | A read gets half of a save on the same machine | Narrowed. The rest equals `tail` of a running program's log | `download_that_opens_during_a_local_rewrite_gets_a_complete_version` |
-| [404](bugs/404-smb-download-is-empty.md) | 2 | Wrong answer | An SMB download before a save's first byte is empty | No attempt. Refusing the `open` would fail more readers of logs | `reopened_descriptor_gets_no_empty_contents_of_an_unfinished_rewrite` |
+| [345](bugs/345-smb-download-beside-local-save.md) | 2 | Wrong answer | A read gets half of a save on the same machine | It equals `tail` of a running program's log. A refusal for `smbd`'s descriptors was built, and failed readers of logs | `download_that_opens_during_a_local_rewrite_gets_a_complete_version`, `reopened_descriptor_reads_no_unfinished_rewrite_of_another_process` |
+| [404](bugs/404-smb-download-is-empty.md) | 2 | Wrong answer | An SMB download before a save's first byte is empty | No attempt. Refusing the `open` would fail readers of logs | `reopened_descriptor_gets_no_empty_contents_of_an_unfinished_rewrite` |
 | [119](bugs/119-late-change-under-next-holder.md) | 1 | Wrong answer | At level 0, a dead holder's change applies under the next holder | Fixed at level 1. No attempt at level 0, whose servers count no dead holders | `unfinished_write_does_not_apply_under_the_next_holder_at_any_feature_level` |
 | [265](bugs/265-removed-lock-file-loses-fence.md) | (2) | Wrong answer | So it does if the lock file is created again | An earlier recovery by the servers was built, and applied such writes more often. Three options are untried | `unfinished_write_does_not_apply_under_the_holder_of_a_new_lock_file` |
 | U32 | (2) | Wrong answer | Two copies of a virtual machine hold one lock | An idle client replaces its identifier. No attempt for a held lease: both copies send the same requests | `copies_of_a_virtual_machine_do_not_share_an_exclusive_lease` |

@@ -1,4 +1,4 @@
-# 403. The log of a running job gave `ESTALE` (narrowed)
+# 403. The log of a running job gave `ESTALE`
 
 **Found by** a model reviewer and a model tester of the fixes, as a regression from the fix of [bug 345](345-smb-download-beside-local-save.md).
 
@@ -6,12 +6,11 @@
 
 **Cause.** An `open` that follows two status requests counted as the reopening by `smbd`, whose reads fail during an unfinished rewrite. Those paths send such requests too.
 
-**Fix.** That refusal also needs the first of those requests to follow the thread's lookup of the file, as it does for `smbd`. `/dev/stdin`, `/proc/PID/fd` and a bind mount have no lookup.
+**Fix.** That refusal is withdrawn. Every descriptor sees another process's unfinished rewrite, as on a local disk.
 
-**What remains.** An SMB client, an overlay and a program that reopens its own `O_PATH` descriptor still fail, until the job calls `fsync` or `close`. Their requests equal those of a download beside a save, whose success would be a wrong answer.
+**Options.** A first fix refused only if the thread had looked the file up, as `smbd` does. It repaired `/dev/stdin` and bind mounts, but SMB clients and overlays still failed for as long as the job ran, and it was one more guess about the caller.
+Failing only the read that ends at the shown size would still fail an SMB client, and would pass half of a save to one that reads further. The opener's name is no evidence that the mount may use.
 
-**Options.** Failing only the read that ends at the shown size would still fail an SMB client, and would pass half of a save to one that reads further. The opener's name is no evidence that the mount may use.
+**Cost.** An SMB download that opens during a save on the same gateway gets a part of it again, which is bug 345.
 
-**Cost.** A reader without a lookup sees an unfinished rewrite again, as one that opens by path does.
-
-**Test.** `running_log_is_readable_through_dev_stdin`. Expected failure: `running_log_is_readable_through_a_reopened_descriptor`.
+**Tests.** `running_log_is_readable_through_dev_stdin` and `running_log_is_readable_through_a_reopened_descriptor`.

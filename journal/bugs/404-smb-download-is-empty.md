@@ -4,8 +4,8 @@
 
 **Symptom.** A program on the gateway has emptied a file, and has not yet written. `smbclient get` exits with 0 and an empty copy. A local disk does the same.
 
-**Cause.** Only reads are refused, and a client that is shown a size of 0 sends none.
+**Cause.** An unfinished rewrite is visible on its mount. Even while the mount refused such reads, a client that was shown a size of 0 sent none.
 
-**Why it stays.** No fix was built. Refusing the `open` would widen [bug 403](403-running-log-is-unreadable.md) to programs that only hold the file or wait for its first line. Showing the old size would give local programs a wrong `stat`.
+**Why it stays.** No fix was built. Refusing the `open` would bring back [bug 403](403-running-log-is-unreadable.md). Showing the old size would give local programs a wrong `stat`.
 
 **Expected failure.** `reopened_descriptor_gets_no_empty_contents_of_an_unfinished_rewrite`.

@@ -316,26 +316,16 @@ fn reopen_file(path: &std::path::Path) -> (fs::File, usize) {
     (fs::File::open(format!("/proc/self/fd/{}", path_file.as_raw_fd())).unwrap(), size)
 }
 
+/// Bug 345: a reader of a running job's log sends the same requests.
 #[test]
+#[should_panic(expected = "the download is a part of an unfinished rewrite")]
 fn reopened_descriptor_reads_no_unfinished_rewrite_of_another_process() {
-    let (grid, root) = start_grid();
-    let mount = Mount::start_in_shared_namespace(&grid, &root);
-    let path = mount.get_path("scene");
-    fs::write(&path, "aaaa").unwrap();
-    let mut saver =
-        Command::new("tee").arg(&path).stdout(Stdio::null()).stdin(Stdio::piped()).spawn().unwrap();
-    let mut input = saver.stdin.take().unwrap();
-    input.write_all(b"bb").unwrap();
-    wait_until("the first write is visible", || fs::read(&path).is_ok_and(|it| it == b"bb"));
-    let (file, size) = reopen_file(&path);
-    for length in [size, 1] {
-        assert_errno(file.read_at(&mut vec![0; length], 0), rustix::io::Errno::STALE);
-    }
-    input.write_all(b"bb").unwrap();
-    drop(input);
-    assert!(saver.wait().unwrap().success());
-    assert_errno(file.read_at(&mut vec![0; size], 0), rustix::io::Errno::STALE);
-    assert_eq!(file.read_at(&mut [0; 4], 0).unwrap(), 4);
+    run_during_rewrite(b"half", |path| {
+        let (file, size) = reopen_file(path);
+        let result = file.read_at(&mut vec![0; size], 0);
+        assert!(!matches!(result, Ok(4)), "the download is a part of an unfinished rewrite");
+        assert_errno(result, rustix::io::Errno::STALE);
+    });
 }
 
 /// Runs `test` on a file that another process has emptied, has written `contents` to, and keeps open.
@@ -363,14 +353,11 @@ fn running_log_is_readable_through_dev_stdin() {
     });
 }
 
-/// Bug 403: a download of an unfinished save sends the same requests.
 #[test]
-#[should_panic(expected = "the running log is unreadable")]
 fn running_log_is_readable_through_a_reopened_descriptor() {
     run_during_rewrite(b"line\n", |path| {
         let (file, size) = reopen_file(path);
         let result = file.read_at(&mut vec![0; size], 0).map_err(|it| it.raw_os_error());
-        assert_ne!(result, Err(Some(libc::ESTALE)), "the running log is unreadable");
         assert_eq!(result, Ok(5));
     });
 }

@@ -147,8 +147,6 @@ impl Volume {
         let follows_lookup =
             self.recent_paths.lock().take_lookup(caller, number) && handle.is_none();
         let epoch = self.write_back.barriers.get_epoch();
-        let rewriter_pid =
-            self.write_back.find_session(node.get_file_id()).and_then(|it| it.find_rewriter_pid());
         let open_file = handle.and_then(|handle| self.open_files.get_handle(handle).ok());
         open_file.as_deref().map(OpenFile::check_pin).transpose()?;
         // The program may write at the end that `SEEK_END` has found.
@@ -210,8 +208,7 @@ impl Volume {
             return Ok(self.build_file_attr(&node, pin.get_status().into()));
         }
         let base_version = session.as_ref().map_or(Version(0), |it| it.get_base().version);
-        let shown_size =
-            ShownSize::new(&snapshot, base_version, epoch, rewriter_pid, follows_lookup);
+        let shown_size = ShownSize::new(&snapshot, base_version, epoch);
         if node.kind == FileKind::File && handle.is_none() {
             self.recent_paths.lock().record_status((caller, number), shown_size, follows_lookup);
         }

@@ -480,9 +480,7 @@ impl OpenFile {
         let is_at_end = |it: &&Pass| it.has_data && !it.has_remainder && it.end == bytes.start;
         let finished_pass =
             self.passes.current.lock().as_ref().filter(is_at_end).cloned().map(Box::new);
-        self.check_unfinished_rewrite()?;
         let result = self.continue_pass(thread, bytes).await?;
-        self.check_unfinished_rewrite()?;
         self.passes.shown_sizes.clear_hidden_error();
         if let Some(mut pass) = finished_pass
             && self.has_local_rewrite(&pass, Some(thread))

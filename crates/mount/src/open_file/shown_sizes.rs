@@ -26,24 +26,14 @@ pub(crate) struct ShownSize {
     version: Version,
     rewrite_time: Option<SystemTime>,
     epoch: Epoch,
-    /// The process whose rewrite was unfinished at `epoch`.
-    rewriter_pid: Option<u32>,
-    /// Whether it is its thread's first after a lookup of the file.
-    follows_lookup: bool,
 }
 
 impl ShownSize {
     /// `base_version` stands for that of a `snapshot` with buffered changes.
-    pub(crate) fn new(
-        snapshot: &InodeAttributes,
-        base_version: Version,
-        epoch: Epoch,
-        rewriter_pid: Option<u32>,
-        follows_lookup: bool,
-    ) -> Self {
+    pub(crate) fn new(snapshot: &InodeAttributes, base_version: Version, epoch: Epoch) -> Self {
         let (size, rewrite_time) = (snapshot.size, snapshot.attributes.rewrite_time);
         let version = snapshot.version.unwrap_or(base_version);
-        Self { size, version, rewrite_time, epoch, rewriter_pid, follows_lookup }
+        Self { size, version, rewrite_time, epoch }
     }
 }
 
@@ -53,8 +43,6 @@ pub(super) struct ShownSizes {
     sizes: Mutex<VecDeque<ShownSize>>,
     /// Whether some have preceded its `open`.
     is_reopened: AtomicBool,
-    /// Whether one of those has followed a lookup, unlike those of `/dev/stdin` or of a bind-mounted file.
-    is_reopened_after_lookup: AtomicBool,
     /// Whether Linux may have replaced the error of its last read with a short count.
     has_hidden_error: AtomicBool,
 }
@@ -96,9 +84,7 @@ impl ShownSizes {
 impl OpenFile {
     /// Follows an `open` through `/proc/self/fd`, of a descriptor whose `fstat` has given `shown`.
     pub(crate) fn record_reopened_size(&self, shown: ShownSize) {
-        let sizes = &self.passes.shown_sizes;
-        sizes.is_reopened.store(true, Ordering::Relaxed);
-        sizes.is_reopened_after_lookup.fetch_or(shown.follows_lookup, Ordering::Relaxed);
+        self.passes.shown_sizes.is_reopened.store(true, Ordering::Relaxed);
         self.record_shown_size(shown, true);
     }
 
@@ -130,24 +116,6 @@ impl OpenFile {
         self.passes.shown_sizes.is_reopened.load(Ordering::Relaxed)
     }
 
-    /// Returns whether the descriptor is reopened after a lookup and read-only, and `rewriter_pid` is another
-    /// process. After any other `open`, a program may follow an unfinished rewrite, as `tail` does.
-    fn must_exclude_rewriter(&self, rewriter_pid: Option<u32>) -> bool {
-        self.passes.shown_sizes.is_reopened_after_lookup.load(Ordering::Relaxed)
-            && !self.can_write
-            && rewriter_pid.is_some_and(|it| it != self.base.process.pid)
-    }
-
-    /// Fails with `ESTALE` if the descriptor must not read the unfinished rewrite.
-    pub(super) fn check_unfinished_rewrite(&self) -> Result<()> {
-        if !(self.is_reopened() && self.must_exclude_rewriter(self.session.find_rewriter_pid())) {
-            return Ok(());
-        }
-        let (pid, path) = (self.base.process.pid, &self.node.get_location().path);
-        tracing::warn!("process {pid} must read {path} again: another process is rewriting it");
-        Err(Errno::ESTALE.into())
-    }
-
     /// Fails with `ESTALE` if a read or copy from `view` that stops at `end` may rely on `shown`, and
     /// another client or process has since rewritten the file with a larger size.
     pub(super) fn check_shown_size(
@@ -166,9 +134,7 @@ impl OpenFile {
             false => session.has_other_rewrite(shown.epoch, pid),
         };
         if end >= session.get_visible_size(view)
-            || !(is_foreign_rewrite
-                || is_local_rewrite
-                || self.must_exclude_rewriter(shown.rewriter_pid))
+            || !(is_foreign_rewrite || is_local_rewrite)
             || session.has_own_lock_after(shown.epoch, pid)
         {
             return Ok(());

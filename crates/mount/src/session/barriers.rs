@@ -156,13 +156,6 @@ impl Session {
         table.list_later_ids(epoch, |it| *it != handle).is_none_or(|pids| !pids.is_empty())
     }
 
-    /// Returns the opener of the descriptor that has begun the unfinished rewrite, if there is one.
-    pub(crate) fn find_rewriter_pid(&self) -> Option<u32> {
-        self.inspect_state(|state| {
-            Some(state.get_descriptor(state.find_rewrite_state()?.handle).ok()?.process.pid)
-        })
-    }
-
     /// Returns whether process `pid` has locked the file, and it was locked or unlocked after `epoch`.
     pub(crate) fn has_own_lock_after(&self, epoch: Epoch, pid: u32) -> bool {
         self.get_lock_epoch() > epoch && self.write_back.barriers.has_locked_file(pid, self.file_id)
