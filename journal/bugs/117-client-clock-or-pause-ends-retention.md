@@ -31,7 +31,7 @@ So an entry is now [unconfirmed](../../docs/retention-protocol.md#time) until a 
 | Confirm in the background, once for a series of removals | Each program that exits after a removal would double that entry's period |
 
 That costs a second write for each removal or replacement: three round trips for an unlink in place of two, or seven in place of four below ten racks. In the test of 100,000 entries, a removal sends 61 kB and an insertion 31 kB.
-It was not timed on real processes. An outage that begins between the writes delays the removal's success by a timeout. An entry whose remover dies there lasts for two periods.
+It was not timed on real processes. On a full grid, removals use the reserve about twice as fast: a model tester measured 600 bytes for each removal and server, against 320. An outage that begins between the writes delays the removal's success by a timeout. An entry whose remover dies there lasts for two periods.
 Two crash tests of `trash.rs` and the audit of the file system simulation required a purge after one, and now allow such an entry exactly one more.
 
 **A regression of that fix,** found by a model reviewer. The purge's confirmation also replaced the removal time, so the restore of a tree that was removed days after the entry put it back too.
