@@ -4,5 +4,6 @@ mod descriptors;
 mod outdated_pins;
 mod page_caching;
 mod reads;
+mod rewrite_waits;
 mod versions;
 mod writes;

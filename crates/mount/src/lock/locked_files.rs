@@ -11,7 +11,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use truckee_client::{Error, Expiry, FileId, Lease, LockedRanges};
 
-use super::rewrite_waits::CheckedFiles;
+use super::checked_files::CheckedFiles;
 use crate::errno::Failure;
 use crate::inode::EntryKey;
 
@@ -64,6 +64,13 @@ impl LockError {
 }
 
 impl LockedFile {
+    /// Returns the marks of its locks. That of the entry outlasts a lock file that each holder removes.
+    pub(crate) fn compute_marks(&self) -> LockedRanges {
+        let entry_mark =
+            self.entry.as_ref().map(|(id, name)| LockedRanges::compute_mark(*id, name));
+        entry_mark.into_iter().chain([LockedRanges::compute_mark(self.file_id, b"")]).collect()
+    }
+
     /// A write lock may protect any file, also for a child of its holder. A read lock restricts only its
     /// holder and its file. Paths are compared too, because the next holder may have replaced that file.
     fn may_protect(&self, scope: ChangeScope) -> bool {
@@ -123,7 +130,7 @@ pub(crate) fn build_expiry(files: &[Arc<LockedFile>]) -> Option<Expiry> {
 #[derive(Default)]
 pub(crate) struct LockedFiles {
     files: Mutex<BTreeMap<FileId, Arc<LockedFile>>>,
-    pub(super) checked: CheckedFiles,
+    pub(crate) checked: CheckedFiles,
 }
 
 impl LockedFiles {

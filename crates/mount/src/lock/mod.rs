@@ -1,8 +1,8 @@
 //! Locked ranges, their waiters, and the leases that they need.
 
+mod checked_files;
 pub(crate) mod contention;
 pub(crate) mod locked_files;
 pub(crate) mod reservation;
-pub(crate) mod rewrite_waits;
 pub(crate) mod table;
 pub(crate) mod waits;

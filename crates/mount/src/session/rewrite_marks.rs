@@ -1,7 +1,7 @@
 //! Marks the lease of a file whose unfinished rewrite precedes the unlock of another file.
 //!
 //! A complete and a half-written rewrite send the same requests, so the unlock can commit neither. The
-//! [next holder waits](crate::lock::rewrite_waits) for the mark to end instead of reading the old contents.
+//! next holder waits for the mark to end instead of reading the old contents.
 
 use std::sync::Arc;
 

@@ -3,53 +3,22 @@
 //! That holder has marked the file's lease before its unlock. So one listing serves for as long as this mount's
 //! lease of the lock lasts.
 
-use std::num::NonZeroUsize;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{Errno, FileAttr, FileHandle, INodeNo};
-use lru::LruCache;
-use parking_lot::Mutex;
 use tokio::time::sleep;
-use truckee_client::{Error, FileId, Lease, LeaseHolder, LockedRanges};
+use truckee_client::{Error, LeaseHolder, LockedRanges};
 use truckee_directory::FileKind;
 
-use super::locked_files::LockedFile;
 use crate::errno::Result;
 use crate::inode::Node;
 use crate::interrupt::Arrival;
 use crate::kernel::{ThreadId, list_ancestor_pids};
 use crate::volume::Volume;
 
-const MAX_CHECKED_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
-
-/// The recent pairs of a locked file and a file without its mark, each with the lock's lease at the listing.
-pub(crate) struct CheckedFiles(Mutex<LruCache<(FileId, FileId), Weak<Lease>>>);
-
-impl Default for CheckedFiles {
-    fn default() -> Self {
-        Self(Mutex::new(LruCache::sparse(MAX_CHECKED_FILE_COUNT)))
-    }
-}
-
-impl CheckedFiles {
-    fn needs_check(&self, lock: &LockedFile, file_id: FileId) -> bool {
-        let checked_lease = self.0.lock().get(&(lock.file_id, file_id)).map(Weak::as_ptr);
-        lock.file_id != file_id
-            && lock.lease.as_ref().is_some_and(|lease| checked_lease != Some(Arc::as_ptr(lease)))
-    }
-}
-
-impl LockedFile {
-    /// Returns the marks of its locks. That of the entry outlasts a lock file that each holder removes.
-    pub(crate) fn compute_marks(&self) -> LockedRanges {
-        let entry_mark =
-            self.entry.as_ref().map(|(id, name)| LockedRanges::compute_mark(*id, name));
-        entry_mark.into_iter().chain([LockedRanges::compute_mark(self.file_id, b"")]).collect()
-    }
-}
 
 impl Volume {
     /// Like [`Self::get_attributes`], but a lock's holder first waits for a marked rewrite. Past the
@@ -103,7 +72,7 @@ impl Volume {
         }));
         Box::pin(self.wait_for_marks(node, &marks)).await?;
         for (lock_file_id, lease) in leases {
-            checked_files.0.lock().put((lock_file_id, file_id), lease);
+            checked_files.record_check(lock_file_id, file_id, lease);
         }
         Ok(())
     }
