@@ -550,3 +550,32 @@ fn header_update_may_exceed_the_header_read() {
         assert_eq!(remote.read_file("f").await, "HEAD: remote");
     });
 }
+
+/// Bug 411. Another process of the mount closes its rewrite before the saver's read with `request_index`.
+#[test]
+#[should_panic(expected = "the save is refused with request_index=1")]
+fn save_succeeds_after_a_read_that_spans_the_close_of_a_local_rewrite() {
+    for request_index in [0, 1] {
+        run_on_two_mounts(async |saver, remote| {
+            remote.write_file("f", "first").await.unwrap();
+            assert_eq!(saver.read_file("f").await, "first");
+            remote.write_file("f", "second").await.unwrap();
+            let neighbor = Process::new(saver.volume, 7);
+            assert_eq!(neighbor.read_file("f").await, "second");
+            let rewrite = neighbor.open_file("f", O_WRONLY | O_TRUNC).await.unwrap();
+            rewrite.write_bytes(0, "3333").await.unwrap();
+            let (file, mut rewrite) =
+                (saver.open_file("f", O_RDONLY).await.unwrap(), Some(rewrite));
+            for (index, length) in [(0, 2), (1, 4096)] {
+                if let Some(rewrite) = rewrite.take_if(|_| index == request_index) {
+                    rewrite.close_file().await.unwrap();
+                }
+                assert_eq!(file.read_bytes(2 * index, length).await.unwrap(), "33");
+            }
+            file.close_file().await.unwrap();
+            let result = saver.write_file("f", "fourth").await;
+            assert_ne!(result, STALE, "the save is refused with request_index={request_index}");
+            result.unwrap();
+        });
+    }
+}
