@@ -55,7 +55,7 @@ A rank is that of the bug as it was found, or the worst of several, although wha
 | [330](bugs/330-sync-to-mount-changes-linked-file.md), [367](bugs/367-sync-to-mount-changes-link-that-replaced-copy.md) | 2 | Exposure | `sync` to an export changes a link's file | Fixed on mounts. SMB and NFS 3 pass no query for the entry's kind | `sync_to_an_export_changes_no_link_to_its_moved_copy` |
 | [382](bugs/382-sync-follows-replacing-symbolic-link.md), [392](bugs/392-sync-writes-through-replacing-symbolic-link.md) | 2 | Exposure | A symbolic link redirects one step of `sync` | Narrowed by a check before each step. `openat` throughout would fix it, and was not built. The source's case has no expected failure | `symbolic_link_that_replaces_a_checked_destination_directory_is_not_followed` |
 | [294](bugs/294-restore-omits-live-write-ahead-log.md) | (2) | Loss | A tree's restore omits a database's journal | No fix is possible: that removal sends the requests of a commit | `journal_is_restorable_if_the_lock_holder_removes_its_database_too` |
-| [342](bugs/342-restored-log-overwrites-replaced-database.md) | 1 | Loss | A tree's restore returns a renamed database's journal | Narrowed. The trash record has no room for the database's identifier | `restored_tree_has_no_log_of_a_renamed_database` |
+| [342](bugs/342-restored-log-overwrites-replaced-database.md) | 1 | Loss | A tree's restore returns an earlier database's journal | Narrowed. The trash record has no room for the database's identifier. The case of a taken name has no test | `restored_tree_has_no_log_of_a_renamed_database` |
 | [121](bugs/121-liar-changes-a-snapshot.md) | 2 | Wrong answer | At level 0, a liar changes a file in a snapshot | Fixed at level 1. No attempt at level 0, whose servers have no fence | `snapshot_at_feature_level_zero_does_not_change_if_a_liar_hides_a_write` |
 | [312](bugs/312-write-enters-snapshot-on-a-grown-grid.md) | (2) | Wrong answer | At level 0, a later write enters a snapshot of a grown grid | Fixed at level 1. No attempt at level 0, whose servers have no search | `creation_at_feature_level_zero_fails_while_a_read_quorum_of_an_earlier_default_lacks_it` |
 | [117](bugs/117-client-clock-or-pause-ends-retention.md) | 2 | Loss | At level 0, a paused remover's entry gets no period | Fixed at level 1. Release 0.3.0 cannot decode the flag | `paused_remover_at_feature_level_zero_shortens_no_retention` |
