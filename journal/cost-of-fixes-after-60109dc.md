@@ -1,12 +1,98 @@
 # What the fixes after 60109dc cost
 
+## Total cost of all fixes
+
+Up to a843424, a lone edit, a lone read and the studio mix's rate show no cost beyond the noise. With two servers down, that rate is 9% lower. The mix's write p99 at saturation is about 1.4 times as high.
+One client's overlapping writes run at a sixth of their rate. `sync --delete` takes 5.8 times as long, a repeated `ls -l` on a default mount 4.1 times,
+a SQLite commit 1.8 times, and a small file's creation or rewrite 1.4 to 1.5 times.
+
+| Figure | 60109dc | a843424 | Ratio of the medians | Median against the range of 60109dc |
+|---|---|---|---|---|
+| Lone 4 KiB edit, /s | 740, 805, 834 | 840, 788, 767 | 0.98 | inside |
+| - p50, ms | 1.28, 1.18, 1.12 | 1.12, 1.22, 1.22 | 1.03 | inside |
+| - p99, ms | 3.01, 2.33, 2.72 | 2.59, 2.37, 2.75 | 0.95 | inside |
+| Lone 4 KiB read, /s | 3635, 3906, 3610 | 3642, 3665, 3551 | 1.00 | inside |
+| - p50, ms | 0.26, 0.24, 0.27 | 0.26, 0.26, 0.27 | 1.00 | inside |
+| - p99, ms | 0.44, 0.40, 0.46 | 0.46, 0.40, 0.41 | 0.93 | inside |
+| Studio mix, operations/s | 23425, 20359, 22142 | 20885, 22898, 21235 | 0.96 | inside |
+| - write p50, ms | 19.97, 25.09, 22.78 | 21.50, 20.48, 22.02 | 0.94 | inside |
+| - write p99, ms | 50.17, 64.00, 56.83 | 83.97, 57.85, 80.89 | 1.42 | above |
+| - read p50, ms | 1.09, 1.00, 1.02 | 0.94, 1.02, 0.93 | 0.92 | below |
+| - read p99, ms | 5.82, 5.38, 5.63 | 5.50, 5.89, 5.38 | 0.98 | inside |
+| One client's overlapping writes, /s | 5373, 5325, 5539 | 943, 837, 820 | 0.16 | below |
+| - p50, ms | 2.85, 2.94, 2.78 | 16.64, 18.69, 19.20 | 6.56 | above |
+| - p99, ms | 5.50, 4.42, 4.29 | 26.62, 36.35, 30.72 | 6.95 | above |
+| `sync` of 500 new files, ms | 248.0, 272.5, 273.2 | 270.7, 316.0, 313.4 | 1.15 | above |
+| `sync --delete` of them, ms | 44.4, 53.1, 50.9 | 297.2, 292.0, 311.9 | 5.84 | above |
+| Mount, first `ls -l` of 500 files, ms | 1975.8, 1818.6, 1803.4 | 1876.9, 1840.0, 2215.6 | 1.03 | inside |
+| - second | 388.9, 411.6, 428.0 | 1690.1, 1643.7, 1778.6 | 4.11 | above |
+| With `--read-leases`, first `ls -l`, ms | 627.1, 710.9, 579.0 | 649.1, 619.2, 717.9 | 1.04 | inside |
+| - second | 551.4, 653.7, 546.6 | 585.1, 547.5, 621.7 | 1.06 | inside |
+| Mount, create a file (median of 100), ms | 7.25, 6.6, 6.3 | 8.8, 9.9, 9.9 | 1.50 | above |
+| Mount, rewrite a file (median of 100), ms | 4.75, 4.3, 4.2 | 5.6, 6.8, 6.1 | 1.42 | above |
+| Mount, SQLite commit (median of 50), ms | 21.85, 23.55, 20.1 | 37.3, 42.65, 40.15 | 1.84 | above |
+| Two down, studio mix, operations/s | 21210, 22852, 24816 | 20873, 19974, 21151 | 0.91 | below |
+| - write p50, ms | 21.50, 19.20, 18.94 | 21.25, 22.02, 20.99 | 1.11 | inside |
+| - write p99, ms | 95.23, 54.27, 60.41 | 83.97, 94.21, 90.11 | 1.49 | inside |
+| - read p50, ms | 1.09, 1.14, 1.09 | 1.04, 1.04, 1.04 | 0.95 | below |
+| - read p99, ms | 7.17, 6.97, 6.53 | 6.85, 6.33, 6.66 | 0.96 | inside |
+| Whole run, wall time, s | 42.5, 42.8, 42.4 | 44.8, 44.7, 46.1 | 1.05 | above |
+| Whole run, CPU, s | 241, 237, 241 | 252, 260, 256 | 1.06 | above |
+| Whole run, vCPU wait for the host, s | 0.53, 0.36, 0.30 | 0.16, 1.43, 0.40 | 1.11 | inside |
+
+Release builds of 60109dc and a843424 alternated three times, the old one first and without a warm-up run, on a virtual machine with 32 AMD EPYC vCPUs and 128 GiB of memory.
+It ran nothing else, but its host had other tenants. No command failed and no run is omitted. Each run started a new `truckee local up --servers 12 --no-manager`,
+and ran these loads in order. Each `truckee bench` ran for 5 s. Small files have 1 KiB.
+
+| Load | Method |
+|---|---|
+| Lone edit and read | `bench --files 1 --file-size 16MiB --sizes 4k/1 --offset-skew 0 --cache-size 0`, with `--read-percent` 0 and 100 |
+| Studio mix | `bench --files 8 --file-size 16MiB --depth 16`, a closed loop |
+| Overlapping writes | `bench --files 1 --file-size 256KiB --sizes 64k/1 --read-percent 0 --depth 16` |
+| `sync` | A tree with one directory of 500 small files, to the grid |
+| Mount | Default options. `ls -l` lists that directory twice. 100 small files are created and then rewritten, each by an open, a write and a close. SQLite inserts one row in each transaction, with its rollback journal |
+| `--read-leases` | The two listings on a new mount |
+| `sync --delete` | The same tree without its directory |
+| Two down | The studio mix, right after `SIGKILL` of two servers |
+
+No cause was traced; the earlier series below have the guesses. The ranges of the mix's write p99 overlap, but it was also higher in the previous series and [on larger files](#through-each-interface).
+The second `ls -l` now takes almost as long as the first, unless the mount has `--read-leases`. All servers were on one machine, and a further round trip costs more on a real network.
+
+### Through each interface
+
+The same builds alternated three times with the two `scripts/benchmark-interfaces` commands of [Performance](../docs/performance.md#method). No operation failed.
+**The host was busy, and disturbed 60109dc more**, so the higher rates of a843424 show no gain. Both builds saturate below the [figures of 0.3.0](figures-of-0.3.0.md).
+Every run of a843424 has a higher edit p99 than every run of 60109dc in two loads: the library at saturation, and `O_DSYNC` at the studio's load.
+
+| Figure | 60109dc | a843424 | Ratio of the medians | Median against the range of 60109dc |
+|---|---|---|---|---|
+| Studio's load, library, edit p99, ms | 6.78, 6.78, 9.34 | 7.17, 6.91, 6.72 | 1.02 | inside |
+| - read p99, ms | 3.23, 3.30, 3.68 | 3.30, 3.20, 3.23 | 0.98 | inside |
+| Studio's load, mount, edit p99, ms | 7.30, 7.62, 7.55 | 7.36, 20.99, 7.55 | 1.00 | inside |
+| - read p99, ms | 3.49, 3.65, 3.39 | 3.62, 4.35, 3.49 | 1.04 | inside |
+| Studio's load, `O_DSYNC`, edit p99, ms | 6.40, 6.72, 6.59 | 7.87, 8.96, 7.23 | 1.19 | above |
+| - read p99, ms | 3.42, 3.23, 3.36 | 3.52, 3.90, 3.39 | 1.05 | above |
+| Studio's load, NBD, edit p99, ms | 15.23, 8.19, 8.13 | 9.09, 6.98, 7.49 | 0.91 | below |
+| - read p99, ms | 7.10, 3.74, 3.62 | 3.90, 3.87, 3.74 | 1.03 | inside |
+| Saturation, library, operations/s | 13742, 16879, 16360 | 15051, 16375, 17139 | 1.00 | inside |
+| - edit p99, ms | 63.5, 47.1, 54.8 | 76.8, 77.8, 74.8 | 1.40 | above |
+| Saturation, mount, operations/s | 4629, 7126, 7650 | 7590, 8899, 8477 | 1.19 | above |
+| - edit p99, ms | 215.0, 141.3, 137.2 | 124.9, 116.7, 139.3 | 0.88 | below |
+| Saturation, `O_DSYNC`, operations/s | 9430, 10690, 11993 | 7712, 10306, 12956 | 0.96 | inside |
+| - edit p99, ms | 101.4, 85.0, 103.4 | 188.4, 153.6, 78.8 | 1.51 | above |
+| Saturation, NBD, operations/s | 12085, 7954, 8907 | 11330, 15336, 12453 | 1.40 | above |
+| - edit p99, ms | 88.1, 192.5, 229.4 | 119.8, 74.8, 116.7 | 0.61 | inside |
+| Whole run, vCPU wait for the host, s | 205.5, 114.4, 50.4 | 89.7, 34.8, 30.3 | 0.30 | below |
+
+## Fixes up to c9516b1
+
 Release builds of 60109dc and c9516b1 alternated three times, the old one first and without a warm-up run, on a virtual machine with 32 AMD EPYC vCPUs,
-128 GiB of memory and ext4. It ran nothing else, but its host had other tenants. No command failed and no run is omitted. [A later series](#all-fixes-up-to-cb8adb8) repeats a part.
+128 GiB of memory and ext4. It ran nothing else, but its host had other tenants. No command failed and no run is omitted. [A later series](#fixes-up-to-cb8adb8) repeats a part.
 
 **The host disturbed the builds unequally.** The vCPUs waited for 17 to 27 s in every run of c9516b1, and for 3 s or less in two runs of 60109dc.
 The lone read, for which no bug's record states a cost in this load, has a p50 ratio of 1.17. So a ratio of about 1.2 may be noise, and the larger ratios may be overstated.
 
-## Method
+### Method
 
 Each run started a new `truckee local up --servers 12`, and ran these loads in order. Small files have 1 KiB. A command's time includes its start and its connections.
 
@@ -19,7 +105,7 @@ Each run started a new `truckee local up --servers 12`, and ran these loads in o
 | Studio mix | `truckee bench --duration 6s --files 8 --file-size 16MiB --depth 16`, a closed loop |
 | Snapshot | The grid's first snapshot, then `get` of two files that have not changed since, with all servers up |
 
-## Figures
+### Figures
 
 | Figure | 60109dc | c9516b1 | Ratio of the medians | Median against the range of 60109dc |
 |---|---|---|---|---|
@@ -57,7 +143,7 @@ Each run started a new `truckee local up --servers 12`, and ran these loads in o
 | Whole run, CPU, s | 170, 155, 171 | 169, 164, 174 | 0.99 | inside |
 | Whole run, vCPU wait for the host, s | 2.3, 43.5, 3.0 | 16.7, 27.3, 19.7 | 6.57 | inside |
 
-## Causes
+### Causes
 
 In these loads, every run of c9516b1 is slower than every run of 60109dc. All fixes were measured together and none was traced, so **each cause is a guess**,
 from the cost that the bug's record states.
@@ -79,7 +165,7 @@ from the cost that the bug's record states.
 - The mix's rates in 60109dc span a factor of 1.6, so their ratio of 0.80 neither shows nor excludes a cost.
 - All servers were on one machine. A further round trip costs more on a real network.
 
-## All fixes up to cb8adb8
+## Fixes up to cb8adb8
 
 60109dc and cb8adb8 alternated three times in the same way, on a quieter host. The vCPUs waited 20 s in the last run of cb8adb8, and about 2 s or less in the others. No command failed.
 The loads on six racks had a grid of their own. A rewrite replaces a file of 1 KiB on a mount, and an overwrite is 4 KiB through one `O_DSYNC` descriptor. `sync --delete` removes a directory of 500 files.
@@ -110,7 +196,7 @@ The loads on six racks had a grid of their own. A rewrite replaces a file of 1 K
 - A list of 128 versions makes a rewrite no slower than a short one does. The rewrite's own cost was not traced; the default's uncached lookups of [bug 118](bugs/118-stopped-clock-grants-held-lock.md) are a likely part.
 - `sync --delete` marks each file, for [bug 155](bugs/155-bulk-commands-displace-files-in-use.md).
 
-## All fixes up to 65b18c3
+## Fixes up to 65b18c3
 
 60109dc and 65b18c3 alternated three times in the same way, without a manager. The vCPUs waited under 0.5 s in each run, and no command failed. Each `bench` load ran for 4 s.
 The overlapping writes are `--files 1 --file-size 256KiB --sizes 64k/1 --read-percent 0 --depth 16`. The tree has 500 files in 25 directories. The last two loads ran after two servers were killed.
