@@ -8,6 +8,6 @@
 
 **Fix.** A `stat` still waits, but then shows the committed version. An `open` for reading has a check of its own, since it had relied on the kernel's request for the attributes. The mark has the lock's name.
 
-**Cost.** Such an `open` fails after two busy timeouts instead of one. A holder that only calls `stat` can see the old size and time of a rewrite that stays open for over 5 s, as any process without the lock does.
+**Cost.** This fix caused [bug 412](412-archive-under-a-lock-cuts-a-file.md). A holder that only calls `stat` can see the old size and time of a rewrite that stays open for over 5 s, as any process without the lock does.
 
 **Tests.** `rewrite_that_stays_open_fails_the_open_of_a_holder_but_not_its_stat` and `holder_of_another_lock_in_the_directory_does_not_wait`.

@@ -11,14 +11,21 @@ use tokio::time::sleep;
 use truckee_client::{Error, LeaseHolder, LockedRanges};
 use truckee_directory::FileKind;
 
-use crate::errno::Result;
+use crate::errno::{Failure, Result};
 use crate::inode::Node;
 use crate::interrupt::Arrival;
 use crate::kernel::{ThreadId, list_ancestor_pids};
+use crate::lock::checked_files::CheckResult;
 use crate::volume::Volume;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Access {
+    Attributes,
+    Contents,
+}
 
 impl Volume {
     /// Like [`Self::get_attributes`], but a lock's holder first waits for a marked rewrite. Past the
@@ -29,22 +36,24 @@ impl Volume {
         handle: Option<FileHandle>,
         caller: ThreadId,
     ) -> Result<FileAttr> {
-        if let Ok(node) = self.get_node(number)
-            && let Err(failure) = self.wait_for_marked_rewrite(&node, caller).await
-            && failure.0 != Errno::EBUSY
-        {
-            return Err(failure);
+        if let Ok(node) = self.get_node(number) {
+            self.check_marks(&node, caller, Access::Attributes).await?;
         }
         self.get_attributes(number, handle, caller).await
     }
 
-    /// Precedes an `open` for reading, a read or a `stat` of `node` by `caller`. If that or an ancestor has a lock, it waits for the end of
-    /// a marked rewrite, and fails with `EBUSY` after the busy timeout.
+    /// Precedes an `open` for reading or a read of `node` by `caller`. If that or an ancestor has a lock, it waits for the end of
+    /// a marked rewrite, and fails with `EBUSY` after the busy timeout. The first one after a `stat` has timed out
+    /// fails at once, because its program may use the old size for the new contents.
     pub(crate) async fn wait_for_marked_rewrite(
         &self,
         node: &Node,
         caller: ThreadId,
     ) -> Result<()> {
+        self.check_marks(node, caller, Access::Contents).await
+    }
+
+    async fn check_marks(&self, node: &Node, caller: ThreadId, access: Access) -> Result<()> {
         let (file_id, checked_files) = (node.get_file_id(), &self.write_back.locked_files.checked);
         if node.kind != FileKind::File {
             return Ok(());
@@ -65,14 +74,25 @@ impl Volume {
         if locks.is_empty() {
             return Ok(());
         }
+        let find_result = |lock: &Arc<_>| checked_files.find_result(lock, file_id);
+        if locks.iter().any(|lock| find_result(lock) == Some(CheckResult::TimedOut)) {
+            if access == Access::Attributes {
+                return Ok(());
+            }
+            locks.iter().for_each(|lock| checked_files.remove_check(lock.file_id, file_id));
+            return Err(Errno::EBUSY.into());
+        }
         let marks = Vec::from_iter(locks.iter().map(|lock| lock.compute_marks()));
         // The wait must not keep the lease of a lock that ends meanwhile.
         let leases = Vec::from_iter(locks.into_iter().map(|lock| {
             (lock.file_id, lock.lease.as_ref().map(Arc::downgrade).unwrap_or_default())
         }));
-        Box::pin(self.wait_for_marks(node, &marks)).await?;
+        let result = match Box::pin(self.wait_for_marks(node, &marks)).await {
+            Err(Failure(Errno::EBUSY)) if access == Access::Attributes => CheckResult::TimedOut,
+            result => result.map(|()| CheckResult::Unmarked)?,
+        };
         for (lock_file_id, lease) in leases {
-            checked_files.record_check(lock_file_id, file_id, lease);
+            checked_files.record_check(lock_file_id, file_id, (lease, result));
         }
         Ok(())
     }

@@ -1,4 +1,4 @@
-//! Remembers which files had no mark of an unfinished rewrite under each lock.
+//! Remembers the results of the waits for marked rewrites under each lock.
 
 use std::num::NonZeroUsize;
 use std::sync::{Arc, Weak};
@@ -11,8 +11,17 @@ use super::locked_files::LockedFile;
 
 const MAX_CHECKED_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(16_384).unwrap();
 
-/// The recent pairs of a locked file and a file without its mark, each with the lock's lease at the listing.
-pub(crate) struct CheckedFiles(Mutex<LruCache<(FileId, FileId), Weak<Lease>>>);
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum CheckResult {
+    Unmarked,
+    /// A `stat` has shown the attributes from before the rewrite.
+    TimedOut,
+}
+
+type Check = (Weak<Lease>, CheckResult);
+
+/// The recent pairs of a locked file and a checked one, each with the lock's lease at the listing.
+pub(crate) struct CheckedFiles(Mutex<LruCache<(FileId, FileId), Check>>);
 
 impl Default for CheckedFiles {
     fn default() -> Self {
@@ -21,13 +30,24 @@ impl Default for CheckedFiles {
 }
 
 impl CheckedFiles {
-    pub(crate) fn needs_check(&self, lock: &LockedFile, file_id: FileId) -> bool {
-        let checked_lease = self.0.lock().get(&(lock.file_id, file_id)).map(Weak::as_ptr);
-        lock.file_id != file_id
-            && lock.lease.as_ref().is_some_and(|lease| checked_lease != Some(Arc::as_ptr(lease)))
+    /// Returns the result for `file_id` under the current lease of `lock`.
+    pub(crate) fn find_result(&self, lock: &LockedFile, file_id: FileId) -> Option<CheckResult> {
+        let checks = &mut *self.0.lock();
+        let (lease, result) = checks.get(&(lock.file_id, file_id))?;
+        (lease.as_ptr() == Arc::as_ptr(lock.lease.as_ref()?)).then_some(*result)
     }
 
-    pub(crate) fn record_check(&self, lock_file_id: FileId, file_id: FileId, lease: Weak<Lease>) {
-        self.0.lock().put((lock_file_id, file_id), lease);
+    pub(crate) fn needs_check(&self, lock: &LockedFile, file_id: FileId) -> bool {
+        lock.file_id != file_id
+            && lock.lease.is_some()
+            && self.find_result(lock, file_id) != Some(CheckResult::Unmarked)
+    }
+
+    pub(crate) fn record_check(&self, lock_file_id: FileId, file_id: FileId, check: Check) {
+        self.0.lock().put((lock_file_id, file_id), check);
+    }
+
+    pub(crate) fn remove_check(&self, lock_file_id: FileId, file_id: FileId) {
+        self.0.lock().pop(&(lock_file_id, file_id));
     }
 }

@@ -1,6 +1,6 @@
 //! Locked ranges, their waiters, and the leases that they need.
 
-mod checked_files;
+pub(crate) mod checked_files;
 pub(crate) mod contention;
 pub(crate) mod locked_files;
 pub(crate) mod reservation;

@@ -89,6 +89,27 @@ fn rewrite_that_stays_open_fails_the_open_of_a_holder_but_not_its_stat() {
 }
 
 #[test]
+fn holder_that_has_seen_the_old_size_fails_one_open_of_the_new_contents() {
+    run_with_page_cache(async |mounts| {
+        let ([_, file], caller) = (rewrite_under_lock(mounts, Unlock).await, ThreadId(1));
+        lock_remotely(mounts, Write).await;
+        let number = mounts.remote.look_up_entry(INodeNo::ROOT, b"file", caller).await.unwrap().ino;
+        let get_size = async || {
+            mounts.remote.get_attributes_under_locks(number, None, caller).await.unwrap().size
+        };
+        assert_eq!(get_size().await, 3);
+        file.close_file().await;
+        file.release_file().await;
+        // The kernel asks before each `open`.
+        assert_eq!(get_size().await, 5);
+        let result = mounts.remote.open_file(number, OpenFlags(O_RDONLY), caller).await;
+        assert_eq!(result.unwrap_err().0, Errno::EBUSY);
+        let reader = Descriptor::open_file(&mounts.remote, "file", O_RDONLY).await;
+        assert_eq!(read_as_process(&reader, 1).await, Ok("newer".into()));
+    });
+}
+
+#[test]
 fn rewrite_that_stays_open_fails_only_the_reads_of_a_holder() {
     run_with_page_cache(async |mounts| {
         let [_, file] = rewrite_under_lock(mounts, Unlock).await;
