@@ -4,7 +4,7 @@
 
 Up to a843424, a lone edit, a lone read and the studio mix's rate show no cost beyond the noise. With two servers down, that rate is 9% lower. The mix's write p99 at saturation is about 1.4 times as high.
 One client's overlapping writes run at a sixth of their rate. `sync --delete` takes 5.8 times as long, a repeated `ls -l` on a default mount 4.1 times,
-a SQLite commit 1.8 times, and a small file's creation or rewrite 1.4 to 1.5 times.
+a SQLite commit 1.8 times, and a small file's creation or rewrite 1.4 to 1.5 times. [`nbdcopy`](#transfers) writes at 0.38 of its rate, and reads at 0.55.
 
 | Figure | 60109dc | a843424 | Ratio of the medians | Median against the range of 60109dc |
 |---|---|---|---|---|
@@ -83,6 +83,37 @@ Every run of a843424 has a higher edit p99 than every run of 60109dc in two load
 | Saturation, NBD, operations/s | 12085, 7954, 8907 | 11330, 15336, 12453 | 1.40 | above |
 | - edit p99, ms | 88.1, 192.5, 229.4 | 119.8, 74.8, 116.7 | 0.61 | inside |
 | Whole run, vCPU wait for the host, s | 205.5, 114.4, 50.4 | 89.7, 34.8, 30.3 | 0.30 | below |
+
+### Transfers
+
+The same builds alternated three times with `scripts/benchmark-transfers target/release/truckee --size-mib 512 --round-trip-ms 0`. Every copy matched its source. Rates are in MiB/s.
+Only `nbdcopy` is slower in every run, in both directions. The cause was not traced. The guess is that it now uses one connection: a writable export announces `CAN_MULTI_CONN` only with `--shared` ([bug 196](bugs/196-nbd-relay-replays-old-write.md)).
+Single runs of other jobs fell to a third or less in both builds, so their ratios show neither a cost nor a gain.
+
+| Figure | 60109dc | a843424 | Ratio of the medians | Median against the range of 60109dc |
+|---|---|---|---|---|
+| `put` | 335, 296, 308 | 316, 316, 264 | 1.03 | inside |
+| Mount: `cp` over the file | 337, 297, 300 | 315, 300, 289 | 1.00 | inside |
+| Mount: `dd bs=1M` in place | 350, 402, 334 | 400, 216, 370 | 1.06 | inside |
+| Mount: `dd bs=128K` in place | 269, 362, 335 | 209, 104, 344 | 0.62 | below |
+| NBD: `nbdcopy` to the export | 220, 282, 276 | 95, 170, 104 | 0.38 | below |
+| NBD: `qemu-img convert` to the export | 138, 79, 124 | 77, 130, 126 | 1.02 | inside |
+| The same with `-W` | 107, 243, 207 | 103, 233, 240 | 1.13 | inside |
+| `get` | 289, 1805, 1590 | 1803, 1613, 1755 | 1.10 | inside |
+| Mount: `cp` from it | 264, 520, 427 | 544, 505, 454 | 1.18 | inside |
+| Mount: `cat` | 575, 582, 624 | 748, 604, 634 | 1.09 | above |
+| Mount: `dd bs=1M` from it | 660, 631, 561 | 696, 614, 673 | 1.07 | above |
+| Mount: `dd bs=128K` from it | 183, 194, 167 | 190, 196, 193 | 1.05 | inside |
+| Mount: `sendfile`, as in Python's `shutil` | 351, 959, 864 | 877, 886, 954 | 1.03 | inside |
+| Mount with `read_leases`: `cp` | 533, 1255, 1249 | 1503, 1402, 1386 | 1.12 | above |
+| Mount with `read_leases`: `dd bs=128K` | 680, 828, 807 | 858, 775, 755 | 0.96 | inside |
+| NBD: `nbdcopy` from the export | 1199, 1234, 1197 | 714, 626, 662 | 0.55 | below |
+| NBD: `qemu-img convert` from the export | 1212, 1275, 1030 | 1445, 1322, 1368 | 1.13 | above |
+| Burst, edit p50, ms | 39.3, 36.7, 41.4 | 41.0, 53.3, 36.5 | 1.04 | inside |
+| - p99, ms | 104.6, 138.1, 116.7 | 82.1, 198.4, 69.2 | 0.70 | below |
+| Burst, read p50, ms | 2.7, 2.6, 2.8 | 2.8, 3.0, 2.6 | 1.04 | inside |
+| - p99, ms | 14.4, 61.9, 51.2 | 17.8, 133.6, 5.1 | 0.35 | inside |
+| Whole run, vCPU wait for the host, s | 0.21, 0.58, 2.12 | 0.48, 0.39, 0.43 | 0.74 | inside |
 
 ## Fixes up to c9516b1
 
