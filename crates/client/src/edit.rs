@@ -309,6 +309,11 @@ impl Edit {
         self.set_size(0)
     }
 
+    /// Returns whether [`Edit::require_direct_successor`] was called.
+    pub fn is_direct_successor_required(&self) -> bool {
+        self.requires_direct_successor
+    }
+
     /// Returns the version that [`Edit::if_version`] set.
     pub fn get_base_version(&self) -> Option<Version> {
         self.base_version

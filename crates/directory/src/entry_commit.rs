@@ -24,6 +24,7 @@ impl Directory {
     /// and `parent_names` lead from the root to this directory just before that.
     ///
     /// It makes two versions of the directory. An indeterminate write is always one of the file.
+    /// An edit that requires a direct successor gets a conflict after an empty version.
     pub async fn commit_to_entry(
         &self,
         parent_names: &[Vec<u8>],
@@ -48,7 +49,11 @@ impl Directory {
                     reason: Edit::EMPTY_VERSION_REASON,
                 })) => {
                     if let Some(base) = edit.get_base_version() {
-                        edit = edit.if_version(base.get_next());
+                        let current = base.get_next();
+                        if edit.is_direct_successor_required() {
+                            return Err(ClientError::Conflict { base, current }.into());
+                        }
+                        edit = edit.if_version(current);
                     }
                 }
                 result => return result,

@@ -312,6 +312,22 @@ fn a_conditional_commit_to_an_entry_succeeds_after_an_outage_of_its_directory() 
     });
 }
 
+/// `sync` stores the number of the next version in that version.
+#[test]
+fn a_commit_to_an_entry_that_requires_a_direct_successor_follows_no_empty_version() {
+    run_simulation(async {
+        let Fixture { root, .. } = &fail_commit_in_outage(true).await;
+        let entry = root.get_entry(b"f").await.unwrap();
+        let commit = |base| {
+            let edit = Edit::new().write(0, "new").require_direct_successor(Version(base));
+            root.commit_to_entry(&[], &entry, edit)
+        };
+        let result = commit(1).await;
+        assert!(matches!(result, Err(Error::Client(ClientError::Conflict { .. }))), "{result:?}");
+        assert_eq!(commit(2).await.unwrap().version, Version(3));
+    });
+}
+
 #[test]
 fn a_conditional_removal_succeeds_after_an_unavailable_commit() {
     run_simulation(async {

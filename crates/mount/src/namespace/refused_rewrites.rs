@@ -42,8 +42,11 @@ impl Volume {
     ) {
         let needs_parent = is_rewrite && !self.refused_rewrites.lock().is_empty();
         let parent = needs_parent.then(|| self.find_parent_process(process)).flatten();
-        for remover in [Some(process), parent].into_iter().flatten() {
-            self.refused_rewrites.lock().pop(&(remover, entry.clone()));
+        self.refused_rewrites.lock().pop(&(process, entry.clone()));
+        if let Some(key) = parent.map(|parent| (parent, entry.clone()))
+            && self.refused_rewrites.lock().pop(&key).is_some()
+        {
+            self.backup_renames.lock().pop(&key);
         }
     }
 

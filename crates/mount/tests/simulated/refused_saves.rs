@@ -111,6 +111,21 @@ fn cleanup_by_a_parent_keeps_a_file_that_was_closed_after_the_refusal() {
 }
 
 #[test]
+fn parent_removes_a_file_after_a_child_has_repeated_its_refused_save() {
+    run_on_two_mounts(async |local, remote| {
+        let child = Process::new(local.volume, local.caller.0 + CHILD_PID_OFFSET);
+        remote.write_file("f", "old").await.unwrap();
+        local.read_file("f").await;
+        child.read_file("f").await;
+        remote.write_file("f", "newer").await.unwrap();
+        assert_eq!(child.write_file("f", "late").await, Err(Errno::ESTALE));
+        child.read_file("f").await;
+        child.write_file("f", "merged").await.unwrap();
+        assert_eq!(local.remove_file("f").await, Ok(()));
+    });
+}
+
+#[test]
 fn parent_removes_no_file_that_another_client_is_still_writing() {
     run_on_two_mounts(async |local, remote| {
         let child = Process::new(local.volume, local.caller.0 + CHILD_PID_OFFSET);

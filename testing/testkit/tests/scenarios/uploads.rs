@@ -297,6 +297,39 @@ fn first_upload_with_an_idle_source_outlasts_an_outage_and_the_abandonment_timeo
     });
 }
 
+/// Bug 415: each idle upload keeps one of the slots, of which a credential gets half.
+#[test]
+#[should_panic(expected = "idle uploads hold all slots")]
+fn idle_first_uploads_leave_a_slot_for_another_upload() {
+    run_simulation(async {
+        let mut options = GridOptions::default();
+        options.server.store.staging_count = 8;
+        let grid = SimulatedGrid::start(options);
+        let (client, mut senders) = (grid.create_client(), Vec::new());
+        let busy_file = client.allocate_file(Encoding::THREE_OF_TEN).await.unwrap();
+        let contents = vec![1; 5 * MIB as usize];
+        busy_file.write_stream(StreamPosition::Replace, &contents[..], Edit::new()).await.unwrap();
+        for _ in 0..4 {
+            let file = client.allocate_file(Encoding::THREE_OF_TEN).await.unwrap();
+            let (sender, receiver) = tokio::io::duplex(1);
+            senders.push(sender);
+            tokio::spawn(async move {
+                file.write_stream(StreamPosition::Replace, receiver, Edit::new()).await
+            });
+        }
+        sleep(Duration::from_secs(2)).await;
+        if let Err(error) =
+            busy_file.write_stream(StreamPosition::Replace, &contents[..], Edit::new()).await
+        {
+            assert!(
+                !error.to_string().contains("4 uploads for one"),
+                "idle uploads hold all slots"
+            );
+            panic!("{error}");
+        }
+    });
+}
+
 #[test]
 fn first_upload_with_an_idle_source_is_listed() {
     assert_idle_upload_succeeds(async |grid| {

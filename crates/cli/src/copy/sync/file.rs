@@ -399,7 +399,9 @@ impl Attempt<'_> {
             (Location::Grid(directory), NodeVersion::Grid(_, view)) => {
                 let base = view.get_status().version;
                 let tag = self.build_tag(Version(base.0 + 1), fingerprint);
-                let edit = properties.build_edit(Some(existing), tag, false).if_version(base);
+                let edit = properties
+                    .build_edit(Some(existing), tag, false)
+                    .require_direct_successor(base);
                 match self.commit_update(directory, edit).await {
                     // Only the tag is out of date.
                     Err(DirectoryError::Client(Error::Leased { .. })) if !is_changed => {}
@@ -520,7 +522,8 @@ impl Attempt<'_> {
                 let tag =
                     self.build_tag(Version(base.0 + 1), self.compute_recorded_fingerprint(new));
                 let settings = self.build_properties(new).build_edit(Some(old), tag, true);
-                let settings = settings.if_version(base).retain_parent(Retention::Always);
+                let settings =
+                    settings.require_direct_successor(base).retain_parent(Retention::Always);
                 let edit = synchronizer
                     .engine
                     .stage_ranges((file, Some(view)), source, &ranges, settings)
