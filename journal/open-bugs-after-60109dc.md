@@ -39,6 +39,7 @@ A rank is that of the bug as it was found, or the worst of several, although wha
 | [132](bugs/132-unlock-and-rename-precede-commit.md) | 1 | Wrong answer | The next holder of a lock reads the contents before an open rewrite | A commit at the unlock published half-written files (239). Marks fixed the main case. A mark on a locked file would fail `open` of a PID file; no attempt at the other cases | `next_holder_does_not_read_the_old_contents_of_a_file_with_its_own_lock`, `next_holder_does_not_read_the_old_contents_through_an_earlier_pin`, `next_holder_does_not_read_the_old_contents_through_an_earlier_mapping`, `next_holder_at_feature_level_zero_does_not_read_the_old_contents`, `library_holder_of_a_recreated_lock_file_does_not_read_the_old_contents` |
 | [132](bugs/132-unlock-and-rename-precede-commit.md) | 1 | Wrong answer | An unlock does not commit a parent's mappings | That was built, and failed unrelated unlocks (241) | `unlock_commits_the_mappings_of_an_ancestor` |
 | [132](bugs/132-unlock-and-rename-precede-commit.md) | 1 | Wrong answer | An unlock does not commit a mapped file that is still locked | That was built, and took quadratic time | `unlock_commits_a_mapped_file_that_is_still_locked` |
+| [132](bugs/132-unlock-and-rename-precede-commit.md) | 1 | Wrong answer | Under a lock, `stat` shows the old size of a rewrite that stays open | An error made the file look missing (399) | `next_holder_does_not_see_the_old_size_of_a_rewrite_that_stays_open` |
 | [K12](bugs/new-untouched-mapping.md) | (2) | Wrong answer | A mapping has new bytes at the old length, or switches versions | No fix is possible: `mmap` sends no request. A pin at each `fstat` was built, and made `sendfile` stale | `untouched_mapping_shows_one_version`, `mapping_keeps_its_version_at_its_own_fstat` |
 | [U29](bugs/67-new-mapping-raises-sigbus.md) | (2) | Wrong answer | A new mapping of an earlier descriptor has the old version | No fix is possible: an inode has one page cache. A frozen size was tried | `new_mapping_of_an_earlier_descriptor_has_the_latest_version` |
 | [K13](bugs/new-asynchronous-copy-has-another-size.md) | (2) | Wrong answer | An asynchronous read ends early | No fix is possible: Linux answers it without a request | `read_at_the_old_size_returns_another_machines_growth`, `copy_beside_older_pages_has_the_size_of_its_version` |

@@ -8,7 +8,7 @@
 
 **Fix.** A partial copy, and the shown size of a reopened descriptor, are exempt only from a rewrite through the same descriptor.
 
-**A failed attempt.** A read-only reopened descriptor, which is what `smbd` has, got `ESTALE` during another process's unfinished rewrite. That [made the logs of running jobs unreadable](403-running-log-is-unreadable.md), and was withdrawn.
+**A failed attempt.** A read-only reopened descriptor, which is what `smbd` has, got `ESTALE` during another process's unfinished rewrite. That [made the logs of running jobs unreadable](403-running-log-is-unreadable.md), and was withdrawn: it guessed who `smbd` is, and failed on every run, whereas this bug needs a race and exists on a local disk.
 
 **Options.** Failing only the request at the shown size would miss a client that sets the final size first, and leave zeros in the download.
 Failing descriptors that were opened by path would fail `tail` and Node on the log of every running program that has opened it with `O_TRUNC`.

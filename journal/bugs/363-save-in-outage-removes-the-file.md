@@ -10,7 +10,7 @@
 Ending a refusal after some seconds would be a guess from timing. A local file system also obeys an `unlink` after a failed `open`.
 
 **What was tried.** After a failed walk, the thread's next `unlink` of a file that its process had read failed with `EIO`. That kept the file in 3 of 3 outages with pyarrow, where 2 of 3 had lost it.
-But it was a guess: a worker that had read a job file, and whose unrelated `stat` had failed, could not remove that file after the outage. It was withdrawn.
+But it was a guess: a worker that had read a job file, and whose unrelated `stat` had failed, could not remove that file after the outage. It was withdrawn with its two tests, although the old bug is worse, because the mount takes no new heuristic.
 
 **A fixed part.** An `O_TRUNC` that fails with `EIO` after its lookup, but before its truncation, sets the guard of bug 333. It costs nothing.
 

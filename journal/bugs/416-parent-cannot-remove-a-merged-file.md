@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `parent_removes_a_file_after_a_child_has_repeated_its_refused_save`.
+**Test.** `parent_removes_a_file_after_a_child_has_repeated_its_refused_save`. `parent_removes_a_file_that_it_has_opened_before_a_repeated_save` is an expected failure.

@@ -1,9 +1,10 @@
 //! The descriptors that Linux closes when their program ends.
 
 use std::fs;
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
@@ -11,6 +12,14 @@ use rustix::process::Signal;
 use crate::common::{Grid, send_signal, wait_until};
 use crate::harness::{Mount, close_file, start_grid};
 use crate::shell::{build_script, run_script};
+
+/// A read of the old size gets `ESTALE` if a larger rewrite has followed its `fstat`.
+fn has_contents(path: &Path, expected: &[u8]) -> bool {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::StaleNetworkFileHandle => false,
+        result => result.unwrap() == expected,
+    }
+}
 
 #[test]
 fn only_a_normal_exit_completes_a_rewrite() {
@@ -26,9 +35,7 @@ fn only_a_normal_exit_completes_a_rewrite() {
         let mut child = command.spawn().unwrap();
         child.stdin.as_mut().unwrap().write_all(b"partial\n").unwrap();
         BufReader::new(child.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
-        wait_until("the line is buffered", || {
-            fs::read(mount.get_path(name)).unwrap() == b"partial\n"
-        });
+        wait_until("the line is buffered", || has_contents(&mount.get_path(name), b"partial\n"));
         signal.inspect(|signal| send_signal(child.id(), *signal));
         child.wait().unwrap();
         if signal.is_none() {
@@ -168,7 +175,7 @@ fn assert_signal_keeps_the_old_contents(
     fs::set_permissions(&path, fs::Permissions::from_mode(0o666)).unwrap();
     let mut child = command.arg(&path).stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
     child.stdin.as_mut().unwrap().write_all(b"partial").unwrap();
-    wait_until("the prefix is buffered", || fs::read(&path).unwrap() == b"partial");
+    wait_until("the prefix is buffered", || has_contents(&path, b"partial"));
     grid.assert_contents(&target, b"saved");
     // `wait` would close the pipe, and let the program end by itself.
     let _input = child.stdin.take();

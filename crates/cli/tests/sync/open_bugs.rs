@@ -8,6 +8,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::UNIX_EPOCH;
 
 use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{WaitPidFlag, waitpid};
 use nix::unistd::Pid;
 
 use crate::common::{Grid, Outcome, wait_until};
@@ -78,6 +79,8 @@ fn write_that_is_in_progress_behind_an_export_is_copied() {
     file.set_modified(UNIX_EPOCH).unwrap();
     let line = ["sync", "source/file", "main:"];
     input.send_signal(Signal::SIGSTOP);
+    // It returns once all threads have stopped.
+    waitpid(Pid::from_raw(input.process.id() as i32), Some(WaitPidFlag::WUNTRACED)).unwrap();
     std::thread::scope(|scope| {
         // A panic drops it, which ends the write.
         let input = input;

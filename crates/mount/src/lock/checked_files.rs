@@ -43,8 +43,15 @@ impl CheckedFiles {
             && self.find_result(lock, file_id) != Some(CheckResult::Unmarked)
     }
 
+    /// It keeps a concurrent caller's timeout under the same lease.
     pub(crate) fn record_check(&self, lock_file_id: FileId, file_id: FileId, check: Check) {
-        self.0.lock().put((lock_file_id, file_id), check);
+        let (checks, key) = (&mut *self.0.lock(), (lock_file_id, file_id));
+        if !checks
+            .get(&key)
+            .is_some_and(|it| it.0.ptr_eq(&check.0) && it.1 == CheckResult::TimedOut)
+        {
+            checks.put(key, check);
+        }
     }
 
     pub(crate) fn remove_check(&self, lock_file_id: FileId, file_id: FileId) {

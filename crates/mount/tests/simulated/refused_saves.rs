@@ -112,6 +112,17 @@ fn cleanup_by_a_parent_keeps_a_file_that_was_closed_after_the_refusal() {
 
 #[test]
 fn parent_removes_a_file_after_a_child_has_repeated_its_refused_save() {
+    remove_file_after_repeated_save(false);
+}
+
+/// Bug 416: that `open` ends the guard by which the child's save would find the other one.
+#[test]
+#[should_panic(expected = "the parent's removal is refused")]
+fn parent_removes_a_file_that_it_has_opened_before_a_repeated_save() {
+    remove_file_after_repeated_save(true);
+}
+
+fn remove_file_after_repeated_save(has_parent_open: bool) {
     run_on_two_mounts(async |local, remote| {
         let child = Process::new(local.volume, local.caller.0 + CHILD_PID_OFFSET);
         remote.write_file("f", "old").await.unwrap();
@@ -119,9 +130,14 @@ fn parent_removes_a_file_after_a_child_has_repeated_its_refused_save() {
         child.read_file("f").await;
         remote.write_file("f", "newer").await.unwrap();
         assert_eq!(child.write_file("f", "late").await, Err(Errno::ESTALE));
+        if has_parent_open {
+            local.open_file("f", libc::O_RDONLY).await.unwrap().close_file().await.unwrap();
+        }
         child.read_file("f").await;
         child.write_file("f", "merged").await.unwrap();
-        assert_eq!(local.remove_file("f").await, Ok(()));
+        let result = local.remove_file("f").await;
+        assert_ne!(result, Err(Errno::ESTALE), "the parent's removal is refused");
+        result.unwrap();
     });
 }
 

@@ -88,6 +88,19 @@ fn rewrite_that_stays_open_fails_the_open_of_a_holder_but_not_its_stat() {
     });
 }
 
+/// Bug 132: programs would take an error for a missing file, as in bug 399.
+#[test]
+#[should_panic(expected = "the next holder sees the old size")]
+fn next_holder_does_not_see_the_old_size_of_a_rewrite_that_stays_open() {
+    run_with_page_cache(async |mounts| {
+        let (_files, caller) = (rewrite_under_lock(mounts, Unlock).await, ThreadId(1));
+        lock_remotely(mounts, Write).await;
+        let number = mounts.remote.look_up_entry(INodeNo::ROOT, b"file", caller).await.unwrap().ino;
+        let attributes = mounts.remote.get_attributes_under_locks(number, None, caller).await;
+        assert_ne!(attributes.unwrap().size, 3, "the next holder sees the old size");
+    });
+}
+
 #[test]
 fn holder_that_has_seen_the_old_size_fails_one_open_of_the_new_contents() {
     run_with_page_cache(async |mounts| {
