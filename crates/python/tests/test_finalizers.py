@@ -290,6 +290,21 @@ UNFINISHED_PROGRAMS = {
         writer.file = path.open("wb")
         writer.file.write(b"half")
     """,
+    "interrupted_wait_for_a_thread": """
+        import signal, threading, time
+        def write_half():
+            files = [path.open("wb")]
+            files[0].write(b"half")
+            threading.main_thread().join()
+            while True:
+                time.sleep(0.5)
+                signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+        def interrupt_once(*arguments):
+            signal.signal(signal.SIGINT, signal.SIG_IGN)
+            raise KeyboardInterrupt
+        signal.signal(signal.SIGINT, interrupt_once)
+        threading.Thread(target=write_half).start()
+    """,
 }
 
 

@@ -29,6 +29,7 @@ impl Volume {
     ) -> Result<FileHandle> {
         let result = self.open_file(number, flags, caller).await;
         if has_flag(flags, OFlags::NONBLOCK)
+            || !has_flag(flags, OFlags::TRUNC)
             || !result.is_err_and(|failure| failure.0 == Errno::EBUSY)
         {
             return result;

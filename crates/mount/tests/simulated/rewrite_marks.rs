@@ -115,7 +115,8 @@ fn holder_that_has_seen_the_old_size_fails_one_open_of_the_new_contents() {
         file.release_file().await;
         // The kernel asks before each `open`.
         assert_eq!(get_size().await, 5);
-        let result = mounts.remote.open_file(number, OpenFlags(O_RDONLY), caller).await;
+        let flags = OpenFlags(O_RDONLY);
+        let result = mounts.remote.open_file_until(number, flags, caller, Default::default()).await;
         assert_eq!(result.unwrap_err().0, Errno::EBUSY);
         let reader = Descriptor::open_file(&mounts.remote, "file", O_RDONLY).await;
         assert_eq!(read_as_process(&reader, 1).await, Ok("newer".into()));

@@ -102,6 +102,11 @@ def is_in_use(values: list[Any], index: int) -> bool:
 class ShutdownTrigger:
     """It is deallocated after the interpreter's garbage collection, before any other global."""
 
+    def __init__(self) -> None:
+        # Such a thread has outlasted an interrupted wait, and may be in the middle of any save.
+        threads = (it for it in threading.enumerate() if it is not threading.current_thread())
+        self.has_running_thread = any(not thread.daemon for thread in threads)
+
     def __del__(self) -> None:
         # `gc.get_referrers` omits frozen objects.
         gc.unfreeze()
@@ -110,7 +115,7 @@ class ShutdownTrigger:
         usage_flags = [is_in_use(values, index) for index in range(len(values))]
         for value, usage_flag in zip(values, usage_flags, strict=True):
             try:
-                value._finalize_at_shutdown(has_hidden_owner=usage_flag)
+                value._finalize_at_shutdown(has_hidden_owner=usage_flag or self.has_running_thread)
             except Exception as error:
                 print(f"error: cannot commit an unclosed file: {error!r}", file=sys.stderr)
 
